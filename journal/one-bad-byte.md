@@ -17,10 +17,13 @@ refill is a time in which one more lost disk is too many.
 
 The tree's own collection of garbage read dead values too, and so would have stopped at the bad byte long after its repair. [Ours](a-full-zone.md) reads only live ones.
 
+Seeds that rotted pages all the time found two faults in the first version. An offer that met the damaged head waited for ever for that head to be read, and
+every later message waited behind it. And the pages of an unreadable head were never deleted, so now the engine lists them.
+
 **Tests.** The stories in `damage`, and `room` in the storage crate.
 
 Three older tests demanded that a bad page or head cost the disk. The two for rotten pages in `scrub` now demand that it is found unasked, that no disk is set aside, and that the node then
 leads and serves the right value without finding damage again. The one in `replaying` demands that the logged snapshot replaces the damaged head.
 
-**Cost.** A flag in each row, and two in each frame. If a head is itself unreadable, the pages that only it named are never deleted.
+**Cost.** A flag in each row, and two in each frame.
 Damage to the label, the log or a row still costs the disk at the next start, because those hold promises, and a node that has forgotten one must not vote.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use edgeward_cluster::{Phase, Trace};
 use edgeward_paxos::{Ballot, Entry, Log, Replica, Slot};
-use edgeward_schema::{Descriptor, Row};
+use edgeward_schema::{Descriptor, Row, decode};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
 
@@ -309,16 +309,23 @@ impl Content {
     }
 
     /// Reads the head of a dropped or damaged state, and returns the pages that it names. The next
-    /// save deletes a dropped one. If the head is itself damaged, its pages are never deleted.
+    /// save deletes a dropped one. If the head is itself damaged, the engine lists the pages.
     pub(crate) fn take_orphaned_pages(&mut self, env: &mut Env) -> Option<Vec<PageId>> {
         if !matches!(self.head, Head::Orphaned | Head::Damaged) || !env.disk().ask(Item::Head) {
             return None;
         }
-        let old = env.disk().get(Item::Head).and_then(|head| State::open(&head));
+        let pages = match env.disk().get(Item::Head).and_then(|head| State::open(&head)) {
+            Ok(old) => old.page_ids(),
+            Err(_) => {
+                let list =
+                    env.disk().ask(Item::PageList).then(|| env.disk().get(Item::PageList))?;
+                list.ok().and_then(|list| decode(&list).ok()).unwrap_or_default()
+            }
+        };
         (self.head, self.is_changed) =
             if self.is_damaged() { (Head::Lost, false) } else { (Head::Saved, true) };
         self.mark_unsaved(env);
-        Some(old.map(|old| old.page_ids()).unwrap_or_default())
+        Some(pages)
     }
 
     /// Writes the changed pages and the head to the engine. Returns the pages that the new head no

@@ -91,6 +91,8 @@ pub enum Item {
     Page(PageId),
     /// The values of its unapplied slots, while they are offloaded.
     Values,
+    /// The names of all its pages in the engine. It can only be read, and that is slow.
+    PageList,
 }
 
 /// What a partition keeps in the write-ahead log.

@@ -12,6 +12,8 @@ pub(crate) enum Key {
     Head(PartitionId),
     Page(PartitionId, PageId),
     Values(PartitionId),
+    /// It is never written. Reading it lists the keys that begin with the partition's ID.
+    PageList(PartitionId),
     Facts,
     /// The issued names whose rows may have been deleted.
     Forgotten,
@@ -24,21 +26,29 @@ impl Key {
             Item::Head => Self::Head(id),
             Item::Page(page) => Self::Page(id, page),
             Item::Values => Self::Values(id),
+            Item::PageList => Self::PageList(id),
         }
     }
 
     pub(super) fn partition(self) -> Option<PartitionId> {
         match self {
-            Self::Row(id) | Self::Head(id) | Self::Page(id, _) | Self::Values(id) => Some(id),
+            Self::Row(id) | Self::Head(id) | Self::Page(id, _) => Some(id),
+            Self::Values(id) | Self::PageList(id) => Some(id),
             Self::Facts | Self::Forgotten => None,
         }
+    }
+
+    /// The page that an encoded key names, if it names one.
+    pub(super) fn page_of(key: &[u8]) -> Option<PageId> {
+        let page = key.get(size_of::<PartitionId>()..)?.try_into().ok()?;
+        Some(PageId(u128::from_be_bytes(page)))
     }
 
     pub(crate) fn encode(self) -> (Table, Vec<u8>) {
         let bytes = |id: PartitionId| id.to_bytes().to_vec();
         match self {
             Self::Row(id) => (Table::Rows, bytes(id)),
-            Self::Head(id) => (Table::Pages, bytes(id)),
+            Self::Head(id) | Self::PageList(id) => (Table::Pages, bytes(id)),
             Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
             Self::Values(id) => (Table::Pages, [&id.to_bytes()[..], b"values"].concat()),
             Self::Facts => (Table::Meta, b"facts".to_vec()),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_cluster::Instant;
 use edgeward_paxos::PartitionId;
+use edgeward_schema::encode;
 use edgeward_storage::{Error, Reader};
 use rustc_hash::FxHashMap;
 
@@ -36,9 +37,16 @@ impl PageRead {
     /// Waits for the disk. A running shard has no reader, so only its driver can call this.
     pub fn run(self, reader: &dyn Reader) -> PageReadResult {
         let (table, bytes) = self.key.encode();
-        let found = match reader.get(table, &bytes) {
+        let read = || match self.key {
+            Key::PageList(_) => {
+                let keys = reader.keys(table, &bytes)?;
+                Ok(Some(encode(&Vec::from_iter(keys.iter().filter_map(|key| Key::page_of(key))))))
+            }
+            _ => reader.get(table, &bytes),
+        };
+        let found = match read() {
             // The bytes may have gone wrong on their way from the disk.
-            Err(Error::Damaged(_)) => reader.get(table, &bytes),
+            Err(Error::Damaged(_)) => read(),
             found => found,
         };
         PageReadResult { partition: self.partition, key: self.key, found }
@@ -127,7 +135,12 @@ impl PageReads {
         wait.entries.retain(|entry| entry.key != key || !entry.is_stale);
         wait.awaited -= 1;
         (self.in_flight, self.moved_at) = (self.in_flight - 1, now);
-        if !std::mem::replace(&mut wait.is_woken, true) {
+        self.wake_later(partition);
+    }
+
+    /// Has whatever waits for the partition's pages try again, whether or not any have arrived.
+    pub(crate) fn wake_later(&mut self, partition: PartitionId) {
+        if !std::mem::replace(&mut self.waits.entry(partition).or_default().is_woken, true) {
             self.woken.push_back(partition);
         }
     }
@@ -145,7 +158,7 @@ impl PageReads {
     pub(crate) fn rest(&mut self, partition: PartitionId) {
         let wait = self.waits.get_mut(&partition).expect("it was just woken");
         wait.entries.retain(|entry| entry.is_wanted || entry.found.is_none());
-        if wait.awaited == 0 {
+        if wait.awaited == 0 && !wait.is_woken {
             self.waits.remove(&partition);
         }
         if self.waits.is_empty() {

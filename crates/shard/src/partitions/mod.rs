@@ -171,6 +171,8 @@ impl Partitions {
         let result = call(partition, &mut env);
         if let Some(why) = env.take_damage() {
             partition.handle(Input::Damaged(why), &mut env);
+            // The call may have told its caller to wait for the very page that is damaged.
+            self.disk.engine_mut().page_reads_mut().wake_later(id);
         }
         self.usage.on_resized(memory_before, memory(partition));
         if !self.effects.is_empty() {

@@ -115,6 +115,22 @@ fn a_damaged_replica_does_not_vote_as_if_it_were_empty() -> Result<(), Violation
 }
 
 #[test]
+fn a_snapshot_that_meets_a_damaged_head_replaces_it_and_its_pages() -> Result<(), Violation> {
+    let (node, mut cluster) = (NODES[2], saved()?);
+    cluster.isolate(node);
+    cluster.enlarge(0, 5000)?;
+    cluster.wait(8000)?;
+    cluster.rot(node, 0, true);
+    cluster.heal();
+    cluster.settle()?;
+    check_is_repaired(&mut cluster, node, 0)?;
+    cluster.delete(0)?;
+    cluster.wait(60_000)?;
+    assert_eq!(cluster.disk(node).pages.entries, cluster.disk(NODES[1]).pages.entries);
+    Ok(())
+}
+
+#[test]
 fn a_failing_disk_is_kept_while_a_group_needs_it() -> Result<(), Violation> {
     let mut cluster = saved()?;
     cluster.inflict(Harm::Pause.on(NODES[2]));
