@@ -9,7 +9,7 @@ Up to 1,999 of 2,000 undamaged partitions lost their majority.
 goes on voting. It still reports how much is committed, so no candidate can take it for empty. It does not apply, lead or send snapshots, and asks its
 leader for one. That snapshot may be of slots that it knows to be committed, which to Paxos is the same as applying them. Only the pages that it cannot read cross the network.
 
-Damage that belongs to no partition, but leaves the disk working, *condemns* the disk: a table that cannot be compacted, or a state that the scrubber outvotes. The node
+Damage that belongs to no partition, but leaves the disk working, *condemns* the disk: a table that cannot be compacted, a row that rots while the node runs, or a state that the scrubber outvotes. The node
 says so in its frames, and gives the disk up once every group has a majority without it. Of several such nodes the lowest goes first.
 
 We first meant to give up the disk for any damage, once nobody needed it. But two nodes with bad pages of different partitions would each be needed for ever, and every

@@ -209,6 +209,9 @@ impl Cluster {
         let save = process.saving.take().expect("a save is under way");
         let number = save.id;
         let checkpoint = process.saver.save(save);
+        if let Ok(Some(why)) = process.saver.check() {
+            process.node.condemn_disk(why);
+        }
         match checkpoint.and_then(|it| it.map(|it| process.log.cut(it)).transpose()) {
             Ok(Some(())) => self.tally.note(Rare::LogCut),
             Ok(None) => {}

@@ -23,6 +23,8 @@ pub struct Plan {
     pub partitions: Vec<PartitionPlan>,
     /// For every node, apart from `me`.
     pub settings: Settings,
+    /// Whether each fault comes with rotten pages, and some with nodes that are low on room.
+    pub has_worn_disks: bool,
     /// A mistake for every node to make.
     #[cfg(feature = "mistakes")]
     pub mistake: Option<edgeward_paxos::Mistake>,
@@ -92,6 +94,7 @@ impl Plan {
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
             sync_time: MS,
             flush_window: 0,
+            has_worn_disks: false,
             skew_ms: 0,
             step_time: USUAL_STEP,
         }

@@ -141,3 +141,34 @@ async fn a_disk_that_was_set_aside_is_kept_while_a_partition_may_need_it() {
     until("the refill", || shell(&cluster, prune).status.success());
     assert!(!cluster.data_folder(VICTIM).join("remains-1").exists());
 }
+
+/// It follows the runbook.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn disks_that_were_set_aside_can_be_put_back() {
+    let (cluster, nodes) = (TestCluster::running(1, &[]), [NodeId(0), VICTIM]);
+    cluster.client().await.partition("local", "precious").put("key", MARK).await.unwrap();
+    let rename = |node, from: &str, to: &str| {
+        let data = cluster.data_folder(node);
+        std::fs::rename(data.join(from), data.join(to)).unwrap();
+    };
+    nodes.into_iter().for_each(|node| cluster.kill(node).unwrap());
+    for node in nodes {
+        rename(node, "disk/engine/current", "mislaid");
+        cluster.start(node).unwrap();
+    }
+    for node in nodes {
+        cluster.until_metric(node, "disks_set_aside_total", |disks| disks == 1.0);
+        cluster.until_logged(node, "the disk is new");
+    }
+    // The third node must have heard of the new disks, or nothing would have to be undone.
+    cluster.until_metric(NodeId(2), "peers_down", |down| down == 0.0);
+    for node in nodes {
+        cluster.kill(node).unwrap();
+        rename(node, "mislaid", "remains-1/engine/current");
+        rename(node, "disk", "disk.unused");
+        rename(node, "remains-1", "disk");
+    }
+    cluster.start_and_wait();
+    let found = cluster.client().await.partition("local", "precious").get("key").await.unwrap();
+    assert_eq!(found.item.unwrap().value, MARK);
+}

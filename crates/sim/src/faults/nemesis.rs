@@ -103,6 +103,9 @@ impl Cluster {
         }
         self.agenda.after(self.dice.within(0..=2 * self.nemesis.gap), Event::NextFault);
         let (node, milliseconds) = (self.draw_victim(), self.draw_length());
+        if self.plan.has_worn_disks {
+            self.wear_disks(node, milliseconds);
+        }
         let fault = match self.dice.weighted(&self.nemesis.mix) {
             Kind::Crash => self.dice.pick(&[Harm::Kill, Harm::PowerCut]).on(self.draw_around(node)),
             Kind::Leave => Harm::Leave.on(node),
@@ -156,6 +159,25 @@ impl Cluster {
 
     fn losses(&self, zone: ZoneId) -> Nodes {
         (self.nemesis.lost | self.nemesis.tainted) & self.zone(zone)
+    }
+
+    /// Rots about half of the replicas on a node whose disk its zone can spare.
+    fn wear_disks(&mut self, node: NodeId, milliseconds: u64) {
+        let losses = self.losses(self.zone_of(node));
+        let victim = losses.iter().next().unwrap_or(node);
+        if (losses | victim).len() <= self.plan.tolerance().f_d.into() {
+            self.nemesis.tainted = self.nemesis.tainted | victim;
+            let (half, takes_heads) = (self.dice.index(2), self.dice.percent(50));
+            // The key of a head is its partition's ID, and that of a page is twice as long.
+            let is_taken = |key: &[u8]| key.len() == 32 || takes_heads && key.len() == 16;
+            let drive = &self.machines[victim.index()].drive;
+            drive.corrupt_pages(|key| is_taken(key) && usize::from(key[0]) % 2 == half);
+        }
+        if self.dice.percent(20) {
+            let harm = self.dice.pick(&[Harm::InReserve, Harm::HalfReserve]);
+            let nodes = self.draw_around(node);
+            self.inflict_if_fair(harm.on(nodes), milliseconds);
+        }
     }
 
     fn tamper(&mut self, kind: Kind, node: NodeId) {

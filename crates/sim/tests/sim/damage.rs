@@ -1,7 +1,7 @@
 //! Damage costs the replica that has it, and a disk is kept while a group needs it.
 
 use edgeward_node::{Member, Operation, Status};
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation, run};
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -154,4 +154,14 @@ fn failing_disks_are_given_up_one_at_a_time() -> Result<(), Violation> {
     }
     cluster.wait(1000)?;
     cluster.finish()
+}
+
+#[test]
+fn seeds_with_worn_disks_keep_every_promise() {
+    for seed in 0..40 {
+        let mut plan = Plan::draw(seed);
+        plan.has_worn_disks = true;
+        plan.settings.cache_bytes *= seed as usize % 2;
+        assert_eq!(run(plan, None).violation, None, "seed {seed}");
+    }
 }

@@ -50,13 +50,13 @@ fn a_disk_that_is_short_of_room_collects_the_garbage_of_an_earlier_run() {
     let home = TempDir::new().unwrap();
     let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, Options::default()).unwrap();
     save(&mut disk, 0..300, Some(&[7; 10_000]));
-    save(&mut disk, (0..300).step_by(3), None);
+    save(&mut disk, (0..300).step_by(10), None);
     drop(disk);
     let short = Options { reserve_bytes: u64::MAX, ..Options::default() };
     let disk = folder::open(home.path(), CLUSTER, NODE, FRESH, short).unwrap();
-    until("the room", || value_bytes(home.path()) < 2_100_000);
+    until("the room", || value_bytes(home.path()) < 2_750_000);
     drop(disk);
-    assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 200);
+    assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 270);
 }
 
 #[test]
@@ -95,4 +95,21 @@ fn an_engine_that_cannot_compact_says_so_and_goes_on_saving() {
     until("the damage", || disk.saver.check().unwrap().is_some());
     let read = disk.recovered.reader.get(Table::Pages, &500u32.to_be_bytes());
     assert_eq!(read, Ok(Some(vec![8; 2000].into())));
+}
+
+#[test]
+fn a_row_that_rots_while_the_disk_is_open_is_reported_and_stops_no_save() {
+    let home = TempDir::new().unwrap();
+    let uncached = Options { engine_cache_bytes: 0, ..SMALL };
+    let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, uncached).unwrap();
+    let row = |value: Vec<u8>| Save {
+        id: 0,
+        changes: vec![(Table::Rows, vec![1], Some(value.into()))],
+        covers: Some(Lsn(0)),
+    };
+    disk.saver.save(row(MARK.repeat(100))).unwrap();
+    rot_mark(home.path(), "blobs");
+    disk.saver.save(row(vec![2])).unwrap();
+    assert!(disk.saver.check().unwrap().is_some());
+    assert_eq!(disk.recovered.reader.get(Table::Rows, &[1]), Ok(Some(vec![2].into())));
 }
