@@ -225,7 +225,7 @@ impl Content {
     pub(crate) fn read_ahead(&mut self, replica: &Replica, env: &mut Env) {
         self.preload(replica, env, |state, log, pages| {
             let mut unapplied = log.from(log.applied().next()).take(READ_AHEAD_SLOTS);
-            unapplied.try_for_each(|entry| state.preload_for_command(&entry.value, pages))
+            unapplied.try_for_each(|entry| state.preload_ahead(&entry.value, pages))
         });
     }
 

@@ -14,6 +14,9 @@ pub const MAX_STEPS: usize = 256;
 pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 /// The most keys and values that a transaction's gets may return: any one key fits.
 pub const MAX_TRANSACTION_READ_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The most that a transaction's gets and ordered comparisons of values may name together. Every
+/// replica must have all of it in memory at once.
+pub const MAX_TRANSACTION_LOAD_BYTES: usize = 4 << 20;
 /// The most that a partition's remembered results may hold of the keys and values that gets
 /// returned, beyond [`FREE_READ_BYTES`] each. It is in addition to [`MAX_PARTITION_BYTES`].
 pub const MAX_REMEMBERED_READ_BYTES: u64 = 64 << 20;

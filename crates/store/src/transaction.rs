@@ -12,10 +12,10 @@ use crate::keys::{Keys, weight};
 use crate::leaf::Value;
 use crate::limits::{
     MAX_PARTITION_BYTES, MAX_RANGE_DELETE_KEYS, MAX_REMEMBERED_READ_BYTES,
-    MAX_TRANSACTION_READ_BYTES, at_most,
+    MAX_TRANSACTION_LOAD_BYTES, MAX_TRANSACTION_READ_BYTES, at_most,
 };
 use crate::paged::Pager;
-use crate::{ActionResult, Clock, Damage, Item, Rejection, Version};
+use crate::{ActionResult, Clock, Compare, Damage, Item, Rejection, Version};
 
 /// The keys in which SDKs keep transfers. Removing one destroys the item, and no error would say so.
 const TRANSFERS: KeyRange = KeyRange { start: b"~transfer/", end: Some(b"~transfer0") };
@@ -43,6 +43,38 @@ pub(crate) struct Plan<'a> {
     read_room: usize,
 }
 
+/// Whether a comparison needs more of a stored value than its size.
+pub(crate) fn needs_value(compare: Compare, given: &[u8], stored_size: usize) -> bool {
+    is_ordered(compare) || given.len() == stored_size
+}
+
+fn is_ordered(compare: Compare) -> bool {
+    !matches!(compare, Compare::Equal | Compare::NotEqual)
+}
+
+/// Refuses a transaction that names more stored bytes than may be loaded for one, and reads only
+/// leaves to find that out. A test for equality does not count, since it loads no more than it brings.
+pub(crate) fn check_load(
+    conditions: &[(&[u8], TestView)],
+    actions: &[ActionView],
+    keys: &mut Keys,
+    pager: &mut Pager,
+) -> Result<Result<(), Rejection>, Damage> {
+    let compared = conditions.iter().filter_map(|(key, test)| match test {
+        TestView::Value(compare, _) if is_ordered(*compare) => Some(*key),
+        _ => None,
+    });
+    let got = actions.iter().filter_map(|action| match action {
+        ActionView::Get { key } => Some(*key),
+        _ => None,
+    });
+    let (mut size, limit) = (0, MAX_TRANSACTION_LOAD_BYTES as u64);
+    for key in compared.chain(got) {
+        size += keys.record(key, pager)?.map_or(0, |record| record.value.size() as u64);
+    }
+    Ok(if size > limit { Err(Rejection::TransactionTooLarge { size, limit }) } else { Ok(()) })
+}
+
 /// The index of the first condition that does not hold.
 pub(crate) fn failed_condition(
     conditions: &[(&[u8], TestView)],
@@ -62,6 +94,9 @@ pub(crate) fn failed_condition(
                 .is_some_and(|stored| compare.holds(&stored, &given)),
             TestView::Value(compare, given) => match record.map(|record| record.value) {
                 Some(Value::Small(stored)) => compare.holds(stored, given),
+                Some(Value::Large { size, .. }) if !needs_value(compare, given, size as usize) => {
+                    compare == Compare::NotEqual
+                }
                 Some(Value::Large { .. }) => {
                     keys.get(key, pager)?.is_some_and(|item| compare.holds(&item.value[..], given))
                 }

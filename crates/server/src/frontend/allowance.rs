@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A player who has been idle may spend this much of its rate at once.
 const BURST_US: u64 = 2_000_000;
 /// So many bytes cost as much as a request.
-const UNIT_BYTES: usize = 1024;
+pub(super) const UNIT_BYTES: usize = 1024;
 /// Refusing is work too. Beyond this multiple of the rate, the node stops reading.
 const INTAKE_FACTOR: u64 = 10;
 /// How much of the node's pools for uploads and replies one player may fill. The largest request fits.

@@ -103,6 +103,30 @@ async fn a_player_pays_for_the_size_of_the_clusters_description() {
 }
 
 #[tokio::test]
+async fn a_player_pays_for_what_its_transactions_may_make_replicas_read() {
+    let server = Server::start().await;
+    let (ordered, exists) = (
+        json!({ "key": "k", "compare": "less", "value": "" }),
+        json!({ "key": "k", "exists": true }),
+    );
+    for (name, conditions, actions) in [
+        ("ordered", vec![ordered; 4], vec![]),
+        ("steps", vec![exists; 256], vec![]),
+        ("ranges", vec![], vec![json!({ "delete_range": { "prefix": "k" } }); 4]),
+    ] {
+        // At a rate of one, each leaves a debt of half a minute or more, where its size alone would not.
+        let token = player_token(name, 1);
+        let body = json!({ "keyspace": "local", "partition": "p", "conditions": conditions, "actions": actions });
+        assert_eq!(
+            error_of(server.send("POST", "/v1/transact", &token, body.to_string()).await).await,
+            None
+        );
+        let next = error_of(server.send("GET", "/v1/kv/local/p/k", &token, "").await).await;
+        assert!(next.is_some_and(|error| error.retry_after_ms > 5000), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_connection_is_closed_once_all_its_server_tokens_have_ended() {
     let server = Server::start().await;
     let [stolen, good] = [(); 2].map(|()| token(Access::Read, &[]));

@@ -16,6 +16,8 @@ use super::key::Key;
 const MOST_AWAITED: usize = 64;
 /// The driver is given no more than this at once.
 const MOST_IN_FLIGHT: usize = 1024;
+/// While more than this has arrived and is not used yet, the driver is given one read at a time.
+const MOST_HELD_BYTES: usize = 16 << 20;
 
 /// One read for the driver to make, in any order with the others.
 pub struct PageRead {
@@ -58,6 +60,8 @@ pub(crate) struct PageReads {
     waits: FxHashMap<PartitionId, Wait>,
     queue: VecDeque<(PartitionId, Key)>,
     in_flight: usize,
+    /// Of all that has arrived.
+    held_bytes: usize,
     /// When a page read last came back, or the first of those in flight left.
     moved_at: Instant,
     /// The partitions for which something has arrived.
@@ -86,6 +90,7 @@ impl PageReads {
     #[allow(clippy::disallowed_methods, reason = "a sum has no order")]
     pub(crate) fn check_invariants(&self) {
         assert_eq!(self.len(), self.waits.values().map(|wait| wait.awaited).sum::<usize>());
+        assert_eq!(self.held_bytes, self.waits.values().map(Wait::held_bytes).sum::<usize>());
         assert_eq!(self.woken.len(), self.waits.values().filter(|wait| wait.is_woken).count());
         assert!(self.waits.values().all(|it| it.awaited > 0 || it.is_woken), "a wait cannot end");
     }
@@ -114,13 +119,14 @@ impl PageReads {
     /// the new one is saved, so it will count for nothing.
     pub(super) fn note_written(&mut self, key: Key) {
         if let Some(wait) = key.partition().and_then(|partition| self.waits.get_mut(&partition)) {
-            wait.entries.retain(|entry| entry.key != key || entry.found.is_none());
+            self.held_bytes -= wait.retain(|entry| entry.key != key || entry.found.is_none());
             wait.entry(key).into_iter().for_each(|entry| entry.is_stale = true);
         }
     }
 
     pub(super) fn poll(&mut self, now: Instant) -> Option<PageRead> {
-        let (partition, key) = self.queue.pop_front_if(|_| self.in_flight < MOST_IN_FLIGHT)?;
+        let most = if self.held_bytes > MOST_HELD_BYTES { 1 } else { MOST_IN_FLIGHT };
+        let (partition, key) = self.queue.pop_front_if(|_| self.in_flight < most)?;
         if self.in_flight == 0 {
             self.moved_at = now;
         }
@@ -131,8 +137,10 @@ impl PageReads {
     pub(crate) fn handle_page_read(&mut self, finished: PageReadResult, now: Instant) {
         let PageReadResult { partition, key, found } = finished;
         let wait = self.waits.get_mut(&partition).expect("a wait outlasts its page reads");
-        wait.entry(key).expect("so does an entry").found = Some(found);
-        wait.entries.retain(|entry| entry.key != key || !entry.is_stale);
+        let entry = wait.entry(key).expect("so does an entry");
+        entry.found = Some(found);
+        self.held_bytes += entry.held_bytes();
+        self.held_bytes -= wait.retain(|entry| entry.key != key || !entry.is_stale);
         wait.awaited -= 1;
         (self.in_flight, self.moved_at) = (self.in_flight - 1, now);
         self.wake_later(partition);
@@ -157,8 +165,9 @@ impl PageReads {
     /// Forgets what the partition no longer needs.
     pub(crate) fn rest(&mut self, partition: PartitionId) {
         let wait = self.waits.get_mut(&partition).expect("it was just woken");
-        wait.entries.retain(|entry| entry.is_wanted || entry.found.is_none());
-        if wait.awaited == 0 && !wait.is_woken {
+        let is_over = wait.awaited == 0 && !wait.is_woken;
+        self.held_bytes -= wait.retain(|it| !is_over && (it.is_wanted || it.found.is_none()));
+        if is_over {
             self.waits.remove(&partition);
         }
         if self.waits.is_empty() {
@@ -184,6 +193,21 @@ impl PageReads {
 impl Wait {
     fn entry(&mut self, key: Key) -> Option<&mut Entry> {
         self.entries.iter_mut().find(|entry| entry.key == key)
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.entries.iter().map(Entry::held_bytes).sum()
+    }
+
+    /// Returns the bytes that it has let go of.
+    fn retain(&mut self, keep: impl Fn(&Entry) -> bool) -> usize {
+        self.entries.extract_if(.., |entry| !keep(entry)).map(|entry| entry.held_bytes()).sum()
+    }
+}
+
+impl Entry {
+    fn held_bytes(&self) -> usize {
+        if let Some(Ok(Some(bytes))) = &self.found { bytes.len() } else { 0 }
     }
 }
 
@@ -236,6 +260,23 @@ mod tests {
         assert_eq!([row, head].map(|key| page_reads.ask(id, key)), [true, true]);
         page_reads.rest(id);
         assert!(!page_reads.is_waiting(id));
+    }
+
+    #[test]
+    fn reads_go_one_at_a_time_while_much_has_arrived_and_is_not_used() {
+        let (mut page_reads, now) = (PageReads::default(), Instant(0));
+        let ids = [0, 1, 2, 3].map(|number| PartitionId(number, 0));
+        page_reads.ask(ids[0], Key::Head(ids[0]));
+        let PageRead { partition, key } = page_reads.poll(now).unwrap();
+        let found = Ok(Some(vec![0; MOST_HELD_BYTES + 1].into()));
+        page_reads.handle_page_read(PageReadResult { partition, key, found }, now);
+        ids[1..].iter().for_each(|id| _ = page_reads.ask(*id, Key::Head(*id)));
+        assert_eq!(std::iter::from_fn(|| page_reads.poll(now)).count(), 1);
+
+        assert_eq!(page_reads.wake(), Some(partition));
+        page_reads.rest(partition);
+        page_reads.check_invariants();
+        assert_eq!(std::iter::from_fn(|| page_reads.poll(now)).count(), 2);
     }
 
     #[test]

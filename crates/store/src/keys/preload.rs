@@ -12,9 +12,10 @@ impl Keys {
         !self.large.is_empty()
     }
 
-    pub(crate) fn preload_leaf(&mut self, key: &[u8], pager: &mut Pager) -> Result<(), Damage> {
+    /// Returns whether it is in memory now.
+    pub(crate) fn preload_leaf(&mut self, key: &[u8], pager: &mut Pager) -> Result<bool, Damage> {
         let index = self.locate(key);
-        self.branches[index].leaf.preload(pager).map(drop)
+        Ok(self.branches[index].leaf.preload(pager)?.is_some())
     }
 
     pub(crate) fn preload_value(&mut self, key: &[u8], pager: &mut Pager) -> Result<(), Damage> {

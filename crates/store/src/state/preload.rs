@@ -7,12 +7,19 @@
 //! node counts on that, because it cannot wait for the disk halfway through a command.
 
 use super::{Contents, State, direction};
-use crate::body::{ActionView, TestView, WriteView};
+use crate::body::{ActionView, PutView, TestView, WriteView};
 use crate::command::CommandView;
 use crate::key_range::KeyRange;
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
+use crate::transaction::{check_load, needs_value};
 use crate::{Clock, Damage, Pages, Read, Version};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    Next,
+    Later,
+}
 
 impl State {
     /// Whether every key and value is in memory, and all that a new write needs.
@@ -31,6 +38,17 @@ impl State {
         command: &[u8],
         pages: &mut dyn Pages,
     ) -> Result<(), Damage> {
+        self.preload(command, Turn::Next, pages)
+    }
+
+    /// Starts on a command that others come before. Its large values are left until its turn, since
+    /// those of many commands would not fit in memory together.
+    pub fn preload_ahead(&mut self, command: &[u8], pages: &mut dyn Pages) -> Result<(), Damage> {
+        self.preload(command, Turn::Later, pages)
+    }
+
+    #[inline]
+    fn preload(&mut self, command: &[u8], turn: Turn, pages: &mut dyn Pages) -> Result<(), Damage> {
         let is_resident = self.is_resident();
         let (contents, mut pager) = self.parts(pages)?;
         match CommandView::parse(command) {
@@ -41,7 +59,7 @@ impl State {
             Some(CommandView::Write { id, sender, body, clock }) => {
                 contents.preload_for_clock(clock, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)?;
-                contents.preload_for_write(body, &mut pager)
+                contents.preload_for_write(body, turn, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
                 contents.preload_for_clock(clock, &mut pager)
@@ -87,36 +105,58 @@ impl Contents {
         self.keys.preload_due(clock.now_ms, pager)
     }
 
-    fn preload_for_write(&mut self, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
+    fn preload_for_write(
+        &mut self,
+        body: &[u8],
+        turn: Turn,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
         let keys = &mut self.keys;
         let (conditions, actions) = match WriteView::parse(body) {
-            Ok(WriteView::Put(put)) => return keys.preload_leaf(put.key, pager),
+            Ok(WriteView::Put(put)) => return keys.preload_leaf(put.key, pager).map(drop),
             Ok(WriteView::Transaction { conditions, actions }) => (conditions, actions),
             Ok(WriteView::Restore(part)) => {
-                return part.items.iter().try_for_each(|item| keys.preload_leaf(&item.key, pager));
+                let mut items = part.items.iter();
+                return items.try_for_each(|item| keys.preload_leaf(&item.key, pager).map(drop));
             }
             Ok(WriteView::DeletePartition | WriteView::ExpirePartition(_)) | Err(_) => {
                 return Ok(());
             }
         };
-        for (key, test) in conditions {
-            match test {
-                TestView::Value(..) => keys.preload_value(key, pager)?,
-                _ => keys.preload_leaf(key, pager)?,
-            }
+        let mut has_leaves = true;
+        for (key, _) in &conditions {
+            has_leaves &= keys.preload_leaf(key, pager)?;
         }
         // A range delete looks past every key that expiry or an earlier action has removed.
         let mut removed = MAX_EXPIRED_PER_STEP + actions.len();
-        actions.into_iter().try_for_each(|action| match action {
-            ActionView::Put(put) => keys.preload_leaf(put.key, pager),
-            ActionView::Delete { key }
-            | ActionView::Add { key, .. }
-            | ActionView::Max { key, .. } => keys.preload_leaf(key, pager),
-            ActionView::Get { key } => keys.preload_value(key, pager),
-            ActionView::DeleteRange { range, limit } => {
-                removed += at_most(limit, MAX_RANGE_DELETE_KEYS);
-                keys.preload_lowest(range, removed + 1, pager)
+        for action in &actions {
+            match *action {
+                ActionView::Put(PutView { key, .. })
+                | ActionView::Delete { key }
+                | ActionView::Add { key, .. }
+                | ActionView::Max { key, .. }
+                | ActionView::Get { key } => has_leaves &= keys.preload_leaf(key, pager)?,
+                ActionView::DeleteRange { range, limit } => {
+                    removed += at_most(limit, MAX_RANGE_DELETE_KEYS);
+                    keys.preload_lowest(range, removed + 1, pager)?;
+                }
             }
+        }
+        // The leaves have the values' sizes, which decide whether any value may be loaded.
+        let wants_values = turn == Turn::Next && has_leaves && keys.has_large_values();
+        if !wants_values || check_load(&conditions, &actions, keys, pager)?.is_err() {
+            return Ok(());
+        }
+        for (key, test) in conditions {
+            if let TestView::Value(compare, given) = test
+                && needs_value(compare, given, keys.value_size_bound(key))
+            {
+                keys.preload_value(key, pager)?;
+            }
+        }
+        actions.into_iter().try_for_each(|action| match action {
+            ActionView::Get { key } => keys.preload_value(key, pager),
+            _ => Ok(()),
         })
     }
 }
