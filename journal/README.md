@@ -184,6 +184,7 @@ Tokens that had ended, and clients that could stop a node.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
+- [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
 
 ## Bugs: recovery
 

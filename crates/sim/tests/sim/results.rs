@@ -1,9 +1,10 @@
 //! Transactions that read large values, whose results every replica must remember.
 
 use bytes::Bytes;
-use edgeward_node::{Answer, Operation};
+use edgeward_node::{Answer, Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_store::{Action, Body, Transaction, Write};
+use edgeward_store::limits::MAX_STEPS;
+use edgeward_store::{Action, Body, Rejection, RequestId, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
 const LEADER: NodeId = NodeId(0);
@@ -60,6 +61,34 @@ fn large_results_leave_memory_at_once_and_an_idle_partition_when_they_expire()
     cluster.inflict_for(Harm::PowerCut.on(LEADER), 5000);
     cluster.wait(RESULT_TTL_MS + 1000)?;
     assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 0);
+    cluster.finish()
+}
+
+#[test]
+fn small_results_whose_ids_all_have_one_time_are_forgotten_once_they_are_many()
+-> Result<(), Violation> {
+    let mut cluster = with_large_values(1)?;
+    let Operation::Write { id: first, .. } = cluster.draw_put(0) else {
+        unreachable!("it is a put")
+    };
+    // Each result is 12 bytes, and none comes from a get.
+    let actions = vec![Action::Max { key: "k01".into(), value: i64::MAX }; MAX_STEPS];
+    let body = Body::encode(&Write::Transaction(Transaction { conditions: vec![], actions }));
+    let body = body.expect("it is within the limits");
+    // The checker tells IDs apart by their numbers alone, and the cluster has drawn the low ones.
+    let write = |number: u128| Operation::Write {
+        id: RequestId::new(first.issued_ms(), (1 << 32) + number),
+        body: body.clone(),
+    };
+    for hundred in 0..20 {
+        (0..100).for_each(|it| cluster.start_asking(LEADER, 0, write(hundred * 100 + it)));
+        cluster.wait(200)?;
+    }
+    assert!(result_bytes(&mut cluster, 0)? > 4 * MIB);
+    cluster.wait(RESULT_TTL_MS)?;
+    assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 0);
+    let late = cluster.ask(LEADER, 0, write(1 << 20))?;
+    assert_eq!(late, Err(Failure::Rejected(Rejection::RequestIdExpired)));
     cluster.finish()
 }
 
