@@ -185,6 +185,7 @@ Tokens that had ended, and clients that could stop a node.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
 - [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
+- [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.
 
 ## Bugs: recovery
 

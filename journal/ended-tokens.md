@@ -27,6 +27,7 @@ founding catalog, which has no revocations. Without an agreed time, the only tim
 ## The tests
 
 `ended_tokens` in `crates/server/tests/frontend`, and `an_expired_token_stays_expired_when_its_zone_restarts_cut_off_with_slow_clocks` among the tests of processes.
+`a_removed_node_is_told_nothing_more_on_its_open_connection` covers certificates.
 
 ## The cost
 

@@ -25,7 +25,8 @@ headers did the same. Connections that bring over a thousand headers in a turn n
 
 ## The tests
 
-`hostile` among the tests of processes, whose nodes the kernel holds to 768 MiB. `a_slow_link_is_waited_for_but_not_a_stall_or_a_trickle` covers the deadline.
+`hostile` among the tests of processes, whose nodes the kernel holds to 768 MiB. `a_slow_link_is_waited_for_but_not_a_stall_or_a_trickle` covers the deadline, and
+`input_that_is_left_unread_counts_towards_closing_a_connection` what HTTP/2 buffers.
 
 ## The cost
 

@@ -9,6 +9,8 @@ pub(crate) struct CatalogSync {
     /// A disk that replaced another may be older than the cluster's catalog, even before any peer
     /// has said so.
     is_replacement: bool,
+    /// Whether a peer that serves has been heard. One that is starting too may be just as far behind.
+    has_witness: bool,
     /// The newest version that a peer has.
     newest_heard: Option<u64>,
     /// When a peer last showed a newer catalog, and when any peer last spoke.
@@ -25,6 +27,7 @@ impl CatalogSync {
     pub(crate) fn new(is_replacement: bool, now: Instant) -> Self {
         Self {
             is_replacement,
+            has_witness: false,
             newest_heard: None,
             newer_heard_at: now,
             heard_at: now,
@@ -54,6 +57,11 @@ impl CatalogSync {
         is_due
     }
 
+    /// A peer that serves has shown its version.
+    pub(crate) fn on_witness(&mut self) {
+        self.has_witness = true;
+    }
+
     pub(crate) fn on_adopted(&mut self) {
         self.is_new = true;
     }
@@ -71,7 +79,7 @@ impl CatalogSync {
 
     /// Called in each turn once the node has begun to serve.
     pub(crate) fn on_serving(&mut self, own: u64) {
-        self.has_caught_up |= !self.may_be_old(own);
+        self.has_caught_up |= !self.may_be_old(own) && (self.has_witness || !self.is_replacement);
     }
 
     /// Until then the node may vote, but turns clients away, since it could not tell a revoked token.
@@ -88,6 +96,17 @@ impl CatalogSync {
 mod tests {
     use super::*;
     use crate::time::ms;
+
+    #[test]
+    fn a_new_disk_does_not_take_the_word_of_a_peer_that_is_starting_too() {
+        let mut sync = CatalogSync::new(true, Instant(0));
+        sync.on_header(4, 4, ms(2), Instant(0));
+        sync.on_serving(4);
+        assert!(!sync.has_caught_up() && !sync.is_worth_waiting_for(4), "it may vote");
+        sync.on_witness();
+        sync.on_serving(4);
+        assert!(sync.has_caught_up());
+    }
 
     #[test]
     fn a_catalog_that_only_a_dead_node_had_holds_up_clients_but_not_votes() {

@@ -159,6 +159,9 @@ impl Cluster {
             return false;
         }
         self.founding.on_header(header);
+        if header.health != Health::Unwell {
+            self.catalog_sync.on_witness();
+        }
         if self.catalog_sync.on_header(theirs, own, view.peers().round_trip(from), clock.instant) {
             self.outputs.send(from, PeerMessage::CatalogWanted);
         }

@@ -294,3 +294,37 @@ fn handle(
         Ok(head.tie_to(response))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use edgeward_node::Catalog;
+    use edgeward_token::Signer;
+    use edgeward_topology::{NodeState, Topology, TopologyFile};
+    use http_body_util::Empty;
+
+    use super::*;
+    use crate::unauthenticated::Pool;
+
+    #[tokio::test]
+    async fn a_removed_node_is_told_nothing_more_on_its_open_connection() {
+        let file = TopologyFile::grid([1, 4, 1], |_, _| 0, |_| Default::default());
+        let (mut catalog, other) = (Catalog::founding(Topology::new(file).unwrap()), NodeId(3));
+        let (handle, port) = NodeHandle::new(NodeId(0), Arc::new(catalog.clone()));
+        let frontend = Frontend::new(handle.clone(), &Signer::generate().public_key(), 10);
+        let ((near, far), remote) = (tokio::io::duplex(1 << 16), ([127, 0, 0, 1], 1).into());
+        Pool::new(&handle).spawn(remote, |permit| frontend.for_node(other).serve(far, permit));
+        let dial = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(near));
+        let (mut sender, connection) = dial.await.unwrap();
+        tokio::spawn(connection);
+        for (state, status) in [(NodeState::Draining, 200), (NodeState::Removed, 401)] {
+            catalog.topology = catalog.topology.with_state(&[other], state).unwrap();
+            catalog.version += 1;
+            port.publish_catalog(&Arc::new(catalog.clone()));
+            let request = hyper::Request::get("http://node/v1/get-status");
+            let request = request.header("authorization", gate::NODE_AUTHORIZATION);
+            let response = sender.send_request(request.body(Empty::<Bytes>::new()).unwrap());
+            assert_eq!(response.await.unwrap().status(), status);
+        }
+    }
+}

@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use crate::stream::{self as batched, PATIENCE, get};
 use crate::support::{KEY, Server, error_of, frame, sign, token};
@@ -73,6 +74,41 @@ async fn a_small_request_is_served_however_many_have_stalled_their_uploads() {
         held.push(stall_uploads(&server, &server.token, 60).await);
     }
     let (status, body) = server.http("PUT", "/v1/kv/local/p/k", vec![b'x'; 3000]).await;
+    assert_eq!(status, 200, "{body}");
+}
+
+/// The node stops reading from a player who floods it, and HTTP/2 then buffers a window of each stream.
+#[tokio::test]
+async fn input_that_is_left_unread_counts_towards_closing_a_connection() {
+    let server = Server::start().await;
+    let flood = Bytes::from(frame(&[0x0a, 0].repeat(2000)));
+    let (window, mut held) = (Bytes::from(frame(&vec![0; 1 << 20])), Vec::new());
+    // That is a fifth more than the node has room for.
+    for player in 0..29 {
+        let (sender, token) = (server.connect().await, player_token(&format!("p{player}"), 1));
+        let mut streams = Vec::new();
+        for _ in 0..8 {
+            let (input, parts) = tokio::sync::mpsc::unbounded_channel();
+            let parts = UnboundedReceiverStream::new(parts);
+            let body = StreamBody::new(parts.map(|it: Bytes| Ok::<_, Infallible>(Frame::data(it))));
+            let request = hyper::Request::post("http://node/edgeward.v1.Data/Stream")
+                .header("content-type", "application/grpc")
+                .header("authorization", format!("Bearer {token}"));
+            let response = sender.clone().send_request(request.body(body).unwrap()).await;
+            streams.push((input, response.unwrap()));
+        }
+        for (input, _) in &streams {
+            [&flood, &window].into_iter().for_each(|part| _ = input.send(part.clone()));
+        }
+        held.push((sender, streams));
+    }
+    let closed = async {
+        while !held.iter().any(|(sender, _)| sender.is_closed()) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, closed).await.expect("the node holds all of it");
+    let (status, body) = server.http("PUT", "/v1/kv/local/p/k", vec![b'x'; 900_000]).await;
     assert_eq!(status, 200, "{body}");
 }
 
