@@ -12,7 +12,7 @@ use edgeward_api::{
 
 use crate::dispatch::{Observer, Pending, Tracer};
 use crate::tasks::Tasks;
-use crate::{Builder, ClusterClient, Footprint, Partition, Stats, Trace};
+use crate::{Builder, ClusterClient, Footprint, Partition, Stats, Trace, repeat};
 
 /// A longer timeout is cut to this, so that adding it to the time cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -57,9 +57,21 @@ impl Client {
 
     /// Starts any request, with the same IDs and retries as [`Partition`]'s methods but without a
     /// future. `done` is called exactly once, on one of the client's tasks or before this returns,
-    /// and must not block. Its `Ok` is never [`reply::Response::Error`]. An error's fate covers the
-    /// attempts of this call alone, even if the request has an ID already.
+    /// and must not block. Its `Ok` is never [`reply::Response::Error`].
     pub fn start(
+        &self,
+        mut request: call::Request,
+        timeout: Duration,
+        done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
+    ) {
+        let qualify = repeat::qualifier(&mut request);
+        self.start_call(request, timeout, false, |result| done(result.map_err(qualify)));
+    }
+
+    /// The same for a request whose ID is certain never to have been sent, so that a failure leaves
+    /// no earlier call in doubt.
+    #[doc(hidden)]
+    pub fn start_first(
         &self,
         request: call::Request,
         timeout: Duration,

@@ -17,7 +17,6 @@ use crate::{Client, Operation, Partition, Transaction};
 pub struct Issue {
     client: Client,
     request: IssuePartitionRequest,
-    given_id: Option<RequestId>,
     has_conditions: bool,
     timeout: Duration,
 }
@@ -52,13 +51,7 @@ impl Client {
             ..IssuePartitionRequest::default()
         };
         let has_conditions = !first.conditions.is_empty();
-        Issue {
-            client: self.clone(),
-            request,
-            given_id: None,
-            has_conditions,
-            timeout: self.timeout(),
-        }
+        Issue { client: self.clone(), request, has_conditions, timeout: self.timeout() }
     }
 }
 
@@ -71,8 +64,9 @@ impl Issue {
 
     /// Uses this ID instead of a fresh one, such as to repeat a call whose outcome is unknown. It
     /// needs [`Self::birth_zone`] too, since the same ID makes another partition in another zone.
-    pub fn request_id(self, id: RequestId) -> Self {
-        Self { given_id: Some(id), ..self }
+    pub fn request_id(mut self, id: RequestId) -> Self {
+        self.request.request_id = id.to_bytes();
+        self
     }
 
     /// The [`Client::zone`] of the client that first made the call. Record it with the request ID.
@@ -92,13 +86,13 @@ impl IntoFuture for Issue {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { client, mut request, given_id, has_conditions, timeout } = self;
+        let Self { client, mut request, has_conditions, timeout } = self;
         Box::pin(async move {
             if has_conditions {
                 return Err(Error::new(Reason::Malformed, "a new partition has no keys to test"));
             }
             if request.zone.is_empty() {
-                if given_id.is_some() {
+                if !request.request_id.is_empty() {
                     let message = "with a request ID, give the birth zone of its first attempt";
                     return Err(Error::new(Reason::Malformed, message));
                 }
@@ -106,7 +100,6 @@ impl IntoFuture for Issue {
             }
             let (keyspace, zone) = (request.keyspace.clone(), request.zone.clone());
             let call = Operation::new(&client, Request::IssuePartition(request));
-            let call = given_id.into_iter().fold(call, Operation::with_id);
             let name_zone = |mut error: Error| {
                 if error.fate() == Fate::Unknown {
                     error.message += &format!("; its birth zone is {zone}");

@@ -29,8 +29,6 @@ pub struct Operation<T> {
     request: Request,
     timeout: Duration,
     is_patient: bool,
-    /// The request ID, if the caller gave it.
-    given_id: Option<RequestId>,
     response: PhantomData<fn() -> T>,
 }
 
@@ -183,15 +181,8 @@ impl<T> Operation<T> {
             request,
             timeout: client.timeout(),
             is_patient: false,
-            given_id: None,
             response: PhantomData,
         }
-    }
-
-    /// Only for a write.
-    pub(crate) fn with_id(mut self, id: RequestId) -> Self {
-        *self.request.request_id_mut().expect("it is a write") = id.to_bytes();
-        Self { given_id: Some(id), ..self }
     }
 
     /// How long it may take, retries included.
@@ -208,8 +199,9 @@ impl<T> Operation<T> {
 impl Operation<WriteResponse> {
     /// Uses this ID instead of a fresh one, such as to repeat a write whose outcome is unknown. If
     /// this operation fails, its fate is unknown too, unless the write itself was rejected.
-    pub fn request_id(self, id: RequestId) -> Self {
-        self.with_id(id)
+    pub fn request_id(mut self, id: RequestId) -> Self {
+        *self.request.request_id_mut().expect("only writes give a WriteResponse") = id.to_bytes();
+        self
     }
 }
 
@@ -263,9 +255,9 @@ impl<T: TryFrom<reply::Response, Error = Error>> IntoFuture for Operation<T> {
     type Output = Result<T, Error>;
     type IntoFuture = Pending<T>;
 
-    fn into_future(self) -> Pending<T> {
+    fn into_future(mut self) -> Pending<T> {
         let (sender, result) = oneshot::channel();
-        let qualify = move |error| self.given_id.into_iter().fold(error, repeat::qualify);
+        let qualify = repeat::qualifier(&mut self.request);
         let done = move |result: Result<_, _>| drop(sender.send(result.map_err(qualify)));
         self.client.start_call(self.request, self.timeout, self.is_patient, done);
         Pending { result, _keep_running: self.client, response: PhantomData }

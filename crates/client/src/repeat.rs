@@ -1,9 +1,16 @@
 //! A write whose request ID came from the caller may be a repeat, whose first attempt has applied.
 
+use edgeward_api::call::Request;
 use edgeward_api::{Error, Fate, Reason, RequestId};
 
-/// What may be said of such a write, given the error of this call's own attempts.
-pub(crate) fn qualify(mut error: Error, id: RequestId) -> Error {
+/// Turns the error of this call's own attempts into what may be said of the request.
+pub(crate) fn qualifier(request: &mut Request) -> impl FnOnce(Error) -> Error + use<> {
+    let given = request.request_id_mut().filter(|id| !id.is_empty());
+    let given = given.and_then(|id| RequestId::parse(id).ok());
+    move |error| given.into_iter().fold(error, qualify)
+}
+
+fn qualify(mut error: Error, id: RequestId) -> Error {
     if error.fate() != Fate::Unknown && !holds_for_every_attempt(error.reason()) {
         error.message += "; an earlier call with this request ID may have applied";
         error.request_id = id.to_string();

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use edgeward_client::{Client, Issued, Reason, RequestId, Transaction};
+use edgeward_client::api::PutRequest;
+use edgeward_client::api::call::Request;
+use edgeward_client::{Client, Fate, Issued, Reason, RequestId, Transaction};
 
 use crate::clients::{run, shell};
 use crate::support::{PATIENCE, TestCluster};
@@ -79,7 +81,14 @@ async fn a_player_with_a_prefix_creates_nothing_and_gets_its_result_after_the_ma
     let cluster = TestCluster::running(1, &[]);
     let (server, ada) = (cluster.client().await, holder(&cluster, "ada", GRANTS[0]).await);
     let refused = ada.partition("local", "p/new").put("k", "v").await.unwrap_err();
-    assert_eq!(refused.reason(), Reason::NoSuchPartition);
+    assert_eq!((refused.reason(), refused.fate()), (Reason::NoSuchPartition, Fate::Refused));
+    // With an ID of the caller's own, that refusal says nothing of an earlier call.
+    let (keyspace, request_id) = ("local".into(), RequestId::generate().to_bytes());
+    let (partition, key) = ("p/new".into(), "k".into());
+    let put = PutRequest { keyspace, partition, request_id, key, ..PutRequest::default() };
+    let (done, result) = tokio::sync::oneshot::channel();
+    ada.start(Request::Put(put), PATIENCE, |result| drop(done.send(result)));
+    assert_eq!(result.await.unwrap().unwrap_err().fate(), Fate::Unknown);
 
     let (game, id) = (issue(&server, RequestId::generate()).await.partition, RequestId::generate());
     let play =
