@@ -145,6 +145,9 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [Restarts piled up unapplied writes](restarts-pile-up.md), until the node could not start.
 - [A member was never renewed once its node had had four newer disks](many-newer-disks.md)
 - [One busy partition kept a new disk from being filled](busy-snapshots.md)
+- [An old disk voted](old-disks.md), and an acknowledged write was lost: every start is now treated as one.
+- [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
+- [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
 
 ## Bugs: quorums
 

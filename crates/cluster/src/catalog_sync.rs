@@ -17,6 +17,8 @@ pub(crate) struct CatalogSync {
     newer_heard_at: Instant,
     heard_at: Instant,
     ask_at: Instant,
+    /// The same for nodes that the catalog lacks, which may be out of reach and must not hold up the others.
+    ask_stranger_at: Instant,
     /// Whether, since it began to serve, the node has had a catalog as new as any that it knew of.
     has_caught_up: bool,
     /// Whether the catalog has changed since the node last acted on that.
@@ -32,6 +34,7 @@ impl CatalogSync {
             newer_heard_at: now,
             heard_at: now,
             ask_at: now,
+            ask_stranger_at: now,
             has_caught_up: false,
             is_new: true,
         }
@@ -60,6 +63,15 @@ impl CatalogSync {
     /// A peer that serves has shown its version.
     pub(crate) fn on_witness(&mut self) {
         self.has_witness = true;
+    }
+
+    /// Returns whether to ask a node that is not in the catalog of version `own`.
+    pub(crate) fn on_stranger(&mut self, theirs: u64, own: u64, now: Instant) -> bool {
+        let is_due = theirs > own && now >= self.ask_stranger_at;
+        if is_due {
+            self.ask_stranger_at = now + timeouts::STALL;
+        }
+        is_due
     }
 
     pub(crate) fn on_adopted(&mut self) {

@@ -65,7 +65,8 @@ impl Cluster {
         let (incarnations, stopped_cleanly) =
             (past.incarnations().to_vec(), past.stopped_cleanly());
         let reached_ms = past.reached_ms();
-        let mut known = Knowledge::new(settings, me, found, catalog, past.into_watermarks(), now);
+        let mut known =
+            Knowledge::new(settings, (me, run_id), found, catalog, past.into_watermarks(), now);
         known.time_mut().on_reached(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
         Self {
@@ -146,6 +147,10 @@ impl Cluster {
         }
         self.log_incarnations(news);
         let is_current = self.known.peers_mut().on_header(header, route, clock.instant);
+        if is_current {
+            let is_near = self.view().is_near(from);
+            self.known.runs_mut().on_header(header, is_near, clock.instant, &mut self.outputs);
+        }
         if self.known.watermarks_mut().see(header) {
             self.log_watermarks();
         }
@@ -154,6 +159,10 @@ impl Cluster {
         // Left in the dark, a zone of removed nodes would go on serving replaced partitions.
         if theirs < own && view.topology().is_removed(from) {
             self.outputs.push(Output::TellRemoved(from));
+        }
+        if theirs > own && view.topology().node(from).is_none() {
+            self.on_stranger(header, messages);
+            return false;
         }
         if !is_current || matches!(view.phase(), Phase::Untrusted(_)) {
             return false;
@@ -182,6 +191,17 @@ impl Cluster {
                 if let Err(why) = self.rollback.on_watermark(from, position, unbroken_since, view) {
                     self.distrust(why);
                 }
+            }
+            PeerMessage::Runs { version, runs } => {
+                let others = runs.into_iter().filter(|(node, _)| *node != view.me().node);
+                let runs = others.map(|run| (run, view.is_near(run.0))).collect();
+                self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
+            }
+            PeerMessage::RunWanted { run_id, question } => {
+                self.outputs.send(from.node, PeerMessage::Run { run_id, question });
+            }
+            PeerMessage::Run { run_id, question } if run_id == self.run_id => {
+                self.known.runs_mut().on_answer(header, question, &mut self.outputs);
             }
             PeerMessage::TimeRequest(asked_at_us) => {
                 let reply = Box::new(self.known.time_mut().reply(asked_at_us, clock));
@@ -231,6 +251,7 @@ impl Cluster {
             self.outputs.log(LogRecord::Catalog(catalog.encode()));
             self.known.set_catalog(Arc::new(catalog));
             self.catalog_sync.on_adopted();
+            self.rollback.on_new_catalog(self.known.view(self.clock.instant));
             self.outputs.push(Output::Event(Event::CatalogChanged));
         }
     }
@@ -247,8 +268,13 @@ impl Cluster {
         is_new
     }
 
-    /// Carries on with the rollback check, and lets the node begin to serve once it may.
-    pub fn advance_start<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica>) {
+    /// Carries on with the rollback check, and lets the node begin to serve once it may. It may not while
+    /// the shard `awaits_reports` from its neighbours.
+    pub fn advance_start<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = &'a Replica>,
+        awaits_reports: bool,
+    ) {
         let now = self.clock.instant;
         for node in self.rollback.take_due_peers(self.known.view(now)) {
             self.monitor(node, Pace::Slow);
@@ -263,6 +289,7 @@ impl Cluster {
         let version = self.view().catalog().version;
         if *self.view().phase() == Phase::Checking
             && self.rollback.may_vote(self.known.position())
+            && !awaits_reports
             && is_admitted(self.view())
             && !self.known.time_mut().is_worth_waiting_for(now)
             && !self.catalog_sync.is_worth_waiting_for(version)
@@ -343,6 +370,7 @@ impl Cluster {
             catalog_version: view.catalog().version,
             incarnation_number: incarnations.latest(view.me().node).number,
             incarnations_checksum: incarnations.checksum(),
+            runs_taken: 0,
             load,
         }
     }
@@ -504,6 +532,20 @@ impl Cluster {
         }
         partners(&catalog.topology, me.node).for_each(|node| self.monitor(node, Pace::Slow));
         self.known.choose_gateways(self.clock.instant);
+    }
+
+    /// A node on an empty disk knows only its topology file, whose other nodes may all have been removed.
+    /// The sender has a certificate of this cluster, and a newer catalog that lists it.
+    fn on_stranger(&mut self, header: &Header, messages: &[PeerMessage]) {
+        for message in messages {
+            if let PeerMessage::Catalog(catalog) = message {
+                self.adopt_catalog(Catalog::clone(catalog));
+            }
+        }
+        let (theirs, own) = (header.catalog_version, self.view().catalog().version);
+        if self.catalog_sync.on_stranger(theirs, own, self.clock.instant) {
+            self.outputs.push(Output::AskStranger(header.from.node));
+        }
     }
 
     fn log_watermarks(&mut self) {

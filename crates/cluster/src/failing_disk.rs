@@ -56,5 +56,6 @@ fn needs_me(configuration: &Configuration, view: View) -> bool {
         (member != me && view.peers().is_confirmed(member))
             && !(load.has_damaged_replicas || load.has_failing_disk && member.node < me.node)
     };
-    configuration.groups().any(|group| group.contains(&me) && !is_majority(group, stays))
+    let mut mine = configuration.groups().filter(|group| group.contains(&me));
+    mine.any(|group| !is_majority(group, |it| stays(it) && view.votes_in(it, group)))
 }

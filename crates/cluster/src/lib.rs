@@ -11,6 +11,7 @@
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
+//! - `runs` knows which run of each peer is the present one, whose votes alone may be counted;
 //! - `peers` is the failure detector, and knows which disk each node has;
 //! - `timeouts` derives every timeout for liveness and failover;
 //! - `lifecycle` is the node's own phase and health, and `agreed_time` is the time of day.
@@ -30,6 +31,7 @@ mod peers;
 mod placement;
 mod report;
 mod rollback;
+mod runs;
 mod settings;
 mod time;
 pub mod timeouts;
@@ -41,7 +43,7 @@ pub use lifecycle::Room;
 pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
-pub use peers::{Detector, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
+pub use peers::{Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
     first_successor, founding_floors, is_lost, is_repair_urgent, place, registrars, regroup,
@@ -51,6 +53,7 @@ pub use report::{
     AtRisk, Event, MemoryUse, PeerStatus, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats,
     Status, Totals, Trace,
 };
+pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
 pub use time::{Instant, Now, TICK, ms};
 pub use view::View;

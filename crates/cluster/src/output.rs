@@ -19,10 +19,16 @@ pub enum Output {
     Probe(NodeId, Option<Relay>),
     /// Send the catalog to this peer, which has been removed and does not know it.
     TellRemoved(NodeId),
+    /// Ask this node for its catalog, although this node's own lacks it.
+    AskStranger(NodeId),
     /// Append a record to the write-ahead log.
     Log(LogRecord),
     /// Report an event.
     Event(Event),
+    /// This peer may have restarted, so the votes that it has cast so far must decide nothing more.
+    Restarted(NodeId),
+    /// This is the present run of this peer.
+    Run(NodeId, u32),
     /// The disk is old, for this reason. Nothing on it may be served or voted with any more.
     Distrust(String),
 }

@@ -149,10 +149,21 @@ pub struct AtRisk {
     /// that lost no member, the new members have a few seconds to fill before the partition counts.
     /// A damaged replica counts too, on its own node.
     pub short_of_replicas: u64,
+    /// Partitions in which it has yet to catch up since it started, and so counts as failed.
+    pub behind: u64,
+    /// The nodes of its zone that have not told it what they hold since it started.
+    pub awaited: Vec<NodeId>,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
     /// Replicas whose own state is damaged.
     pub damaged: u64,
+}
+
+impl AtRisk {
+    /// The partitions that are a member short, as their leader or that member itself knows.
+    pub fn short_or_behind(&self) -> u64 {
+        self.short_of_replicas + self.behind
+    }
 }
 
 impl Stats {

@@ -28,7 +28,7 @@ pub const ASK_AGAIN: Duration = DETECTION;
 pub const STALL: Duration = SLOW_HEARTBEAT;
 
 /// How long a node that starts waits for silent peers, and for an agreed time.
-pub(crate) const START: Duration = ms(1500);
+pub const START: Duration = ms(1500);
 /// How long such a node waits for a newer catalog, once the peers that have it are silent.
 pub(crate) const NEWER_CATALOG: Duration = ms(3500);
 

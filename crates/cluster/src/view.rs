@@ -11,6 +11,7 @@ use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
 use crate::peers::{Detector, Gateways, Peer, Relay};
 use crate::report::Phase;
+use crate::runs::Runs;
 use crate::settings::Settings;
 use crate::time::{Instant, Now};
 use crate::timeouts::STEP_ASIDE;
@@ -27,8 +28,7 @@ pub struct View<'a> {
 pub(crate) struct Knowledge {
     settings: Settings,
     me: Member,
-    site: SiteId,
-    zone: ZoneId,
+    home: (SiteId, ZoneId),
     /// How far this node's log has been synced.
     position: Position,
     /// What this node last told its peers.
@@ -39,6 +39,7 @@ pub(crate) struct Knowledge {
     peers: Detector,
     gateways: Gateways,
     watermarks: Watermarks,
+    runs: Runs,
 }
 
 impl<'a> View<'a> {
@@ -90,13 +91,13 @@ impl<'a> View<'a> {
     /// This node's site.
     #[inline]
     pub fn site(self) -> SiteId {
-        self.known.site
+        self.known.home.0
     }
 
     /// This node's zone.
     #[inline]
     pub fn zone(self) -> ZoneId {
-        self.known.zone
+        self.known.home.1
     }
 
     /// Where this node is in its life.
@@ -158,6 +159,12 @@ impl<'a> View<'a> {
         &self.known.peers
     }
 
+    /// The runs of this node and of its peers.
+    #[inline]
+    pub fn runs(self) -> &'a Runs {
+        &self.known.runs
+    }
+
     /// What a node, which may be this one, last said of its load.
     pub fn load(self, node: NodeId) -> Load {
         if node == self.me().node { self.known.load } else { self.peers().load(node) }
@@ -181,6 +188,26 @@ impl<'a> View<'a> {
     #[inline]
     pub fn is_up(self, member: Member) -> bool {
         self.reach(member) == Reach::Up
+    }
+
+    /// Whether the member is up, and would vote in this group. One that has restarted does not while too
+    /// many of the others have yet to report to it.
+    #[inline]
+    pub fn votes_in(self, member: Member, group: &[Member]) -> bool {
+        let awaited = self.load(member.node).awaited;
+        let is_awaited = |it: &&Member| {
+            **it != member && awaited.may_include(it.node) && self.reach(**it) != Reach::Gone
+        };
+        self.is_up(member)
+            && (awaited.is_empty()
+                || group.iter().filter(is_awaited).count() < group.len().max(2) / 2)
+    }
+
+    /// The same test for the members of a configuration.
+    pub fn voters(self, of: &Configuration) -> impl Fn(Member) -> bool + Copy {
+        move |member| {
+            of.groups().any(|group| group.contains(&member) && self.votes_in(member, group))
+        }
     }
 
     /// Whether the partitions that the member leads should look for another leader, because it is
@@ -260,7 +287,7 @@ impl<'a> View<'a> {
 impl Knowledge {
     pub(crate) fn new(
         settings: Settings,
-        me: Member,
+        (me, run_id): (Member, u32),
         position: Position,
         catalog: Catalog,
         watermarks: Watermarks,
@@ -269,8 +296,7 @@ impl Knowledge {
         let mut known = Self {
             settings,
             me,
-            site: SiteId::default(),
-            zone: ZoneId::default(),
+            home: Default::default(),
             position,
             load: Load::default(),
             catalog: Arc::new(catalog),
@@ -279,6 +305,7 @@ impl Knowledge {
             peers: Detector::new(me, now.instant),
             gateways: Gateways::default(),
             watermarks,
+            runs: Runs::new(run_id),
         };
         known.set_catalog(known.catalog.clone());
         known
@@ -297,7 +324,7 @@ impl Knowledge {
 
     pub(crate) fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         let me = catalog.topology.node(self.me.node).expect("a node is in its own topology");
-        (self.site, self.zone) = (me.site, me.zone);
+        self.home = (me.site, me.zone);
         self.peers.set_topology(&catalog.topology);
         self.catalog = catalog;
     }
@@ -342,6 +369,10 @@ impl Knowledge {
     pub(crate) fn choose_gateways(&mut self, now: Instant) {
         let (topology, mesh_limit) = (&self.catalog.topology, self.settings.mesh_limit);
         self.gateways = Gateways::choose(self.me.node, topology, mesh_limit, &mut self.peers, now);
+    }
+
+    pub(crate) fn runs_mut(&mut self) -> &mut Runs {
+        &mut self.runs
     }
 
     pub(crate) fn watermarks_mut(&mut self) -> &mut Watermarks {

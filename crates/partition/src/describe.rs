@@ -49,7 +49,7 @@ pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Result<Answer, 
 /// Whether every member is up, and each data member has all that the leader inherited.
 pub(crate) fn is_fully_replicated(core: &Core, view: View) -> bool {
     let (leader, configuration) = (core.leader(), core.leader().configuration());
-    configuration.members().iter().all(|member| view.is_up(*member))
+    configuration.members().iter().copied().all(view.voters(configuration))
         && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
 }
 

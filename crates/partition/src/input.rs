@@ -1,6 +1,6 @@
 //! Everything that can happen to a partition.
 
-use edgeward_paxos::{Ballot, Configuration, Intents, Member, Message, Snapshot};
+use edgeward_paxos::{Ballot, Configuration, Intents, Member, Message, Report, Snapshot};
 use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
 use edgeward_topology::NodeId;
 
@@ -22,6 +22,8 @@ pub enum Input<'a> {
     ChecksumWanted(NodeId, Stretch),
     /// A floor and intents that were found outside the protocol, as in the directory.
     Intents(&'a Intents),
+    /// What a neighbour held of it, after this node had started.
+    Report(Member, &'a Report),
     /// The directory has answered.
     Directory(DirectoryNews),
 

@@ -55,6 +55,7 @@ impl Member {
 
 /// The leadership of one node with one configuration. The fields are compared in order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Ballot {
     /// Raised only by the directory, when a name starts again with none of its past. Coming
     /// first, it makes the new generation's floor fence every ballot of the old.
@@ -63,19 +64,36 @@ pub struct Ballot {
     pub round: u32,
     /// Who campaigned in that election.
     pub candidate: Member,
+    /// The run of the candidate's process. An old disk may have forgotten that it used this round.
+    pub run: u32,
     /// Raised by a handoff.
     pub hop: u32,
+}
+
+/// The run shares a number with the hop, because backups hold ballots that were made without one.
+type Encoded = (u32, u32, Member, u64);
+
+impl From<Ballot> for Encoded {
+    fn from(Ballot { generation, round, candidate, run, hop }: Ballot) -> Self {
+        (generation, round, candidate, u64::from(run) << 32 | u64::from(hop))
+    }
+}
+
+impl From<Encoded> for Ballot {
+    fn from((generation, round, candidate, both): Encoded) -> Self {
+        Self { generation, round, candidate, run: (both >> 32) as u32, hop: both as u32 }
+    }
 }
 
 impl Ballot {
     /// The ballot of a generation's first floor.
     pub const fn origin(generation: u32) -> Self {
-        Self { generation, round: 0, candidate: Member::founding(NodeId(0)), hop: 0 }
+        Self { generation, round: 0, candidate: Member::founding(NodeId(0)), run: 0, hop: 0 }
     }
 
-    /// The ballot with which `candidate` outbids this one.
-    pub(crate) fn next_round(self, candidate: Member) -> Self {
-        Self { generation: self.generation, round: self.round + 1, candidate, hop: 0 }
+    /// The ballot with which that run of `candidate` outbids this one.
+    pub(crate) fn next_round(self, candidate: Member, run: u32) -> Self {
+        Self { generation: self.generation, round: self.round + 1, candidate, run, hop: 0 }
     }
 
     /// The ballot of the next handoff.

@@ -65,6 +65,11 @@ impl Configuration {
         self.data_members().contains(&member)
     }
 
+    /// Whether both hold data in one group.
+    pub(crate) fn are_data_mates(&self, one: Member, other: Member) -> bool {
+        self.data_groups().any(|group| group.contains(&one) && group.contains(&other))
+    }
+
     /// Whether the voters are a majority of every data group.
     pub fn is_replication_quorum(&self, voted: impl Fn(Member) -> bool) -> bool {
         self.data_groups().all(|group| is_majority(group, &voted))

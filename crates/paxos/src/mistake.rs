@@ -41,6 +41,24 @@ pub enum Mistake {
     /// A candidacy is withdrawn on the word of the floor's members, although it may have been elected
     /// on a later floor.
     WithdrawingOnFloorAlone,
+    /// A node that has started votes before its group has reported.
+    VotingUnreported,
+    /// A candidate counts a promise although the voter may have forgotten slots that nobody showed.
+    IgnoringDebts,
+    /// A vote goes on counting after its voter has restarted.
+    CountingEarlierRuns,
+    /// An acceptor reports only to the members of its present groups.
+    ForgettingFormerMates,
+    /// Any run of the transferee takes up a handoff.
+    HandingOffToAnyRun,
+    /// Two runs of a candidate may use one ballot.
+    ReusingBallots,
+    /// A promise counts in a group that its voter did not know of, and has not heard from.
+    CountingPartialPromises,
+    /// A node that has started says which intents it took part in by its own disk alone.
+    TrustingOwnPart,
+    /// A leader hands off although nobody else of its group would remember that it led.
+    HandingOffUnwitnessed,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
@@ -52,6 +70,19 @@ pub enum Mistake {
 }
 
 impl Mistake {
+    /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
+    pub const WITH_OLD_DISKS: [Self; 9] = [
+        Self::VotingUnreported,
+        Self::IgnoringDebts,
+        Self::CountingEarlierRuns,
+        Self::ForgettingFormerMates,
+        Self::HandingOffToAnyRun,
+        Self::ReusingBallots,
+        Self::CountingPartialPromises,
+        Self::TrustingOwnPart,
+        Self::HandingOffUnwitnessed,
+    ];
+
     /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.
     pub const OF_REPLICAS: [Self; 15] = [
         Self::NotExpanding,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Chosen, Intents, Member, Slot, Values};
+use crate::{Ballot, Chosen, FormerMates, Intents, Member, Slot, Values};
 
 /// One change to an acceptor. Replaying a partition's records in order rebuilds it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,11 @@ pub enum Record {
     Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
     /// All slots were dropped.
     Dropped,
+    /// A floor was about to drop the last groups that it shared with some members.
+    Parted(FormerMates),
+    /// Another member of its group had promised this, and taken its parts in these intents. The
+    /// acceptor may have done the same, and forgotten.
+    Reported { promised: Ballot, intents: Box<Intents> },
     /// This member, the acceptor itself, forgot the candidacies in which it never came to lead.
     GaveUp(Member),
 }

@@ -35,6 +35,11 @@ impl Voters {
         judged.as_ref().unwrap_or(intents).live().all(|live| self.have_quorum(live))
     }
 
+    pub(crate) fn remove(&mut self, member: Member) {
+        self.members.retain(|it| *it != member);
+        self.parts.retain(|(of, _)| *of != member);
+    }
+
     /// In order.
     pub(crate) fn members(&self) -> &[Member] {
         &self.members

@@ -168,11 +168,15 @@ impl Update {
         Self::put(Entry { floor, leader, created_ms: Some(now_ms) }, Some(test))
     }
 
-    /// Begins an issued name, led by `leader` from the start. The floor may be given to the members
+    /// Begins an issued name, led by that run of `leader` from the start. The floor may be given to the members
     /// only if this [`took_effect`].
-    pub fn issue(address: &Address, leader: Member, configuration: Configuration) -> Self {
+    pub fn issue(
+        address: &Address,
+        (leader, run): (Member, u32),
+        configuration: Configuration,
+    ) -> Self {
         assert!(configuration.holds_data(leader), "a leader must hold data");
-        let ballot = Ballot { round: 1, candidate: leader, ..Ballot::origin(0) };
+        let ballot = Ballot { round: 1, candidate: leader, run, ..Ballot::origin(0) };
         let descriptor = Descriptor::new(address).encode();
         let floor = Floor { ballot, configuration, leftovers: [].into(), descriptor };
         Self::put(Entry { floor, leader: leader.node, created_ms: None }, Some(Test::Absent))
@@ -326,7 +330,8 @@ fn published_rank(floor: Ballot) -> Ballot {
     floor.max(Ballot::origin(floor.generation).next_hop())
 }
 
-fn is_issued_generation(floor: &Floor) -> bool {
+/// Whether it is of an issued name that has neither finished nor been restored.
+pub fn is_issued_generation(floor: &Floor) -> bool {
     floor.ballot.generation == 0 && Descriptor::of(floor).issued_name().is_some()
 }
 
@@ -335,7 +340,7 @@ fn is_below(ballot: Ballot) -> Test {
     Test::Value(Compare::Less, sortable(ballot).into())
 }
 
-fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> Vec<u8> {
+fn sortable(Ballot { generation, round, candidate, hop, .. }: Ballot) -> Vec<u8> {
     let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
     bytes.extend(candidate.node.0.to_be_bytes());
     bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());

@@ -305,7 +305,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         (
             "partitions_short_of_replicas",
             "Led here, a member missing",
-            stats.at_risk.short_of_replicas,
+            stats.at_risk.short_or_behind(),
         ),
         (
             "partitions_exposed",

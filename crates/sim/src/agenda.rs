@@ -17,7 +17,7 @@ pub(crate) const SECOND: Micros = 1000 * MS;
 pub(crate) enum Event {
     Boot(NodeId),
     Flush(NodeId),
-    Arrive(Packet),
+    Arrive(Box<Packet>),
     /// The disk gets to the batch, or to the oldest save, of the process with this number.
     Append(NodeId, u32),
     Save(NodeId, u32),

@@ -140,7 +140,7 @@ impl Cluster {
         match event {
             Event::Boot(node) => self.boot(node),
             Event::Flush(node) => self.flush_if_due(node),
-            Event::Arrive(packet) => self.arrive(packet),
+            Event::Arrive(packet) => self.arrive(*packet),
             Event::Append(node, run_id) => self.append(node, run_id),
             Event::Save(node, run_id) => self.save(node, run_id),
             Event::PageRead(node, run_id) => self.read_page(node, run_id),

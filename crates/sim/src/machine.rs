@@ -35,6 +35,8 @@ pub(crate) struct Machine {
     skew_ms: u64,
     /// The last record of an append during which its process died.
     interrupted: Option<Lsn>,
+    /// Whether an operator has vouched for its disk, which holds for one start.
+    pub(crate) is_adopted: bool,
 }
 
 pub(crate) struct Process {
@@ -101,7 +103,15 @@ impl Machine {
         let drive = Drive::new(dice.any());
         drive.found(topology.cluster_id(), node.0).expect("the drive is new");
         let (member, skew_ms) = (Member::founding(node), dice.within(0..=plan.skew_ms));
-        Self { drive, process: None, member, runs: 0, skew_ms, interrupted: None }
+        Self {
+            drive,
+            process: None,
+            member,
+            runs: 0,
+            skew_ms,
+            interrupted: None,
+            is_adopted: false,
+        }
     }
 }
 
@@ -114,7 +124,7 @@ impl Cluster {
         let fresh = self.dice.within(1..=u32::MAX.into()) as u32;
         let disk = self.machines[id.index()].drive.open(self.topology.cluster_id(), id.0, fresh);
         match disk {
-            Ok(disk) => self.start_process(id, disk),
+            Ok(disk) => self.start_process(id, disk, fresh),
             Err(error) => self.handle_disk_error(id, &error),
         }
     }
@@ -242,8 +252,8 @@ impl Cluster {
         self.input(id, Input::PageReadResult(done))
     }
 
-    fn start_process(&mut self, id: NodeId, disk: Disk) -> Result<(), Violation> {
-        let Disk { log, mut saver, recovered } = disk;
+    fn start_process(&mut self, id: NodeId, disk: Disk, fresh: u32) -> Result<(), Violation> {
+        let Disk { log, mut saver, mut recovered } = disk;
         let member = Member { node: id, incarnation: Incarnation(recovered.label.incarnation) };
         say!(self, "{id} starts as {member}, at record {}", recovered.last.0);
         let machine = &mut self.machines[id.index()];
@@ -252,6 +262,8 @@ impl Cluster {
             self.tally.note(if is_kept { Rare::UnheardAppend } else { Rare::TornAppend });
         }
         (machine.member, machine.runs) = (member, machine.runs + 1);
+        recovered.is_latest =
+            std::mem::take(&mut machine.is_adopted) || member.incarnation.0 == fresh;
         self.checks.durability.reopened(member, recovered.last)?;
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
@@ -411,7 +423,7 @@ impl Cluster {
                 let adopted = process.log.adopt_files();
                 say!(self, "{id} serves");
                 let member = self.machines[id.index()].member;
-                self.checks.disks.serves(member)?;
+                self.checks.disks.serves(member)?.into_iter().for_each(|it| self.tally.note(it));
                 self.checks.names.serves(member, self.agenda.now());
                 adopted.or_else(|error| self.handle_disk_error(id, &error))
             }

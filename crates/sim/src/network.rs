@@ -38,7 +38,7 @@ impl Cluster {
         let mut delay = self.one_way(from, to) + self.dice.within(0..=weather.jitter);
         match blow {
             Some(Blow::Repeat(ms)) => {
-                self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone()));
+                self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone().into()));
             }
             Some(Blow::Hold) => {
                 self.nemesis.held.push(packet);
@@ -49,13 +49,13 @@ impl Cluster {
         }
         if self.dice.per_mille(weather.doubled) {
             let later = self.dice.scale(100..=3 * SECOND);
-            self.agenda.after(delay + later, Event::Arrive(packet.clone()));
+            self.agenda.after(delay + later, Event::Arrive(packet.clone().into()));
         }
         if self.dice.per_mille(weather.late) {
             delay += self.dice.scale(10 * MS..=3 * SECOND);
         }
         delay += self.faults.lag(from, to, &mut self.dice);
-        self.agenda.after(delay, Event::Arrive(packet));
+        self.agenda.after(delay, Event::Arrive(packet.into()));
         Ok(())
     }
 

@@ -54,6 +54,7 @@ rare! {
     OldCopyCaught: "a restored folder was found to be old",
     DoubtedCopyGivenUp: "a restored folder that no peer could show to be old was given up",
     RollbackCaught: "a rolled-back disk was found to be old",
+    RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
     LeftGracefully: "a node left gracefully",
     AmbushedSnapshot: "a fault struck as a snapshot was sent",
     AmbushedDeclaration: "a fault struck during a declaration",

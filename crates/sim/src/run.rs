@@ -69,8 +69,8 @@ impl Cluster {
         }
         self.run_with_faults()?;
         let used_up = match self.dice.index(4) {
-            0 => self.inflict_lasting_faults(true),
-            1 => self.inflict_lasting_faults(false),
+            0 => self.inflict_lasting_faults(true)?,
+            1 => self.inflict_lasting_faults(false)?,
             _ => None,
         };
         // Requests would wake partitions that ought to mend themselves unasked.

@@ -1,6 +1,6 @@
 //! The steps of which stories are made, whether a seed tells them or a test.
 
-use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Operation, Settings};
+use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Node, Operation, Settings};
 use edgeward_paxos::Replica;
 use edgeward_storage::Summary;
 use edgeward_store::{Finding, Found, Read, Write};
@@ -42,6 +42,14 @@ impl Cluster {
     /// Lets time pass until the very moment that something has happened, which must be before long.
     pub fn wait_until(&mut self, has_happened: impl Fn(&Self) -> bool) -> Result<(), Violation> {
         self.demand(COMMIT_WITHIN, has_happened, "what the story waits for did not happen")
+    }
+
+    /// Lets time pass until the very moment at which no node counts as failed for having restarted.
+    /// Every node must be running, or about to start.
+    pub fn await_catching_up(&mut self) -> Result<(), Violation> {
+        let has_caught_up = |it: &Self, node| it.node(node).is_some_and(Node::has_caught_up);
+        let all_have = |it: &Self| it.all().iter().all(|node| has_caught_up(it, node));
+        self.demand(COMMIT_WITHIN, all_have, "a node that had restarted never caught up")
     }
 
     /// The running node that leads the highest ballot of a partition.

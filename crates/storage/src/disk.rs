@@ -26,6 +26,9 @@ pub struct Recovered {
     /// False if the files may be a copy or a restored backup. It stays false, across restarts,
     /// until [`Log::adopt_files`] is called.
     pub files_are_original: bool,
+    /// Whether it is known not to be an old disk. Nothing on a disk can show that, so this is false
+    /// unless the caller sets it, having just made the disk or been given an operator's word.
+    pub is_latest: bool,
     /// The saved state.
     pub reader: Arc<dyn Reader>,
     /// Every record after the last checkpoint.
@@ -91,6 +94,7 @@ impl Verified {
         let recovered = Recovered {
             label,
             files_are_original,
+            is_latest: false,
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),
             last: scan.last,

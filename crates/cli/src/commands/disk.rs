@@ -25,12 +25,13 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Declare that a stopped node's copied or moved disk is the latest that it ever had
+    /// Declare that a stopped node's disk is the latest that it ever had
     ///
-    /// A copy does not vote if its node had not stopped cleanly, or if a peer has crashed since. It is
-    /// set aside and refilled when the other nodes can do without it, and until then it waits. This
-    /// ends the wait. Use it only if the node never ran after the files were copied, as with a `chown`
-    /// or a move. On a backup, it can LOSE ACKNOWLEDGED WRITES.
+    /// Any disk may be an old one, so after a start a node votes in a group only once the group's other
+    /// members have answered it. And a copy does not vote if its node had not stopped cleanly, or if a
+    /// peer has crashed since. This ends both waits, for the next start, which must come within an hour.
+    /// Use it only if you know that the disk was not put back to an earlier state. On a backup or a
+    /// snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Adopt {
         #[command(flatten)]
         data: Data,
@@ -83,7 +84,7 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
 
 fn adopt(data: &Path) -> anyhow::Result<()> {
     folder::adopt(data)?;
-    announce!("The files in {} now count as the originals. Start the node.", data.display());
+    announce!("The files in {} now count as the latest. Start the node.", data.display());
     Ok(())
 }
 

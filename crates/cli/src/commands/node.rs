@@ -26,7 +26,7 @@ pub(crate) struct Args {
     /// Serve /metrics, /livez and /readyz here too, in plain HTTP
     #[arg(long, env = "EDGEWARD_METRICS_ADDRESS", value_name = "HOST:PORT")]
     metrics_address: Option<String>,
-    /// Never serve after a restart until every peer has vouched for the disk
+    /// After a restart, serve no group until every peer has answered, and not only that group's members
     #[arg(long, env = "EDGEWARD_STRICT")]
     strict: bool,
     /// Log one JSON object per line

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use edgeward_link::{End, NodeFaults, Rules};
 use edgeward_topology::NodeId;
 
+use crate::clients::{run, shell};
 use crate::load::Load;
 use crate::support::{BINARY, ROUND_TRIP_MS, TestCluster, until};
 
@@ -118,6 +119,53 @@ async fn an_old_disk_is_set_aside_and_refilled() {
     cluster.start(LEADER).unwrap();
     cluster.until_metric(LEADER, "disks_set_aside_total", |disks| disks == 1.0);
     check_is_refilled(&cluster, load).await;
+}
+
+/// The label is left alone, as by a restored volume, so the disk cannot tell that it is old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_old_volume_waits_for_the_peer_that_saw_more_and_says_so() {
+    let (old, behind, cluster) = (NodeId(1), NodeId(2), TestCluster::running(1, &[]));
+    let (disk, backup) = (cluster.data_folder(old).join("disk"), cluster.folder().join("backup"));
+    run(&cluster, 0, "edgeward put local/ada gold 100");
+    until("all to be well", || shell(&cluster, "edgeward status --check").status.success());
+    cluster.kill(behind).unwrap();
+    cluster.pause(old).unwrap();
+    copy(&disk, &backup);
+    cluster.resume(old).unwrap();
+    run(&cluster, 0, "edgeward put local/ada gold 200");
+    cluster.pause(LEADER).unwrap();
+    cluster.kill(old).unwrap();
+    let (disk, backup) = (disk.display(), backup.display());
+    let others = "-mindepth 1 -maxdepth 1 ! -name label ! -name origin";
+    run(&cluster, 0, &format!("find {disk} {others} -exec rm -r {{}} +"));
+    run(&cluster, 0, &format!("find {backup} {others} -exec cp -r {{}} {disk} \\;"));
+    cluster.start_all().unwrap();
+
+    let address = &cluster.topology().node(behind).unwrap().client_address;
+    let ask =
+        |command: &str| shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {command}"));
+    until("the status to say why", || {
+        String::from_utf8_lossy(&ask("status").stdout)
+            .contains("n1, n2: restarted, and waiting for n0")
+    });
+    assert!(!ask("get local/ada gold --timeout 3s").status.success());
+    cluster.resume(LEADER).unwrap();
+    until("a read", || ask("get local/ada gold").status.success());
+    assert_eq!(String::from_utf8_lossy(&ask("get local/ada gold").stdout).trim(), "200");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
+    let (cluster, load) = loaded(&[]).await;
+    cluster.kill(NodeId(2)).unwrap();
+    cluster.kill(LEADER).unwrap();
+    let mut adopt = Command::new(BINARY);
+    adopt.args(["disk", "adopt", "--data"]).arg(cluster.data_folder(LEADER));
+    assert!(adopt.output().unwrap().status.success());
+    cluster.start(LEADER).unwrap();
+    load.advance(20);
+    load.finish().await;
+    assert!(!cluster.data_folder(LEADER).join("adopted").exists(), "it holds for one start");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -119,6 +119,23 @@ async fn everything_is_found_once_all_founders_are_gone() {
     history.check(&newcomer).await;
 }
 
+#[test]
+fn a_wiped_node_is_refilled_although_every_other_node_in_its_file_was_removed() {
+    let cluster = founded([1, 6, 1], |node| node < 3);
+    run(&cluster, 0, "edgeward put local/ada gold 100");
+    grow(&cluster, |node| node < 4, &[3]);
+    let its_file = fs::read(cluster.topology_path()).unwrap();
+    grow(&cluster, |_| true, &[4, 5]);
+    check(
+        &cluster,
+        &[("cluster drain n0 n1 n2", 0, "Drained."), ("cluster remove n0 n1 n2", 0, "n0, n1, n2")],
+    );
+    destroy(&cluster, 0..4);
+    fs::write(cluster.topology_path(), its_file).unwrap();
+    start(&cluster, [3]);
+    cluster.until_metric(NodeId(3), "partitions_held", |held| held >= 6.0);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_zone_can_go_once_another_keeps_the_promise() {
     let cluster = founded([4, 3, 1], |node| node < 9);

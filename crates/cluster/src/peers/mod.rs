@@ -23,6 +23,7 @@ mod third_zones;
 pub use detector::{Detector, PeerChange};
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;
+pub use incarnations::Incarnations;
 pub(crate) use link::Probe;
 pub use own_pauses::OwnPauses;
 pub use path::Route;

@@ -3,4 +3,5 @@
 mod detector;
 mod life;
 mod rollback;
+mod runs;
 mod script;

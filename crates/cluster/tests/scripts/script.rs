@@ -127,7 +127,7 @@ impl Script {
         messages: [PeerMessage; N],
     ) -> bool {
         let may_read =
-            self.cluster.on_frame(&header, &messages, self.routes[header.from.node.index()]);
+            self.cluster.on_frame(&header, &messages, self.routes[header.from.node.index() % 12]);
         if may_read {
             messages.into_iter().for_each(|message| self.cluster.on_message(&header, message));
         }
@@ -153,7 +153,7 @@ impl Script {
 
     pub(crate) fn turn(&mut self) {
         let cluster = &mut self.cluster;
-        cluster.advance_start(std::iter::empty());
+        cluster.advance_start(std::iter::empty(), false);
         cluster.begin_turn();
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
@@ -168,7 +168,9 @@ impl Script {
                 }
                 Output::Log(record) => self.logged.push(record),
                 Output::Probe(to, relay) => self.probes.push((to.0, relay)),
+                Output::AskStranger(to) => self.sent.push((to.0, PeerMessage::CatalogWanted)),
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
+                Output::Restarted(_) | Output::Run(..) => {}
             }
         }
         cluster.check_invariants();

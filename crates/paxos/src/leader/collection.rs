@@ -43,6 +43,11 @@ impl Leader {
         members.iter().chain(leftovers).copied()
     }
 
+    /// Whether its floor no longer depends on any vote.
+    pub(super) fn has_raised_floor(&self) -> bool {
+        matches!(self.collection, Collection::Raising(_) | Collection::Raised(_))
+    }
+
     pub(crate) fn stop_collecting(&mut self) {
         if self.collection == Collection::Replicating {
             self.collection = Collection::Off;

@@ -4,6 +4,7 @@ mod collection;
 mod handoff;
 mod reads;
 mod replication;
+mod restarts;
 mod stall;
 
 use std::collections::VecDeque;
@@ -13,6 +14,7 @@ use edgeward_prefetch::{self as prefetch, Step};
 pub(crate) use handoff::inherit;
 use stall::Stall;
 
+use crate::neighbours::Epoch;
 use crate::outbox::Port;
 use crate::{Acceptor, Ballot, Chosen, Configuration, Member, ReadRound, Slot, Value, Values};
 
@@ -68,6 +70,8 @@ pub struct Leader {
     /// The last hop declared, or that of the leader's own ballot.
     hop: u32,
     declaration: Option<Box<handoff::Declaration>>,
+    /// When it last looked for members that have restarted since they voted.
+    epoch: Epoch,
 }
 
 /// How far one node has come in this ballot.
@@ -179,6 +183,7 @@ impl Leader {
             collection: collection::Collection::Replicating,
             hop: ballot.hop,
             declaration: None,
+            epoch: port.neighbours().epoch(),
         };
         // Sent even if there is nothing to propose: it introduces the ballot.
         leader.send_unsent(acceptor, port);

@@ -6,6 +6,7 @@
 mod cohorts;
 mod harness;
 mod models;
+mod old_disks;
 mod quorums;
 mod repeats;
 mod stories;

@@ -331,6 +331,75 @@ fn a_candidacy_is_not_withdrawn_on_the_word_of_an_old_floor() {
     a_candidacy_is_elected_on_a_later_floor().catch(Mistake::WithdrawingOnFloorAlone);
 }
 
+/// n2's disk goes back at any moment, to before a write that only n1 may have, while n3 campaigns.
+fn a_disk_goes_back() -> Scenario {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n back-up n2",
+        moves: "propose n1 x; roll-back n2; consult n2 n1; consult n2 n3; campaign n3 n1,n2,n3; \
+                propose n3 y; read n1",
+        repeats: false,
+        lost: &["collect", "refused", "n1>n3 confirm", "n3>n1 accept"],
+        outcomes: vec![
+            ("both commit despite the old disk", |it| {
+                it.committed("x") && it.committed("y") && it.world.node(member(2)).is_old()
+            }),
+            ("the candidate wins without the write", |it| it.committed("y") && !it.committed("x")),
+        ],
+    }
+}
+
+#[test]
+fn an_old_disk_races_a_write_and_an_election() {
+    a_disk_goes_back().explore();
+    a_disk_goes_back().catch(Mistake::VotingUnreported);
+    a_disk_goes_back().catch(Mistake::IgnoringDebts);
+}
+
+/// The candidate n4 is outside the group, so n2's forgotten promise may still be on its way when n2
+/// has heard from the others.
+fn a_promise_is_forgotten() -> Scenario {
+    Scenario {
+        opening: "found 4 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n back-up n2 \n \
+                  campaign n4 n2,n3,n4 n1 \n lose n4>n1",
+        moves: "roll-back n2; consult n2 n1; consult n2 n3; consult n2 n4; propose n1 x; \
+                propose n4 y; resend n4",
+        repeats: false,
+        lost: &["collect", "refused", "n4>n1", "n1>n3", "n4>n2 accept"],
+        outcomes: vec![
+            ("the old leader commits", |it| it.committed("x")),
+            ("the candidate commits", |it| it.committed("y")),
+        ],
+    }
+}
+
+#[test]
+fn a_forgotten_promise_races_its_voters_next_run() {
+    a_promise_is_forgotten().explore();
+    a_promise_is_forgotten().catch(Mistake::CountingEarlierRuns);
+}
+
+/// The transferee n2 forgets that it led. Its word that it never did would withdraw its intent.
+fn a_transferee_forgets() -> Scenario {
+    Scenario {
+        opening: "found 5 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n \
+                  declare n1 n2 n2,n4,n5 \n run -handoff \n resend n1 \n back-up n2",
+        moves: "propose n2 x; roll-back n2; consult n2 n1; consult n2 n3; consult n2 n4; \
+                consult n2 n5; campaign n3 n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n2>n5", "n3>n1", "n3>n5", "n3>* accept"],
+        outcomes: vec![
+            ("the candidate wins after the write", |it| it.committed("x") && it.has_led("2.n3.0")),
+            ("the candidate wins alone", |it| it.has_led("2.n3.0") && !it.has_led("1.n1.1")),
+        ],
+    }
+}
+
+#[test]
+fn a_transferee_on_an_old_disk_races_the_withdrawal_of_its_intent() {
+    a_transferee_forgets().explore();
+    a_transferee_forgets().catch(Mistake::TrustingOwnPart);
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
@@ -419,7 +488,11 @@ impl Model for Exploration {
             let has_twin = (0..index).any(|it| self.moves[it] == self.moves[index] && !is_made(it));
             let is_possible = state.world.node(*at).leader().is_some()
                 || matches!(action, Action::Campaign(..) | Action::Crash | Action::Resend)
-                || matches!(action, Action::LeadFirst | Action::Ask(_));
+                || matches!(
+                    action,
+                    Action::LeadFirst | Action::Ask(_) | Action::BackUp | Action::RollBack
+                )
+                || matches!(action, Action::Consult(_)) && !state.world.node(*at).has_caught_up();
             if !is_made(index) && !has_twin && is_possible {
                 steps.push(Step::Move(index));
             }

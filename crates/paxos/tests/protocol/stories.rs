@@ -8,6 +8,8 @@
 //! | `read`, `resend`, `remind`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
 //! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
 //! | `ask n1 n3` | n1 learns n3's intents, as from a pre-vote |
+//! | `old-disks`, `back-up n1`, `roll-back n1` | from now on a disk may go back; one is copied, and put back |
+//! | `consult n1 n2`, `ask-for-slots n1 n2` | n1 takes a report from n2; it tells the leader n2 of its debts |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
@@ -41,6 +43,7 @@ pub(crate) struct Story {
     held: Vec<Packet>,
     delivered: Vec<Packet>,
     output: String,
+    may_fail: bool,
 }
 
 impl Story {
@@ -52,7 +55,8 @@ impl Story {
         };
         let world = World::new(count.parse().unwrap(), configuration(place), mistake);
         let (network, held, delivered, output) = Default::default();
-        let mut story = Self { world, network, held, delivered, output };
+        let mut story =
+            Self { world, network, held, delivered, output, may_fail: mistake.is_some() };
         story.output = story.play(rest);
         story
     }
@@ -90,6 +94,10 @@ impl Story {
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
             ("crash", []) => Action::Crash,
+            ("back-up", []) => Action::BackUp,
+            ("roll-back", []) => Action::RollBack,
+            ("consult", [other]) => Action::Consult(members(other)[0]),
+            ("ask-for-slots", [leader]) => Action::AskForSlots(members(leader)[0]),
             ("sync", []) => Action::Sync(usize::MAX),
             _ => panic!("unknown command `{line}`"),
         };
@@ -99,6 +107,9 @@ impl Story {
     fn play(&mut self, script: &str) -> String {
         for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {
             self.command(line);
+            if self.may_fail && self.world.ledger.violation.is_some() {
+                break;
+            }
             assert_eq!(self.world.ledger.violation, None, "after `{line}`:\n{}", self.output);
         }
         match std::mem::take(&mut self.output) {
@@ -143,6 +154,7 @@ impl Story {
                 self.network.iter().for_each(|it| writeln!(self.output, "sent: {it:?}").unwrap());
             }
             "show" => members(rest).into_iter().for_each(|node| self.show(node)),
+            "old-disks" => self.world.allow_old_disks(),
             "slow-disk" => self.world.set_slow_disk(members(rest)[0], true),
             _ => {
                 let (at, action) = self.parse(line);

@@ -26,6 +26,8 @@ struct Search {
     recreates: bool,
     /// How candidates first ask.
     form: Form,
+    /// Whether up to f_d disks at a time go back to an earlier state.
+    has_old_disks: bool,
 }
 
 const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Search {
@@ -36,6 +38,7 @@ const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Sea
         seeds,
         recreates: false,
         form: Form::Single,
+        has_old_disks: false,
     }
 }
 
@@ -44,6 +47,14 @@ const SMALL: [Search; 3] = [
     search(3, (0, 0), 150, 10_000),
     search(6, (1, 0), 150, 30_000),
     search(4, (0, 1), 150, 20_000),
+];
+
+const WITH_OLD_DISKS: [Search; 5] = [
+    search(4, (1, 0), 200, 5000),
+    search(6, (1, 0), 200, 5000),
+    search(10, (1, 1), 300, 500),
+    search(6, (2, 0), 300, 1000),
+    search(8, (2, 0), 300, 500),
 ];
 
 const LARGE: [Search; 6] = [
@@ -60,6 +71,15 @@ fn small_clusters_stay_safe_and_recover() {
     let probes = SMALL.map(check);
     let reached: BTreeSet<_> = probes.iter().flatten().collect();
     assert_eq!(reached.len(), 10, "some rare state was never reached: only {reached:?}");
+}
+
+/// Every restart is followed by reports, and those are as late as anything else.
+#[test]
+fn old_disks_do_no_harm() {
+    for search in WITH_OLD_DISKS {
+        check(Search { has_old_disks: true, ..search });
+    }
+    check(Search { has_old_disks: true, form: Form::Cohort, ..search(4, (1, 0), 200, 1000) });
 }
 
 #[test]
@@ -172,6 +192,9 @@ enum Urge {
     Ask,
     Cut,
     Rare,
+    BackUp,
+    RollBack,
+    Report,
 }
 
 struct Walk {
@@ -217,7 +240,11 @@ impl Walk {
         let mut world = World::new(search.nodes, places[0].clone(), mistake);
         let slow_disks = *[0.0, 0.5, 1.0].choose(&mut random).unwrap();
         all.iter().for_each(|node| world.set_slow_disk(*node, random.random_bool(slow_disks)));
-        let mix = Mix::draw(&mut random);
+        let mut mix = Mix::draw(&mut random);
+        if search.has_old_disks {
+            world.allow_old_disks();
+            mix.weights.extend([(Urge::BackUp, 1), (Urge::RollBack, 2), (Urge::Report, 6)]);
+        }
         let (network, cut_links, trace, probes) = Default::default();
         Self { search, random, mix, world, places, now: 0, network, cut_links, trace, probes }
     }
@@ -244,6 +271,10 @@ impl Walk {
             self.step(*node, Action::Resend)?;
         }
         self.drain()?;
+        for node in all.iter().filter(|_| self.search.has_old_disks).collect::<Vec<_>>() {
+            all.iter().try_for_each(|other| self.step(*node, Action::Consult(*other)))?;
+        }
+        self.drain()?;
         let (leader, place) = self.pick_place();
         all.iter().try_for_each(|other| self.step(leader, Action::Ask(*other)))?;
         self.step(
@@ -265,6 +296,7 @@ impl Walk {
         assert!(!leading.is_waiting(acceptor), "it never settles");
         for other in all {
             self.step(other, Action::Ask(leader))?;
+            assert!(self.world.node(other).has_caught_up(), "{other} never catches up");
             let holds_data = !self.world.node(other).acceptor().unwrap().log().is_empty();
             assert_eq!(holds_data, place.holds_data(other), "{other} holds data, or lacks it");
         }
@@ -300,6 +332,13 @@ impl Walk {
                 self.cut(either);
                 return Ok(());
             }
+            Urge::BackUp => (either, Action::BackUp),
+            Urge::RollBack => {
+                let others = self.world.nodes().filter(|it| it.is_old() && it.me != either).count();
+                let is_within = others < self.search.tolerance.f_d.into();
+                (either, if is_within { Action::RollBack } else { Action::BackUp })
+            }
+            Urge::Report => return self.pass_reports(leader),
             Urge::Rare => match self.random.random_range(0..8) {
                 0 | 1 if self.search.recreates => (transferee, Action::Recreate(place)),
                 2 => (either, Action::Resign),
@@ -307,6 +346,22 @@ impl Walk {
             },
         };
         self.step(at, action)
+    }
+
+    /// Brings some node that has started nearer to having caught up.
+    fn pass_reports(&mut self, leader: Member) -> Result<(), Violation> {
+        let behind = self.world.nodes().filter(|it| !it.has_caught_up()).map(|it| it.me);
+        let Some(&at) = behind.collect::<Vec<_>>().choose(&mut self.random) else { return Ok(()) };
+        for other in (1..=self.search.nodes).map(member) {
+            match self.random.random_range(0..8) {
+                _ if self.cut_links.contains(&(other, at)) => {}
+                0 => {}
+                1 => self.step(other, Action::Tell(at))?,
+                2 => self.step(at, Action::Hear(other))?,
+                _ => self.step(at, Action::Consult(other))?,
+            }
+        }
+        self.step(at, Action::AskForSlots(leader))
     }
 
     /// Cuts some of one node's links, or some of everybody's.

@@ -399,7 +399,9 @@ fn configuration(first: u16) -> Configuration {
 
 fn update(put: Put) -> Update {
     match put {
-        Put::Issue(creator) => Update::issue(&ADDRESS, member(creator), configuration(creator)),
+        Put::Issue(creator) => {
+            Update::issue(&ADDRESS, (member(creator), 0), configuration(creator))
+        }
         Put::Publish => Update::publish(Place::Moved.floor(), NodeId(2)),
         Put::Remove => Update::retire(Place::Born(0).floor(), &frozen_state()).unwrap(),
         Put::Restore => Update::create(&ADDRESS, None, (NodeId(0), configuration(0)), 0, NOW_MS),

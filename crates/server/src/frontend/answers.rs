@@ -236,7 +236,7 @@ fn location(location: node::Location, topology: &Topology) -> api::Location {
 }
 
 pub(super) fn ballot(ballot: node::Ballot) -> api::Ballot {
-    let node::Ballot { generation, round, candidate, hop } = ballot;
+    let node::Ballot { generation, round, candidate, hop, .. } = ballot;
     api::Ballot { generation, round, candidate: number(candidate.node), hop }
 }
 

@@ -37,9 +37,9 @@ pub(crate) struct Background {
 
 impl Background {
     pub(crate) fn new(now: Instant) -> Self {
-        let (sweeper, checkpointer, idleness, placements, scrubber, evictor) = Default::default();
+        let (checkpointer, idleness, placements, scrubber, evictor) = Default::default();
         Self {
-            sweeper,
+            sweeper: Sweeper::new(),
             checkpointer,
             idleness,
             placements,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, PeerChange, SETTLE, Stats, View, ms};
+use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, ms};
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit};
 use edgeward_paxos::Reach;
 use edgeward_schema::issued::IssuedName;
@@ -63,6 +63,12 @@ struct Purpose {
 }
 
 impl Sweeper {
+    /// Until the first pass has counted, the node must not seem to have caught up.
+    pub(super) fn new() -> Self {
+        let at_risk = AtRisk { behind: 1, ..AtRisk::default() };
+        Self { stats: Stats { at_risk, ..Stats::default() }, ..Self::default() }
+    }
+
     pub(super) fn stats(&self) -> &Stats {
         &self.stats
     }
@@ -175,6 +181,7 @@ impl Pass {
         if count(&partitions.table()[index], &mut self.stats, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
+        self.stats.at_risk.behind += u64::from(is_behind(index, partitions));
         // A drain waits for every replica that missed its partition's end, so those cannot take turns.
         let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
         let visit = Visit {
@@ -212,6 +219,23 @@ fn wind_up(
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }
     has_finished && partitions.forget(index, traffic, view)
+}
+
+/// Whether the replica has yet to catch up since the node started.
+fn is_behind(index: Index, partitions: &mut Partitions) -> bool {
+    let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
+    let is_withheld = neighbours.is_withheld(replica.id());
+    if !is_withheld && replica.acceptor().has_caught_up(neighbours) {
+        return false;
+    }
+    // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
+    if neighbours.may_vote(replica.acceptor().intents()) {
+        partitions.usage_mut().set_stats_stale(true);
+    }
+    if is_withheld {
+        partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
+    }
+    true
 }
 
 /// Adds a partition to the statistics. Returns whether its count may change with no event to say so.

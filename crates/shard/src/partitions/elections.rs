@@ -119,7 +119,7 @@ impl PreVote {
         let configuration = &self.cohort.1;
         self.voters.push(voter);
         if is_majority(own_group(configuration, view), |member| self.voters.contains(&member)) {
-            self.won = regroup(configuration, |member| view.is_up(member), view);
+            self.won = regroup(configuration, view.voters(configuration), view);
         }
         self.won.is_some()
     }

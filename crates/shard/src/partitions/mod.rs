@@ -14,9 +14,11 @@ mod usage;
 use edgeward_cluster::View;
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
-    Accept, Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica,
+    Accept, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId, Reach, Replica,
+    Report,
 };
 use edgeward_schema::creation::is_birth;
+use edgeward_schema::issued::Forgotten;
 use edgeward_schema::{Descriptor, Failure, Pace, PeerMessage, Response, SYSTEM_KEYSPACE};
 use edgeward_storage::{Error, Reader};
 use edgeward_topology::NodeId;
@@ -101,6 +103,10 @@ impl Partitions {
 
     pub(crate) fn outbox_mut(&mut self) -> &mut Outbox {
         &mut self.outbox
+    }
+
+    pub(crate) fn neighbours(&self) -> &Neighbours {
+        self.outbox.neighbours()
     }
 
     pub(crate) fn queues_mut(&mut self) -> &mut Queues {
@@ -236,6 +242,9 @@ impl Partitions {
             self.disk.keep_row(id);
             let replica = Replica::new(id, floor, &mut self.outbox);
             self.start(replica, traffic, view);
+            for (from, report) in self.table.take_reports(id) {
+                take_report(self, id, from, report, traffic, view);
+            }
         }
     }
 
@@ -247,6 +256,7 @@ impl Partitions {
             self.run(index, traffic, view, |it, env| it.save_as_tombstone(synced, env));
         if is_tombstone {
             self.disk.delete_row_later(self.table[index].replica().id());
+            self.outbox.neighbours_mut().release(self.table[index].replica().id());
             self.table.forget(index);
             self.queues.deletion_notices().values_mut().for_each(|it| _ = it.remove(&index));
         }
@@ -411,10 +421,7 @@ impl Partitions {
         traffic: &mut Traffic,
         view: View,
     ) -> Option<Index> {
-        if Descriptor::of(floor)
-            .issued_name()
-            .is_some_and(|name| self.table.forgotten().contains(&name))
-        {
+        if self.table.may_have_forgotten(floor) {
             self.queues.push_recall(Descriptor::of(floor).address(), sender);
             return None;
         }
@@ -450,6 +457,40 @@ impl Partitions {
             }
         }
         self.effects = effects;
+    }
+}
+
+/// Takes what a neighbour holds of a partition, of which an old disk may have lost the record.
+pub(crate) fn take_report(
+    partitions: &mut Partitions,
+    id: PartitionId,
+    from: Member,
+    report: Report,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let floor = report.intents().floor();
+    let index = match partitions.table.find(id) {
+        Some(index) => index,
+        // It takes no part in such a name before the registry has been asked.
+        None if partitions.table.may_have_forgotten(floor) => {
+            return partitions.table.keep_report(id, from, report);
+        }
+        None => {
+            let replica = Replica::new(id, floor.clone(), &mut partitions.outbox);
+            partitions.start(replica, traffic, view)
+        }
+    };
+    if partitions.table[index].replica().acceptor().is_behind(&report) {
+        partitions.handle(index, Input::Report(from, &report), traffic, view);
+    }
+}
+
+/// A neighbour cannot report the names that it has forgotten. They may have finished with a vote
+/// that this disk has lost, so the node takes no part in them until the registry lists them.
+pub(crate) fn withhold_forgotten(partitions: &mut Partitions, node: NodeId, set: Forgotten) {
+    for id in partitions.table.note_forgotten_by(node, set) {
+        partitions.outbox.neighbours_mut().withhold(id);
     }
 }
 

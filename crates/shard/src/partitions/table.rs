@@ -1,13 +1,16 @@
 //! The table of every partition that a shard has a record of.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use edgeward_partition::Partition;
-use edgeward_paxos::PartitionId;
+use edgeward_paxos::{Floor, Member, PartitionId, Report};
 use edgeward_prefetch::{self as prefetch, Step};
-use edgeward_schema::decode;
+use edgeward_schema::creation::is_issued_generation;
 use edgeward_schema::issued::Forgotten;
+use edgeward_schema::{Descriptor, decode, is_directory_tombstone};
 use edgeward_storage::{self as storage, Error, Reader};
+use edgeward_topology::NodeId;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
@@ -37,6 +40,11 @@ pub(crate) struct Table {
     /// How many of the partitions have issued names.
     issued: usize,
     forgotten: Forgotten,
+    /// What each neighbour had forgotten when it reported. An old disk may have lost those records too.
+    forgotten_by: BTreeMap<NodeId, Forgotten>,
+    /// What neighbours have reported of names in that set which they believed to be live. There is
+    /// at most one report from each disk for each of its records.
+    reports: BTreeMap<PartitionId, BTreeMap<Member, Report>>,
 }
 
 impl Table {
@@ -79,6 +87,38 @@ impl Table {
 
     pub(crate) fn forgotten(&self) -> &Forgotten {
         &self.forgotten
+    }
+
+    /// Whether it has no record only because it may have forgotten the name that has this floor.
+    pub(super) fn may_have_forgotten(&self, floor: &Floor) -> bool {
+        Descriptor::of(floor).issued_name().is_some_and(|name| {
+            self.forgotten.contains(&name)
+                || is_issued_generation(floor)
+                    && self.forgotten_by.values().any(|set| set.contains(&name))
+        })
+    }
+
+    /// Returns the names in that set which this node still believes to be live.
+    pub(super) fn note_forgotten_by(&mut self, node: NodeId, set: Forgotten) -> Vec<PartitionId> {
+        let is_in_set = |it: &&Partition| {
+            it.issued_name().is_some_and(|name| set.contains(&name))
+                && is_issued_generation(it.replica().acceptor().intents().floor())
+        };
+        let all = self.iter().take(if self.has_issued_names() { usize::MAX } else { 0 });
+        let names = all.filter(is_in_set).map(|it| it.replica().id()).collect();
+        self.forgotten_by.insert(node, set);
+        names
+    }
+
+    /// Keeps a report about such a name, in case the name turns out to be live.
+    pub(super) fn keep_report(&mut self, id: PartitionId, from: Member, report: Report) {
+        if !is_directory_tombstone(&report.intents().floor().configuration) {
+            self.reports.entry(id).or_default().insert(from, report);
+        }
+    }
+
+    pub(super) fn take_reports(&mut self, id: PartitionId) -> BTreeMap<Member, Report> {
+        self.reports.remove(&id).unwrap_or_default()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Partition> + Clone {

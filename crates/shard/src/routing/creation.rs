@@ -63,7 +63,9 @@ pub(super) fn plan_creation(
     Ok(if !undecided.is_empty() || !view.peers().knows_disks(&configuration, &[]) {
         Creation::Later
     } else if is_birth {
-        Creation::Here(Box::new(Update::issue(address, view.peers().member(leader), configuration)))
+        let leader =
+            (view.peers().member(leader), view.peers().run_id(leader).unwrap_or(view.runs().own()));
+        Creation::Here(Box::new(Update::issue(address, leader, configuration)))
     } else {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
         let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);

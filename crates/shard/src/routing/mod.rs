@@ -20,11 +20,14 @@ use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeout
 use edgeward_partition::{Input, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
+use edgeward_schema::{
+    Address, Answer, Failure, Fate, Hint, Operation, Outcome, PeerMessage, Reply, Response, Stage,
+};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
+pub(crate) use directory_tasks::listed_entry;
 pub use directory_tombstone::{Listing, WriteOff};
 use forward::forward;
 use hints::is_defunct;
@@ -221,6 +224,13 @@ impl Router {
         has_worked
     }
 
+    /// Sends `peer` what the directory has for a partition that this node may have forgotten.
+    pub(crate) fn look_up_for(peer: NodeId, address: &Address, traffic: &mut Traffic, view: View) {
+        if traffic.requests().has_room(view.settings().memory.requests()) {
+            directory::look_up(DirectoryRequest::For(peer), address, traffic, view);
+        }
+    }
+
     pub(crate) fn on_second(&mut self, view: View) {
         self.locator.hints().expire(view.agreed_ms());
     }
@@ -381,6 +391,11 @@ impl Router {
             }
             DirectoryRequest::Recall => {
                 partitions.on_recalled(id, answer.map(directory_tasks::live_floor), traffic, view);
+            }
+            DirectoryRequest::For(peer) => {
+                if let Ok(answer) = answer {
+                    traffic.send(peer, PeerMessage::Listed(id, Box::new(answer)), view);
+                }
             }
             DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
             // These end no search, or a later search could take their answers for its own.

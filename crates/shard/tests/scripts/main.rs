@@ -3,6 +3,7 @@
 mod admission;
 mod forwarding;
 mod replaying;
+mod reporting;
 mod script;
 mod searching;
 mod sweeping;

@@ -6,9 +6,10 @@ use edgeward_cluster::{
     Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
 };
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
+use edgeward_schema::issued::Forgotten;
 use edgeward_schema::{
     Address, Answer, Client, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome,
-    Pace, PeerMessage, Position, Reply, Request, Response, Ticket, TimeReply,
+    Pace, PeerMessage, Position, Reply, ReportPage, Request, Response, Ticket, TimeReply,
 };
 use edgeward_shard::{Replay, Shard};
 use edgeward_storage::Lsn;
@@ -85,6 +86,13 @@ pub(crate) struct Script {
 
 impl Script {
     pub(crate) fn new() -> Self {
+        let mut script = Self::unreported();
+        (0..ME).for_each(|node| script.hear_report(node, Forgotten::default()));
+        script
+    }
+
+    /// A shard that has heard nothing of what its neighbours hold.
+    pub(crate) fn unreported() -> Self {
         let now = Now::default();
         let cluster = starting_cluster(now);
         let reader = Drive::new(0).open(1, ME, 1).expect("it is empty").recovered.reader;
@@ -94,10 +102,19 @@ impl Script {
         let mut script =
             Self { shard, cluster, sent: Vec::new(), numbers: Default::default(), now };
         script.run(ms(2000));
-        script.cluster.advance_start(std::iter::empty());
+        script.cluster.advance_start(std::iter::empty(), false);
         script.check_health();
         assert!(script.cluster.view().takes_requests());
+        script.sent.retain(|(_, it)| !matches!(it, PeerMessage::ReportWanted(_)));
         script
+    }
+
+    /// A neighbour says that it has no record which concerns this node.
+    pub(crate) fn hear_report(&mut self, from: u16, forgotten: Forgotten) {
+        let (reports, groups) = Default::default();
+        let page = ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, forgotten };
+        self.shard.on_reports(&header(from), page, self.cluster.view());
+        self.turn();
     }
 
     /// A shard that has been told that node 1 leads the partition, with nodes 2 and 3.
@@ -223,7 +240,9 @@ impl Script {
         while shard.flush(view) {}
         shard.traffic_mut().seal_frames(header(ME), view);
         while let Some((to, _, frame)) = shard.traffic_mut().poll_frame() {
-            self.sent.extend(frame.messages.into_iter().map(|message| (to.0, message)));
+            let told =
+                frame.messages.into_iter().filter(|it| !matches!(it, PeerMessage::Runs { .. }));
+            self.sent.extend(told.map(|message| (to.0, message)));
         }
         while shard.traffic_mut().poll_for_cluster().is_some() {}
         shard.check_invariants();
@@ -243,7 +262,7 @@ pub(crate) fn starting_cluster(now: Now) -> Cluster {
         cluster.monitor(NodeId(node), Pace::Fast);
         cluster.on_frame(&header(node), &[], Route::Direct);
     }
-    cluster.advance_start(std::iter::empty());
+    cluster.advance_start(std::iter::empty(), false);
     cluster.on_synced(Position { boot: 1, synced: Lsn(1) });
     cluster
 }

@@ -1,4 +1,5 @@
-//! An old disk is found out before it serves, and a good disk is never thrown away.
+//! An old disk is found out before it serves if a peer can show it, and a good disk is never thrown
+//! away. An old disk that nobody can show to be old is judged by what clients see.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,8 @@ use crate::Rare;
 pub(crate) struct Disks {
     damaged: BTreeSet<Member>,
     old: BTreeMap<Member, Restore>,
+    /// Rolled back while no peer that saw more could be reached.
+    unseen: BTreeSet<Member>,
 }
 
 impl Disks {
@@ -23,8 +26,14 @@ impl Disks {
         self.old.insert(member, how);
     }
 
-    pub(crate) fn serves(&self, member: Member) -> Result<(), Violation> {
-        self.old.get(&member).map_or(Ok(()), |how| {
+    pub(crate) fn made_old_unseen(&mut self, member: Member) {
+        self.unseen.insert(member);
+    }
+
+    /// Returns what to count, if the disk is old.
+    pub(crate) fn serves(&self, member: Member) -> Result<Option<Rare>, Violation> {
+        let rare = self.unseen.contains(&member).then_some(Rare::RollbackUnseen);
+        self.old.get(&member).map_or(Ok(rare), |how| {
             Err(Violation::DiskMisjudged(format!("{member} serves after a {how:?}")))
         })
     }
@@ -38,6 +47,7 @@ impl Disks {
             Some(Restore::CopiedFolder) => Ok(Some(Rare::OldCopyCaught)),
             Some(Restore::BlockRollback) => Ok(Some(Rare::RollbackCaught)),
             None if self.damaged.contains(&member) => Ok(None),
+            None if self.unseen.contains(&member) => Ok(Some(Rare::RollbackCaught)),
             None => Err(Violation::DiskMisjudged(format!("{member} was good, yet: {why}"))),
         }
     }
@@ -66,20 +76,24 @@ mod tests {
         assert!(is_expected, "{result:?}");
     }
 
-    /// The system does not promise to find a rollback if the only peer that saw more is down.
+    /// A rollback that never happened looks to the check like an old disk that was not found out.
     #[test]
     fn an_old_disk_that_serves_is_reported() {
-        let roll_back = |keeps_peer: bool| {
+        let roll_back = |really: bool| {
             let (mut cluster, leader, follower) = settled()?;
             let third = cluster.all() - leader - follower;
             cluster.wait(1000)?;
             cluster.inflict_for(Harm::Kill.on(third), 1000);
             cluster.back_up(follower);
             assert!(cluster.try_put(leader, 0)?.is_ok());
-            if !keeps_peer {
-                cluster.inflict(Harm::Kill.on(leader));
+            cluster
+                .checks
+                .disks
+                .made_old(cluster.machines[follower.index()].member, Restore::BlockRollback);
+            match really {
+                true => cluster.put_back(Restore::BlockRollback),
+                false => cluster.crash(follower, true),
             }
-            cluster.put_back(Restore::BlockRollback);
             cluster.wait(5000)
         };
         assert_eq!(roll_back(true), Ok(()));

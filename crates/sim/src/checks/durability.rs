@@ -127,7 +127,10 @@ impl Durability {
             Record::Learned(intents) => {
                 self.logs.entry((partition, intents.floor().ballot.generation)).or_default();
             }
-            Record::Promised(_) | Record::GaveUp(_) => {}
+            Record::GaveUp(_)
+            | Record::Parted(_)
+            | Record::Reported { .. }
+            | Record::Promised(_) => {}
             Record::Dropped => {
                 // Only the latest generation is owed anything.
                 let mut logs = self.logs.range_mut((partition, 0)..=(partition, u32::MAX));

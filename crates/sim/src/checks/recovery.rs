@@ -18,6 +18,10 @@ impl Cluster {
         if let Some(node) = well.iter().find(|node| !is_serving(node)) {
             return Some(format!("{node} is not serving"));
         }
+        let is_behind = |id: &NodeId| self.node(*id).is_some_and(|it| !it.has_caught_up());
+        if let Some(node) = well.iter().find(is_behind).filter(|_| well == self.all()) {
+            return Some(format!("{node} has not caught up"));
+        }
         let system = self.plan.system_partitions();
         let partitions: BTreeSet<_> = self.checks.agreement.partitions().chain(system).collect();
         partitions

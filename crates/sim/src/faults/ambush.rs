@@ -114,7 +114,7 @@ impl Cluster {
     /// Delivers the frames that [`Blow::Hold`] has kept back, even across a cut.
     pub fn release_frames(&mut self) {
         for packet in std::mem::take(&mut self.nemesis.held) {
-            self.agenda.after(0, Event::Arrive(packet));
+            self.agenda.after(0, Event::Arrive(packet.into()));
         }
     }
 

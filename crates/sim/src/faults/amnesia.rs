@@ -6,7 +6,7 @@ use edgeward_storage::simulated::{Restore, Snapshot};
 use edgeward_topology::NodeId;
 
 use crate::transcript::say;
-use crate::{Cluster, Fault};
+use crate::{Cluster, Fault, Nodes};
 
 /// A disk as it once was.
 pub(super) struct Backup {
@@ -71,6 +71,15 @@ impl Cluster {
         drive.restore(&drive.snapshot(), Restore::CopiedFolder);
     }
 
+    /// Says that the disks of nodes that are down are the latest, as `edgeward disk adopt` does.
+    pub fn adopt(&mut self, nodes: impl Into<Nodes>) {
+        for node in nodes.into().iter() {
+            assert!(self.node(node).is_none(), "{node} is running");
+            say!(self, "{node}'s disk is adopted");
+            self.machines[node.index()].is_adopted = true;
+        }
+    }
+
     /// Keeps a copy of a node's disk, for [`Self::restore`].
     pub fn back_up(&mut self, node: NodeId) {
         let machine = &self.machines[node.index()];
@@ -80,43 +89,49 @@ impl Cluster {
         self.nemesis.backup = Some(Backup { member, last, was_serving, snapshot });
     }
 
-    /// Restarts the node that was last backed up, on that backup. Says whether it did: a rollback
-    /// that no reachable node can show is beyond what the system promises to find. The copied
-    /// folder of a running node needs no watermark.
+    /// Restarts the node that was last backed up, on that backup. Says whether it did. A volume may go
+    /// back at any moment, but a folder only if it was copied from a running node, or if a reachable
+    /// peer has seen more: otherwise nothing need be amiss with it.
     pub fn restore(&mut self, how: Restore) -> bool {
-        let Some(Backup { member, last, was_serving, .. }) = &self.nemesis.backup else {
-            return false;
-        };
-        let (member, node, struck) = (*member, member.node, self.faults.struck());
-        let has_seen_more = |peer: &NodeId| {
-            self.machines[peer.index()].process.as_ref().is_some_and(|process| {
-                *process.node.phase() == Phase::Serving
-                    && process.heard.get(&member).is_some_and(|heard| heard > last)
-                    && !self.nemesis.doomed.contains(*peer)
-            })
-        };
-        let peer = (self.zone(self.zone_of(node)) - struck).iter().find(has_seen_more);
-        let is_fair = match how {
-            Restore::CopiedFolder => peer.is_some() || *was_serving,
-            Restore::BlockRollback => peer.is_some() && struck.is_empty(),
-        };
-        if !is_fair || self.machines[node.index()].member != member {
+        let Some(Backup { member, was_serving, .. }) = self.nemesis.backup else { return false };
+        let is_fair = how == Restore::BlockRollback || was_serving || self.has_witness();
+        if !is_fair || self.machines[member.node.index()].member != member {
             return false;
         }
         self.put_back(how);
         true
     }
 
-    /// Restarts the node that was last backed up on that backup, whoever has seen what.
+    /// Restarts the node that was last backed up on that backup, whoever has seen what. It must be
+    /// found out if it is a copy, or if a peer has seen more and no fault is at work.
     pub fn put_back(&mut self, how: Restore) {
+        let must_be_found =
+            how == Restore::CopiedFolder || self.has_witness() && self.faults.struck().is_empty();
         let Backup { member, snapshot, .. } =
             self.nemesis.backup.take().expect("there is a backup");
         let node = member.node;
         say!(self, "FAULT old disk on {node}, by {how:?}");
         self.crash(node, true);
         self.machines[node.index()].drive.restore(&snapshot, how);
-        self.checks.disks.made_old(member, how);
-        self.nemesis.suspect = Some(Suspect { member, how });
+        if must_be_found {
+            self.checks.disks.made_old(member, how);
+            self.nemesis.suspect = Some(Suspect { member, how });
+        } else {
+            self.checks.disks.made_old_unseen(member);
+        }
+    }
+
+    /// Whether a neighbour that nothing strikes has seen the disk further along than the last backup.
+    fn has_witness(&self) -> bool {
+        let Some(Backup { member, last, .. }) = &self.nemesis.backup else { return false };
+        let has_seen_more = |peer: NodeId| {
+            self.machines[peer.index()].process.as_ref().is_some_and(|process| {
+                *process.node.phase() == Phase::Serving
+                    && process.heard.get(member).is_some_and(|heard| heard > last)
+                    && !self.nemesis.doomed.contains(peer)
+            })
+        };
+        (self.zone(self.zone_of(member.node)) - self.faults.struck()).iter().any(has_seen_more)
     }
 
     pub(super) fn backed_up(&self) -> Option<NodeId> {

@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, Tolerance, ZoneId};
 use super::amnesia::{Backup, Suspect};
 use crate::agenda::{Event, MS, Micros, Packet};
 use crate::dice::Dice;
-use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Step, Way};
+use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Step, Violation, Way};
 
 const MAX_AMBUSHES: usize = 4;
 
@@ -129,11 +129,17 @@ impl Cluster {
 
     /// Strikes for good as many nodes and zones as the partitions must survive, or fewer. Returns
     /// the tolerance that is used up to the last node.
-    pub(crate) fn inflict_lasting_faults(&mut self, to_the_limit: bool) -> Option<Tolerance> {
+    pub(crate) fn inflict_lasting_faults(
+        &mut self,
+        to_the_limit: bool,
+    ) -> Result<Option<Tolerance>, Violation> {
         // A strict node waits for every peer, and an old disk must first meet one that saw more.
         if self.plan.settings.strict || self.suspect().is_some() {
-            return None;
+            return Ok(None);
         }
+        // A node that restarts counts as failed until it has caught up, which must be before long.
+        self.machines.iter().for_each(|machine| machine.drive.reprieve());
+        self.await_catching_up()?;
         let tolerance = self.plan.tolerance();
         let mut zones: Vec<_> = self.topology.zones().iter().map(|zone| zone.id).collect();
         for _ in 0..tolerance.f_z {
@@ -154,7 +160,7 @@ impl Cluster {
                 self.inflict(harm.on(node));
             }
         }
-        to_the_limit.then_some(tolerance)
+        Ok(to_the_limit.then_some(tolerance))
     }
 
     fn losses(&self, zone: ZoneId) -> Nodes {
@@ -206,6 +212,12 @@ impl Cluster {
             }
             _ => {
                 let how = self.dice.pick(&[Restore::CopiedFolder, Restore::BlockRollback]);
+                // The worst moment is one at which those who saw more cannot say so.
+                if how == Restore::BlockRollback && self.dice.percent(50) {
+                    let (others, milliseconds) = (self.draw_witnesses(node), self.draw_length());
+                    let harm = self.dice.pick(&[Harm::PowerCut, Harm::Pause]);
+                    self.inflict_for(harm.on(others), 2000 + milliseconds);
+                }
                 if !self.restore(how) {
                     return;
                 }
@@ -236,6 +248,12 @@ impl Cluster {
             16..19 => self.draw_some() | node,
             _ => self.all(),
         }
+    }
+
+    /// Some other node of its zone, or all of them.
+    fn draw_witnesses(&mut self, node: NodeId) -> Nodes {
+        let (others, victim) = (self.zone(self.zone_of(node)) - node, self.draw_victim());
+        if others.contains(victim) { victim.into() } else { others }
     }
 
     fn draw_some(&mut self) -> Nodes {

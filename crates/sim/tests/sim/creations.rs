@@ -221,7 +221,7 @@ fn a_leader_does_not_take_its_first_floor_for_a_confirmation() -> Result<(), Vio
     let put = cluster.draw_put(0);
     cluster.start_asking(creator, 0, put);
     cluster.wait_until(|cluster| cluster.replica(creator, 0).is_some())?;
-    cluster.inflict(Harm::PowerCut.on(zone - creator));
+    (zone - creator).iter().for_each(|member| cluster.isolate(member));
     // Once the client has had its refusal, the creator has only that question to send.
     cluster.wait_until(Cluster::are_clients_idle)?;
     let asked = totals(&cluster, creator).directory_requests;

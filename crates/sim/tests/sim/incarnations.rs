@@ -61,6 +61,7 @@ fn a_creation_names_the_right_disk_after_everybody_has_restarted() -> Result<(),
     let (mut cluster, [first, _, silent]) = start(3, Tolerance::LOCAL)?;
     replace_and_kill(&mut cluster, silent)?;
     cluster.inflict_for(Harm::Kill.on(cluster.all() - silent), 100);
+    cluster.adopt(cluster.zone(FAR) - silent);
     cluster.wait(8000)?;
     cluster.try_put(first, 1)?.expect("two of the zone's three nodes are up");
     swap_and_finish(cluster, first)
@@ -114,6 +115,7 @@ fn a_group_renews_a_member_however_many_disks_its_node_has_had_since() -> Result
             cluster.wipe(c);
             cluster.wait(3000)?;
         }
+        cluster.adopt(b);
         cluster.heal();
         cluster.inflict(Harm::Kill.on(c));
         cluster.wait(30_000)?;

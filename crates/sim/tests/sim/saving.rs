@@ -84,6 +84,7 @@ fn a_rollback_is_found_by_peers_that_have_cut_their_logs_and_restarted() -> Resu
     // This write is acknowledged on the strength of a vote that the backup lacks.
     cluster.inflict(Harm::PowerCut.on(OTHER));
     cluster.put(0)?;
+    cluster.adopt(OTHER);
     cluster.heal();
     cluster.inflict(Harm::PowerCut.on(FOLLOWER));
     // Nodes log what they have seen once a second.
@@ -92,6 +93,7 @@ fn a_rollback_is_found_by_peers_that_have_cut_their_logs_and_restarted() -> Resu
     let peers = cluster.all() - FOLLOWER;
     peers.iter().try_for_each(|peer| cluster.await_checkpoint(peer))?;
     cluster.inflict_for(Harm::PowerCut.on(peers), 100);
+    cluster.adopt(peers);
     cluster.wait_until(|cluster| peers.iter().all(|peer| is_serving(cluster, peer)))?;
 
     cluster.put_back(Restore::BlockRollback);

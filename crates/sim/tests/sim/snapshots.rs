@@ -171,6 +171,7 @@ fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Vio
         cluster.inflict(Harm::PowerCut.on(absent));
         cluster.enlarge(0, 500_000)?;
         cluster.wait(1000)?;
+        cluster.adopt(absent);
         cluster.heal();
         cluster.inflict(Harm::Cut(cluster.all(), Way::Out).on(NODES[0]));
         cluster.wait(300)?;

@@ -147,6 +147,11 @@ impl Drive {
         self.state().steps_until_crash = Some(steps);
     }
 
+    /// Takes back a [`Drive::crash_after`] that has yet to strike.
+    pub fn reprieve(&self) {
+        self.state().steps_until_crash = None;
+    }
+
     /// While a drive is full, saves fail, and so do appends once the log needs a new file.
     pub fn set_full(&self, is_full: bool) {
         self.state().is_full = is_full;

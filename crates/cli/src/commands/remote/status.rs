@@ -107,7 +107,20 @@ impl Report<'_> {
     }
 
     /// What is wrong with this node, and what to do.
-    fn trouble(&self) -> Option<&'static str> {
+    fn trouble(&self) -> Option<String> {
+        let detail =
+            self.status.as_ref().ok().filter(|it| !it.disk_stalled).map(|it| &it.phase_detail);
+        match detail.filter(|detail| detail.starts_with("waiting for")) {
+            Some(detail) => Some(format!(
+                "restarted, and {detail} to show whether the disk is current. Until then it counts \
+                 as failed in the groups that they share. Start those that are down. If one is gone \
+                 for good, start it on an empty folder, or see `edgeward disk adopt --help`."
+            )),
+            None => self.trouble_of_phase().map(str::to_owned),
+        }
+    }
+
+    fn trouble_of_phase(&self) -> Option<&'static str> {
         let Ok(status) = &self.status else {
             return Some(
                 "no answer. Check the process, its log, and the way to its address. If it is gone \
@@ -202,7 +215,7 @@ fn problems(reports: &[Report]) -> Vec<String> {
     for status in reports.iter().filter_map(|report| report.status.as_ref().ok()) {
         if status.peers.iter().any(|peer| !peer.up && serving.contains(&peer.node)) {
             let trouble = "cannot hear peers that are serving. Check the network and certificates.";
-            troubles.entry(trouble).or_default().push(status.node);
+            troubles.entry(trouble.into()).or_default().push(status.node);
         }
     }
     problems.extend(troubles.iter().map(|(trouble, nodes)| format!("{}: {trouble}", names(nodes))));

@@ -79,7 +79,7 @@ impl Ledger {
         let is_on_disks = |(slot, (value, _)): (Slot, &(Value, Ballot))| {
             self.ballots_led.values().rev().any(|configuration| {
                 configuration.is_replication_quorum(|member| {
-                    nodes[member.node.index() - 1].value_on_disk(slot) == Some(value)
+                    nodes[member.node.index() - 1].has_on_disk(slot, value)
                 })
             })
         };

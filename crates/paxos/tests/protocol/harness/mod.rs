@@ -4,7 +4,9 @@
 mod ledger;
 mod node;
 mod packet;
+mod restarts;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edgeward_paxos::Value;
@@ -16,6 +18,7 @@ use edgeward_topology::NodeId;
 pub(crate) use ledger::{Ledger, Violation};
 pub(crate) use node::Node;
 pub(crate) use packet::Packet;
+use restarts::{Runs, Testimony};
 
 const PARTITION: PartitionId = PartitionId(1, 1);
 
@@ -54,6 +57,18 @@ pub(crate) enum Action {
     Checkpoint,
     /// Loses its memory and its unsynced records, and starts again.
     Crash,
+    /// Keeps a copy of its disk.
+    BackUp,
+    /// Crashes, and starts on that copy. It does not know.
+    RollBack,
+    /// Hears of this member's present run, and sends it a report.
+    Tell(Member),
+    /// Takes the last report that this member sent to this run.
+    Hear(Member),
+    /// Both at once: it takes what this member holds now.
+    Consult(Member),
+    /// Tells this leader what it holds, if it is in debt.
+    AskForSlots(Member),
 }
 
 /// What could be seen of a step from outside.
@@ -73,6 +88,8 @@ pub(crate) struct World {
     nodes: Vec<Arc<Node>>,
     /// The directory's entry, from which a node with no record can campaign.
     origin: Arc<Floor>,
+    /// The reports on their way, by sender and receiver.
+    testimonies: BTreeMap<(Member, Member), Testimony>,
     pub(crate) ledger: Ledger,
 }
 
@@ -80,7 +97,21 @@ impl World {
     /// Nodes `n1` to `n{count}`, none of which has a record yet.
     pub(crate) fn new(count: u16, first: Configuration, mistake: Option<Mistake>) -> Self {
         let nodes = (1..=count).map(|id| Arc::new(Node::new(member(id), mistake))).collect();
-        Self { nodes, origin: origin(0, first), ledger: Ledger::default() }
+        Self {
+            nodes,
+            origin: origin(0, first),
+            testimonies: BTreeMap::new(),
+            ledger: Ledger::default(),
+        }
+    }
+
+    /// From now on a disk may go back, so every start is treated as if it had. All have reported.
+    pub(crate) fn allow_old_disks(&mut self) {
+        let all: Vec<_> = self.nodes().map(|node| node.me).collect();
+        self.nodes.iter_mut().for_each(|node| Arc::make_mut(node).begin_first_run(&all));
+        for (at, other) in all.iter().flat_map(|at| all.iter().map(move |other| (*at, *other))) {
+            self.step(at, Action::Consult(other));
+        }
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -103,8 +134,14 @@ impl World {
             self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
         }
         if action == Action::Issue {
+            let run = self.node(at).run();
             Arc::make_mut(&mut self.origin).ballot =
-                Ballot { round: 1, candidate: at, ..self.origin.ballot };
+                Ballot { round: 1, candidate: at, run, ..self.origin.ballot };
+        }
+        match action {
+            Action::Tell(other) => self.tell(at, other),
+            Action::Consult(other) => self.tell(other, at),
+            _ => {}
         }
         let told = match &action {
             Action::Ask(other) => self.node(*other).acceptor().map(|its| its.intents().clone()),
@@ -115,10 +152,23 @@ impl World {
         if let Some(intents) = told {
             node.learn(&intents);
         }
+        if let Action::Hear(from) | Action::Consult(from) = action
+            && let Some(testimony) = self.testimonies.remove(&(from, at))
+        {
+            node.hear(from, testimony);
+        }
         node.act(action, &self.origin, &mut self.ledger);
         node.settle(&mut self.ledger, &mut events);
         self.ledger.check(&self.nodes, self.origin.ballot.generation);
         events
+    }
+
+    fn tell(&mut self, from: Member, to: Member) {
+        if from != to {
+            let run = self.node(to).run();
+            let testimony = Arc::make_mut(&mut self.nodes[from.node.index() - 1]).testify(to, run);
+            self.testimonies.insert((from, to), testimony);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use edgeward_paxos::{
     ReadRound, Record, Replica, Slot, WriteId,
 };
 
-use super::{Action, Event, Ledger, PARTITION, Packet, Violation};
+use super::{Action, Event, Ledger, PARTITION, Packet, Runs, Testimony, Violation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Node {
@@ -21,6 +21,12 @@ pub(crate) struct Node {
     disk: Option<Holding>,
     unsynced: VecDeque<Record>,
     reads: Vec<Read>,
+    /// Every node, if disks may go back.
+    zone: Vec<Member>,
+    runs: Runs,
+    backup: Option<Holding>,
+    /// The disks that it lost by going back. They count for durability until it has caught up.
+    forgotten: Vec<Option<Holding>>,
 }
 
 /// A replica, and the values that it has applied.
@@ -42,7 +48,66 @@ impl Node {
     pub(super) fn new(me: Member, mistake: Option<Mistake>) -> Self {
         let (memory, disk, unsynced, reads) = Default::default();
         let outbox = outbox(me, mistake);
-        Self { me, has_slow_disk: false, mistake, outbox, memory, disk, unsynced, reads }
+        let (zone, runs, backup, forgotten) = Default::default();
+        let has_slow_disk = false;
+        Self {
+            me,
+            has_slow_disk,
+            mistake,
+            outbox,
+            memory,
+            disk,
+            unsynced,
+            reads,
+            zone,
+            runs,
+            backup,
+            forgotten,
+        }
+    }
+
+    pub(super) fn begin_first_run(&mut self, zone: &[Member]) {
+        self.zone = zone.to_vec();
+        self.crash();
+    }
+
+    pub(super) fn run(&self) -> u32 {
+        self.runs.of(self.me)
+    }
+
+    /// Whether it has gone back, and has yet to catch up with all the others.
+    pub(crate) fn is_old(&self) -> bool {
+        !self.forgotten.is_empty()
+    }
+
+    pub(crate) fn has_caught_up(&self) -> bool {
+        let neighbours = self.outbox.neighbours();
+        neighbours.awaited().next().is_none()
+            && self.acceptor().is_none_or(|it| it.has_caught_up(neighbours))
+    }
+
+    pub(super) fn testify(&mut self, to: Member, run: u32) -> Testimony {
+        self.runs.merge(&Runs::only(to, run), self.outbox.neighbours_mut());
+        let (neighbours, acceptor) = (self.outbox.neighbours(), self.acceptor());
+        let proven = acceptor.filter(|it| it.has_caught_up(neighbours));
+        let proven = proven.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
+        Testimony {
+            runs: self.runs.clone(),
+            report: acceptor.and_then(|it| it.report_for(to, neighbours)),
+            proven: proven.filter(|group| group.len() > 3).map(<[_]>::to_vec).collect(),
+        }
+    }
+
+    pub(super) fn hear(&mut self, from: Member, Testimony { runs, report, proven }: Testimony) {
+        if runs.of(self.me) != self.run() {
+            return;
+        }
+        self.runs.merge(&runs, self.outbox.neighbours_mut());
+        if let Some(report) = report {
+            self.open(report.intents().floor());
+            self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
+        }
+        self.outbox.neighbours_mut().on_reported(from.node, proven);
     }
 
     pub(crate) fn replica(&self) -> Option<&Replica> {
@@ -69,8 +134,8 @@ impl Node {
         self.disk.as_ref().map_or(Ballot::default(), |disk| disk.replica.acceptor().promised())
     }
 
-    pub(super) fn value_on_disk(&self, slot: Slot) -> Option<&Value> {
-        self.disk.as_ref()?.value(slot)
+    pub(super) fn has_on_disk(&self, slot: Slot, value: &Value) -> bool {
+        self.forgotten.iter().chain([&self.disk]).flatten().any(|it| it.value(slot) == Some(value))
     }
 
     pub(super) fn learn(&mut self, intents: &Intents) {
@@ -80,7 +145,20 @@ impl Node {
 
     pub(super) fn act(&mut self, action: Action, origin: &Floor, ledger: &mut Ledger) {
         match action {
-            Action::Receive(packet) => self.receive(packet.from, (*packet.message).clone()),
+            Action::Receive(Packet { from, message, runs, .. }) => {
+                self.runs.merge(&runs, self.outbox.neighbours_mut());
+                if !message.is_vote()
+                    || runs.of(from) == self.runs.of(from)
+                    || self.mistake == Some(Mistake::CountingEarlierRuns)
+                {
+                    self.receive(from, (*message).clone());
+                }
+            }
+            Action::BackUp => self.backup.clone_from(&self.disk),
+            Action::RollBack => {
+                self.forgotten.push(std::mem::replace(&mut self.disk, self.backup.clone()));
+                self.crash();
+            }
             Action::Recreate(_) => self.learn(&Intents::new(origin.clone())),
             Action::LeadFirst if self.memory.is_none() => {
                 let replica = Replica::lead_first(PARTITION, origin.clone(), &mut self.outbox);
@@ -109,13 +187,24 @@ impl Node {
             match envelope.to == self.me {
                 true => self.receive(self.me, envelope.message),
                 false => {
-                    events.push(Event::Sent(Packet::new(self.me, envelope.to, envelope.message)));
+                    let (to, message) = (envelope.to, envelope.message);
+                    let runs = match message.is_vote() || self.zone.is_empty() {
+                        true => self.runs.clone(),
+                        false => Runs::only(self.me, self.run()),
+                    };
+                    events.push(Event::Sent(Packet::new(self.me, to, message, runs)));
                 }
             }
         }
         if self.unsynced.is_empty() {
             // Its counters would make equal states look different to the model checker.
-            self.outbox = outbox(self.me, self.mistake);
+            let mut fresh = outbox(self.me, self.mistake);
+            std::mem::swap(fresh.neighbours_mut(), self.outbox.neighbours_mut());
+            fresh.neighbours_mut().take_ignored();
+            self.outbox = fresh;
+            if self.is_old() && self.has_caught_up() {
+                self.forgotten.clear();
+            }
             if self.mistake.is_none() && !self.disk_matches_memory() {
                 ledger.violate(Violation::ReplayDiffers);
             }
@@ -156,6 +245,7 @@ impl Node {
                 replica.resend(&|it| if it == gone { Reach::Gone } else { Reach::Up }, outbox);
             }
             (Action::Remind, _) => replica.resend_stalled(&|_| Reach::Up, outbox),
+            (Action::AskForSlots(leader), _) => replica.ask_for_slots(leader, outbox),
             (Action::Resign, _) => replica.resign(),
             (Action::Discard, _) => replica.discard(outbox),
             (Action::Queue(value), Some(_)) => {
@@ -244,6 +334,15 @@ impl Node {
 
     fn crash(&mut self) {
         self.outbox = outbox(self.me, self.mistake);
+        if !self.zone.is_empty() {
+            self.runs = Runs::only(self.me, self.run() + 1);
+            let (run, neighbours) = (self.run(), self.outbox.neighbours_mut());
+            neighbours.start(run);
+            self.zone
+                .iter()
+                .filter(|it| **it != self.me)
+                .for_each(|it| _ = neighbours.expect(it.node));
+        }
         self.unsynced.clear();
         self.reads.clear();
         self.memory = self.disk.clone();

@@ -8,20 +8,24 @@ use edgeward_paxos::Value;
 use edgeward_paxos::{Member, Message};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::restarts::Runs;
+
 #[derive(Clone)]
 pub(crate) struct Packet {
     pub(crate) from: Member,
     pub(crate) to: Member,
     pub(crate) message: Arc<Message>,
+    /// The sender's own run, and with a vote every run that it knows of.
+    pub(super) runs: Runs,
     /// Stands for the whole packet when states are sorted, compared and hashed.
     pub(crate) digest: u64,
 }
 
 impl Packet {
-    pub(crate) fn new(from: Member, to: Member, message: Message) -> Self {
+    pub(super) fn new(from: Member, to: Member, message: Message, runs: Runs) -> Self {
         let mut hasher = Xxh3::new();
-        (from, to, &message).hash(&mut hasher);
-        Self { from, to, message: Arc::new(message), digest: hasher.finish() }
+        (from, to, &message, &runs).hash(&mut hasher);
+        Self { from, to, message: Arc::new(message), runs, digest: hasher.finish() }
     }
 
     pub(crate) fn kind(&self) -> &'static str {
@@ -33,6 +37,7 @@ impl Packet {
             Message::Prepare { .. } | Message::CohortPrepare { .. } => "prepare",
             Message::Promise(_) | Message::CohortPromise { .. } => "promise",
             Message::FloorWanted { .. } => "floor-wanted",
+            Message::Behind { .. } => "behind",
             Message::Fetch { .. } => "fetch",
             Message::Snapshot(_) => "snapshot",
             Message::Declare { .. } => "declare",
@@ -98,6 +103,7 @@ impl fmt::Debug for Packet {
             Message::Prepare { ballot, .. }
             | Message::Fetch { ballot }
             | Message::FloorWanted { ballot }
+            | Message::Behind { stamp: ballot, .. }
             | Message::Declare { hop: ballot, .. }
             | Message::Declared { hop: ballot }
             | Message::Collected { floor: ballot }

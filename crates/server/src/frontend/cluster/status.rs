@@ -27,8 +27,13 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         return api::NodeStatus { phase: Shown::Opening.into(), ..known };
     };
     let (phase, phase_detail) = match &status.phase {
-        Phase::Checking => (Shown::Checking, status.doubt.clone().unwrap_or_default()),
+        Phase::Checking => {
+            (Shown::Checking, status.doubt.clone().unwrap_or_else(|| awaited(&status.stats)))
+        }
         Phase::Serving if status.is_unfounded => (Shown::Unfounded, String::new()),
+        Phase::Serving if status.stats.at_risk.behind > 0 => {
+            (Shown::Serving, awaited(&status.stats))
+        }
         Phase::Serving => (Shown::Serving, String::new()),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),
@@ -47,6 +52,12 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
     }
 }
 
+/// Whom a node that has started is waiting for, if anybody.
+fn awaited(stats: &Stats) -> String {
+    let names: Vec<_> = stats.at_risk.awaited.iter().map(ToString::to_string).collect();
+    if names.is_empty() { String::new() } else { format!("waiting for {}", names.join(", ")) }
+}
+
 fn stats(stats: &Stats) -> api::Stats {
     let stranded = stats.stranded.iter().map(|(member, &partitions)| api::Stranded {
         node: number(member.node),
@@ -58,7 +69,7 @@ fn stats(stats: &Stats) -> api::Stats {
         catalog_version, leading_system;
         cached_bytes: stats.memory.cached_bytes,
         leaderless: stats.at_risk.leaderless,
-        short_of_replicas: stats.at_risk.short_of_replicas,
+        short_of_replicas: stats.at_risk.short_or_behind(),
         stranded: stranded.collect()
     })
 }

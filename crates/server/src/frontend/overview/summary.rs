@@ -35,7 +35,7 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
             leading: vec![stats.leading.saturating_sub(stats.leading_system)],
             replicas: vec![stats.replicas],
             leaderless: vec![stats.at_risk.leaderless],
-            short_of_replicas: vec![stats.at_risk.short_of_replicas],
+            short_of_replicas: vec![stats.at_risk.short_or_behind()],
             writes_per_s: vec![recent.writes_per_s],
             reads_per_s: vec![recent.reads_per_s],
         }),

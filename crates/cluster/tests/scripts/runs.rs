@@ -1,0 +1,68 @@
+//! Which run of a peer's process counts, and how the news of a restart gets ahead of any vote.
+
+use edgeward_schema::{Header, PeerMessage};
+use edgeward_topology::NodeId;
+
+use crate::script::{RUN_ID, Script, position};
+
+fn counts(script: &Script, header: Header) -> bool {
+    script.cluster.view().runs().counts(&header)
+}
+
+/// The last question that `node` was asked, as its answer.
+fn answer(script: &Script, node: u16) -> PeerMessage {
+    let asked = script.sent.iter().rev().find_map(|sent| match sent {
+        (to, PeerMessage::RunWanted { question, .. }) if *to == node => Some(*question),
+        _ => None,
+    });
+    PeerMessage::Run { run_id: RUN_ID, question: asked.expect("it was asked") }
+}
+
+#[test]
+fn a_vote_stops_counting_once_anybody_has_heard_of_another_run_of_its_voter() {
+    let mut script = Script::serving();
+    script.hear(4, []);
+    let old = script.headers[4];
+    assert!(counts(&script, old));
+    script.hear(5, [PeerMessage::Runs { version: 9, runs: vec![(NodeId(4), 2)] }]);
+    assert!(!counts(&script, old));
+
+    script.headers[4] = Header { run_id: 2, position: position(2, 20), ..old };
+    script.hear(4, []);
+    assert!(!counts(&script, script.headers[4]), "it may be the earlier of the two");
+    script.hear(4, [answer(&script, 4)]);
+    assert!(counts(&script, script.headers[4]) && !counts(&script, old));
+
+    script.hear(6, [PeerMessage::Runs { version: 3, runs: vec![(NodeId(4), old.run_id)] }]);
+    assert!(counts(&script, script.headers[4]), "that run is known to have ended");
+}
+
+#[test]
+fn an_answer_settles_nothing_if_another_run_was_heard_of_after_the_question() {
+    let mut script = Script::serving();
+    script.hear(5, [PeerMessage::Runs { version: 9, runs: vec![(NodeId(1), 2)] }]);
+    script.hear(1, []);
+    let early = answer(&script, 1);
+    script.hear(5, [PeerMessage::Runs { version: 10, runs: vec![(NodeId(1), 3)] }]);
+    script.hear(1, [early]);
+    assert!(!counts(&script, script.headers[1]));
+    script.hear(1, [answer(&script, 1)]);
+    assert!(counts(&script, script.headers[1]));
+}
+
+#[test]
+fn a_neighbours_restart_goes_with_every_vote_until_the_receiver_has_it() {
+    let mut script = Script::serving();
+    let news = |script: &Script| match script.cluster.view().runs().news_for(NodeId(4)) {
+        Some(PeerMessage::Runs { version, runs }) => Some((version, runs)),
+        _ => None,
+    };
+    script.headers[4].runs_taken = news(&script).expect("it has been told nothing").0;
+    script.hear(4, []);
+    assert_eq!(news(&script), None);
+
+    script.headers[1] = Header { run_id: 2, position: position(2, 20), ..script.headers[1] };
+    script.hear(1, []);
+    script.hear(4, []);
+    assert!(news(&script).expect("there is news").1.contains(&(NodeId(1), 2)));
+}

@@ -1,0 +1,85 @@
+//! What an acceptor tells a member of its group that has just started, and what that member then owes.
+//!
+//! The member takes up the promise and the intents at once. Slots come only from a leader, so until
+//! it has as many as the reporter had it is in *debt*: it may have voted for them, and forgotten. It
+//! goes on voting, but a candidate counts its promise only if those slots turn up elsewhere.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Intents, Log, Member, Slot};
+
+/// One acceptor's state, without the values.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub(crate) promised: Ballot,
+    pub(crate) intents: Intents,
+    pub(crate) extent: Extent,
+}
+
+/// How far a log reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    stamp: Ballot,
+    /// The last slot that is committed, or accepted in the stamp.
+    stamped: Slot,
+    /// The last slot of any ballot.
+    last: Slot,
+}
+
+/// Slots that `creditor` reported, and that an acceptor of its group does not hold yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Debt {
+    pub(crate) creditor: Member,
+    pub(crate) extent: Extent,
+}
+
+/// The members that an acceptor has shared a group with, in intents that it has since dropped. Their
+/// old disks may still believe in those groups, so they are told of its promise too. It is a set of
+/// 64 bits, which may take in other members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FormerMates(u64);
+
+impl Report {
+    /// The reporter's floor and live intents.
+    pub fn intents(&self) -> &Intents {
+        &self.intents
+    }
+}
+
+impl Extent {
+    pub(crate) fn of(log: &Log) -> Self {
+        let open = log.from(log.matched().next()).filter(|entry| entry.ballot == log.stamp());
+        let stamped = open.last().map_or(log.matched(), |entry| entry.slot);
+        Self { stamp: log.stamp(), stamped, last: log.last() }
+    }
+
+    pub(crate) fn stamp(self) -> Ballot {
+        self.stamp
+    }
+
+    /// The last slot that an election above `floor` may need from this log, if it may need the log at
+    /// all. The floor's own quorum holds all that lower ballots committed.
+    pub(crate) fn needed(self, floor: Ballot) -> Option<Slot> {
+        (self.stamp >= floor).then_some(if self.stamp == floor { self.stamped } else { self.last })
+    }
+
+    /// Whether `log` holds every committed value that an election above `floor` may need from here.
+    pub(crate) fn is_within(self, log: &Log, floor: Ballot) -> bool {
+        self.needed(floor).is_none_or(|last| log.stamp() >= self.stamp && log.matched() >= last)
+    }
+}
+
+impl FormerMates {
+    pub(crate) fn may_include(self, member: Member) -> bool {
+        self.0 & bit(member) != 0
+    }
+
+    pub(crate) fn with(self, members: impl Iterator<Item = Member>) -> Self {
+        Self(members.fold(self.0, |bits, member| bits | bit(member)))
+    }
+}
+
+/// The nodes of a zone mostly have consecutive numbers, and so bits of their own.
+fn bit(member: Member) -> u64 {
+    1 << (u32::from(member.node.0).wrapping_add(member.incarnation.0) % 64)
+}

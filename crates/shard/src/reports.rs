@@ -1,0 +1,255 @@
+//! Asks the other nodes of the zone what they hold, after every start, and answers when they ask.
+//!
+//! Each neighbour lists every partition in which it shares a group with this node, or once did, a page
+//! at a time. Asking only about its own records would not do: an old disk also forgets which partitions
+//! it is in. `paxos` decides [where the node may then vote](edgeward_paxos::Neighbours).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View, timeouts};
+use edgeward_paxos::Member;
+use edgeward_schema::{Header, PeerMessage, ReportPage};
+use edgeward_topology::{NodeId, NodeState};
+
+use crate::partitions::{Index, Partitions, take_report, withhold_forgotten};
+use crate::traffic::Traffic;
+
+/// A page ends after so many reports, or after so many partitions have been looked at.
+const PAGE_REPORTS: usize = 512;
+const PAGE_PARTITIONS: usize = 4096;
+/// The longest time between two questions to a neighbour that does not answer.
+const SLOWEST: Duration = Duration::from_secs(2);
+/// The same for one that has reported, and is asked again in case it has caught up since.
+const SLOWEST_REPEAT: Duration = Duration::from_secs(30);
+
+/// How far this run has come with its neighbours.
+#[derive(Default)]
+pub(crate) struct Reports {
+    neighbours: BTreeMap<NodeId, Progress>,
+    /// The catalog and the records of disks that were last gone by.
+    seen: Option<(u64, u32)>,
+    /// When a neighbour that is awaited last sent a page, or else when the node started.
+    progress_at: Instant,
+    /// Whether it has groups, and too few have reported for any of them. `None` after a change.
+    is_stranded: Option<bool>,
+    remind_at: Instant,
+    /// Whether the disk is new, or an operator has said that it is the latest.
+    is_trusted: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The disk that has reported.
+    reported: Option<Member>,
+    /// The run that is reporting. A place in its table means nothing to another.
+    run_id: u32,
+    /// The place from which the next page is wanted, if one is.
+    wanted: Option<u32>,
+    /// The larger groups that its pages have named, and whether it had caught up in each.
+    groups: BTreeMap<Vec<Member>, bool>,
+    ask_at: Instant,
+    patience: Duration,
+}
+
+impl Reports {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { progress_at: now, ..Self::default() }
+    }
+
+    pub(crate) fn trust_disk(&mut self) {
+        self.is_trusted = true;
+    }
+
+    /// Whether a node that has just started had better not serve yet. It had if a neighbour is still
+    /// reporting, or if it could vote in none of its groups: its peers must then do without it.
+    pub(crate) fn is_worth_waiting_for(&mut self, partitions: &Partitions, view: View) -> bool {
+        let is_early = view.now() - self.progress_at < timeouts::START;
+        self.seen.is_none()
+            || partitions.neighbours().awaited().next().is_some()
+                && (is_early
+                    || *self.is_stranded.get_or_insert_with(|| is_stranded(partitions, view)))
+    }
+
+    /// Sends the questions that are due. `is_behind` says that some replica has yet to catch up.
+    /// Returns whether the node may vote in more groups now.
+    pub(crate) fn on_tick(
+        &mut self,
+        is_behind: bool,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let mut has_changed = self.follow_cluster(partitions, view);
+        if self.is_trusted && view.now() - self.progress_at >= timeouts::START {
+            for node in Vec::from_iter(partitions.neighbours().awaited()) {
+                partitions.outbox_mut().neighbours_mut().on_reported(node, BTreeSet::new());
+                has_changed = true;
+            }
+        }
+        // A larger group can do without a silent member once enough of the others have caught up.
+        let is_held_up = (is_behind || self.is_stranded == Some(true))
+            && partitions.neighbours().awaited().next().is_some();
+        let may_do_without = || view.catalog().keyspaces.values().any(|it| it.tolerance.f_d > 1);
+        for (node, progress) in &mut self.neighbours {
+            let has_other_disk = progress.reported != Some(view.peers().member(*node));
+            let is_due = view.now() >= progress.ask_at;
+            if progress.wanted.is_none()
+                && (has_other_disk || is_due && is_held_up && may_do_without())
+            {
+                (progress.wanted, progress.groups) = (Some(0), BTreeMap::new());
+                (progress.ask_at, progress.patience) = (view.now(), Duration::ZERO);
+            }
+            if view.now() >= progress.ask_at {
+                progress.ask(*node, traffic, view);
+            }
+        }
+        if has_changed || view.now() >= self.remind_at {
+            self.remind(partitions, traffic, view);
+        }
+        has_changed
+    }
+
+    /// `node` has come up or restarted, so it is asked at once if it is still to answer.
+    pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
+        if let Some(progress) = self.neighbours.get_mut(&node).filter(|it| it.wanted.is_some()) {
+            (progress.ask_at, progress.patience) = (now, Duration::ZERO);
+        }
+    }
+
+    /// Takes a page, and asks for the next. Returns whether it was the last.
+    pub(crate) fn on_page(
+        &mut self,
+        header: &Header,
+        page: ReportPage,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let from = header.from;
+        let is_wanted =
+            |it: &&mut Progress| it.wanted == Some(page.start) && page.run_id == view.runs().own();
+        let Some(progress) = self.neighbours.get_mut(&from.node).filter(is_wanted) else {
+            return false;
+        };
+        if std::mem::replace(&mut progress.run_id, header.run_id) != header.run_id && page.start > 0
+        {
+            (progress.wanted, progress.groups) = (Some(0), BTreeMap::new());
+            progress.ask(from.node, traffic, view);
+            return false;
+        }
+        for (id, report) in page.reports {
+            take_report(partitions, id, from, report, traffic, view);
+        }
+        for (group, is_proven) in page.groups {
+            *progress.groups.entry(group).or_insert(true) &= is_proven;
+        }
+        (progress.wanted, progress.patience) = (page.next, Duration::ZERO);
+        if page.next.is_some() {
+            self.progress_at =
+                if progress.reported.is_none() { view.now() } else { self.progress_at };
+            progress.ask(from.node, traffic, view);
+            return false;
+        }
+        let waited = (view.now() - self.progress_at) / 4;
+        progress.ask_at = view.now() + waited.clamp(timeouts::STALL / 2, SLOWEST_REPEAT);
+        progress.reported = Some(from);
+        withhold_forgotten(partitions, from.node, page.forgotten);
+        let proven = std::mem::take(&mut progress.groups).into_iter().filter(|(_, it)| *it);
+        partitions
+            .outbox_mut()
+            .neighbours_mut()
+            .on_reported(from.node, proven.map(|(it, _)| it).collect());
+        self.remind(partitions, traffic, view);
+        true
+    }
+
+    /// Notes who is in the zone, and which disks are gone. Returns whether that may have changed.
+    fn follow_cluster(&mut self, partitions: &mut Partitions, view: View) -> bool {
+        let disks = view.peers().incarnations();
+        let present = Some((view.catalog().version, disks.checksum()));
+        if std::mem::replace(&mut self.seen, present) == present {
+            return false;
+        }
+        let neighbours = partitions.outbox_mut().neighbours_mut();
+        neighbours.set_lost(disks.replaced().filter(|it| view.is_near(it.node)).collect());
+        let near = view.topology().nodes().filter(|it| it.zone == view.zone());
+        for node in near.filter(|it| it.id != view.me().node) {
+            if node.state == NodeState::Removed {
+                self.neighbours.remove(&node.id);
+                neighbours.on_removed(node.id);
+            } else if neighbours.expect(node.id) {
+                self.neighbours.insert(node.id, Progress::default());
+            }
+        }
+        true
+    }
+
+    /// Has the requests for votes that were passed over sent again.
+    fn remind(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
+        (self.remind_at, self.is_stranded) = (view.now() + timeouts::STALL, None);
+        for node in partitions.outbox_mut().neighbours_mut().take_ignored() {
+            traffic.links_mut().note_dropped(node);
+            partitions.usage_mut().set_stats_stale(true);
+        }
+    }
+}
+
+impl Progress {
+    fn ask(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {
+        let Some(start) = self.wanted else { return };
+        self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
+        self.ask_at = view.now() + self.patience;
+        traffic.send(node, PeerMessage::ReportWanted(start), view);
+    }
+}
+
+/// What this node holds of the groups of the sender of `header`, from place `start` in its table on.
+/// It answers whatever its own state, since after a power cut all are waiting for each other.
+pub(crate) fn send_page(
+    header: &Header,
+    start: u32,
+    partitions: &Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let (to, table, neighbours) = (header.from, partitions.table(), partitions.neighbours());
+    let (mut reports, mut groups, mut at) = (Vec::new(), BTreeMap::new(), start as usize);
+    while at < table.len().min(start as usize + PAGE_PARTITIONS) && reports.len() < PAGE_REPORTS {
+        let index = Index(at as u32);
+        at += 1;
+        let replica = (!table.is_vacant(index)).then(|| table[index].replica());
+        let Some(replica) = replica else { continue };
+        let acceptor = replica.acceptor();
+        let Some(report) = acceptor.report_for(to, neighbours) else { continue };
+        reports.push((replica.id(), report));
+        for group in neighbours.own_groups(acceptor.intents()).filter(|it| it.len() > 3) {
+            *groups.entry(group.to_vec()).or_insert(true) &= acceptor.has_caught_up(neighbours);
+        }
+    }
+    let (next, groups) = ((at < table.len()).then_some(at as u32), groups.into_iter().collect());
+    let page = ReportPage {
+        run_id: header.run_id,
+        start,
+        next,
+        reports,
+        groups,
+        forgotten: table.forgotten().clone(),
+    };
+    traffic.send(to.node, PeerMessage::Reports(Box::new(page)), view);
+}
+
+fn is_stranded(partitions: &Partitions, view: View) -> bool {
+    let neighbours = partitions.neighbours();
+    let available = view.topology().zone(view.zone()).nodes.len() - neighbours.awaited().count();
+    let mut has_groups = false;
+    for intents in partitions.table().iter().map(|it| it.replica().acceptor().intents()) {
+        if let Some(group) = neighbours.own_groups(intents).next() {
+            if group.len() <= available || neighbours.may_vote(intents) {
+                return false;
+            }
+            has_groups = true;
+        }
+    }
+    has_groups
+}

@@ -1,0 +1,238 @@
+//! A volume that is put back looks like an honest restart, so every start is treated as if it were one.
+
+use edgeward_node::{Failure, Operation, Phase};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
+use edgeward_storage::simulated::Restore;
+use edgeward_store::Read;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
+
+/// Partition 0 is led by `A`, and nothing follows its requests.
+fn led_by_a(mut plan: Plan) -> Result<Cluster, Violation> {
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    Ok(cluster)
+}
+
+fn three() -> Result<Cluster, Violation> {
+    led_by_a(Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 2]))
+}
+
+/// Only `A` and `B` get a write to `partition`. Then `B` forgets it, and `C` starts while `A` is paused.
+fn forget_a_write(cluster: &mut Cluster, partition: usize) -> Result<(), Violation> {
+    cluster.inflict_for(Harm::Kill.on(C), 4000);
+    cluster.back_up(B);
+    cluster.wait(500)?;
+    cluster.put(partition)?;
+    cluster.wait_until(|it| it.node(C).is_some())?;
+    cluster.inflict(Harm::Pause.on(A));
+    cluster.put_back(Restore::BlockRollback);
+    Ok(())
+}
+
+/// Whatever is answered is judged when the story ends.
+fn read_and_write(cluster: &mut Cluster, via: NodeId, it: usize) -> Result<bool, Violation> {
+    let read = cluster.ask(
+        via,
+        it,
+        Operation::Read(Read::Scan { start: "k".into(), end: None, limit: 0 }),
+    )?;
+    Ok(read.is_ok() | cluster.try_put(via, it)?.is_ok())
+}
+
+fn awaited(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
+    cluster.node(node).expect("it runs").status().stats.at_risk.awaited
+}
+
+fn is_serving(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.node(node).is_some_and(|it| *it.phase() == Phase::Serving)
+}
+
+#[test]
+fn an_old_volume_does_not_vote_while_the_peer_that_saw_more_is_paused() -> Result<(), Violation> {
+    // The second partition is one that the old disk has never heard of.
+    for partition in [0, 1] {
+        let mut cluster = three()?;
+        forget_a_write(&mut cluster, partition)?;
+        cluster.wait(10_000)?;
+        assert!(!read_and_write(&mut cluster, C, partition)?);
+        assert_eq!(awaited(&cluster, B), [A]);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_restart_does_not_hide_an_old_volume() -> Result<(), Violation> {
+    let mut cluster = three()?;
+    forget_a_write(&mut cluster, 0)?;
+    for _ in 0..2 {
+        cluster.wait(5000)?;
+        assert!(!read_and_write(&mut cluster, C, 0)?);
+        cluster.inflict_for(Harm::Kill.on(B), 100);
+    }
+    cluster.wait(5000)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+/// No watermark shows the last second, so the disk is not set aside. It serves, and must not be believed.
+#[test]
+fn a_volume_that_lost_its_last_write_in_a_power_cut_does_not_outvote_it() -> Result<(), Violation> {
+    let mut cluster = three()?;
+    cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(C));
+    cluster.back_up(B);
+    assert!(cluster.try_put(A, 0)?.is_ok());
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    cluster.put_back(Restore::BlockRollback);
+    cluster.heal();
+    // The only node that has the write says so, and is gone before it can pass the write on.
+    cluster.wait_until(|it| {
+        [B, C].iter().all(|node| it.node(*node).is_some() && is_serving(it, *node))
+    })?;
+    cluster.inflict(Harm::Pause.on(A));
+    cluster.wait(5000)?;
+    assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
+    assert!(!read_and_write(&mut cluster, C, 0)?);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn the_wait_ends_when_the_silent_member_has_a_new_disk() -> Result<(), Violation> {
+    let mut cluster = three()?;
+    cluster.inflict(Harm::Kill.on(A));
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.wait(10_000)?;
+    assert_eq!(cluster.try_put(B, 0)?.err(), Some(Failure::NotServing));
+    cluster.wipe(A);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn the_wait_ends_even_if_that_new_disk_is_silent_too() -> Result<(), Violation> {
+    let mut cluster = three()?;
+    cluster.inflict(Harm::Kill.on(B));
+    cluster.wipe(C);
+    cluster.wait(3000)?;
+    cluster.heal();
+    cluster.inflict(Harm::Kill.on(C));
+    cluster.wait(30_000)?;
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_disk_that_has_just_been_made_waits_for_nobody() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+    cluster.inflict(Harm::Kill.on(C));
+    cluster.wipe(B);
+    cluster.wait(3000)?;
+    assert_eq!(awaited(&cluster, B), []);
+    cluster.finish()
+}
+
+#[test]
+fn the_wait_ends_on_an_operators_word() -> Result<(), Violation> {
+    let mut cluster = three()?;
+    cluster.inflict(Harm::Kill.on(A));
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, C, 0)?);
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.adopt(B);
+    cluster.finish()
+}
+
+#[test]
+fn a_dead_node_holds_up_only_the_groups_that_it_is_in() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
+    let members = cluster.members(0);
+    let first = |nodes: Nodes| nodes.iter().next().expect("there are enough");
+    let (dead, restarted) = (first(cluster.all() - members), first(members - A));
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.inflict_for(Harm::Kill.on(restarted), 100);
+    cluster.wait(3000)?;
+    assert_eq!(awaited(&cluster, restarted), [dead]);
+    cluster.inflict(Harm::Kill.on(A));
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_zone_that_restarts_while_cut_off_serves_its_local_partitions() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]))?;
+    cluster.put(1)?;
+    let home = cluster.zone(ZoneId(0));
+    cluster.isolate(home);
+    cluster.inflict_for(Harm::PowerCut.on(home), 100);
+    cluster.wait(5000)?;
+    cluster.try_put(B, 0)?.expect("its whole group is up");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Two of its three nodes count as failed, so the zone does, and the other zones must do without it.
+#[test]
+fn a_regional_partition_leaves_a_zone_whose_restarted_node_must_wait() -> Result<(), Violation> {
+    // In a zone of five the restarted node serves, since it can vote in other groups.
+    for (sites, data_group) in [(3, 0), (3, 1), (5, 0), (5, 1)] {
+        let mut cluster = led_by_a(Plan::calm([3, sites, 1], &[Tolerance::REGIONAL]))?;
+        let leader = cluster.replica(A, 0).and_then(|it| it.leader()).expect("it was moved there");
+        let group = leader.configuration().groups().nth(data_group).expect("there are three");
+        let (dead, restarted) = (group[2].node, group[1].node);
+        cluster.inflict(Harm::Kill.on(dead));
+        cluster.inflict_for(Harm::Kill.on(restarted), 100);
+        for _ in 0..5 {
+            cluster.wait(3000)?;
+            cluster.try_put(A, 0)?.expect("only one zone has failed");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_group_of_five_restarts_one_by_one_while_a_member_is_dead() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]))?;
+    cluster.inflict(Harm::Kill.on(NodeId(4)));
+    for node in (0..4).map(NodeId) {
+        cluster.inflict_for(Harm::Kill.on(node), 100);
+        cluster.put(0)?;
+        cluster.wait(5000)?;
+    }
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_moved_disk_does_not_wait_for_a_match_that_the_others_have_forgotten() -> Result<(), Violation>
+{
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 8000);
+    let mut cluster = Cluster::start(plan)?;
+    let it = cluster.issue(Tolerance::LOCAL, A, 5000)?;
+    cluster.wait(1000)?;
+    cluster.inflict(Harm::Kill.on(B));
+    cluster.wait(45_000)?;
+    assert!(cluster.replica(A, it).is_none() && cluster.replica(C, it).is_none());
+    cluster.back_up(B);
+    cluster.put_back(Restore::CopiedFolder);
+    cluster.heal();
+    cluster.wait(1000)?;
+    assert!(cluster.replica(B, it).is_some());
+    cluster.finish()
+}
