@@ -155,6 +155,9 @@ Partitions that stopped serving although their disks were there.
 
 - [An intent that never led](unused-intents.md) blocked every election.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
+- [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
+- [Large writes on slow links](elections-on-slow-links.md) started elections without end.
+- [Repeated forwards](repeated-forwards.md) multiplied until memory ran out.
 - [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
@@ -217,3 +220,4 @@ Calls that did not end, and watches that stopped.
 Checks that were wrong, too kind, or dependent on timing.
 
 - [Three checks that failed when nothing was wrong](checks-that-cried-wolf.md)
+- [The seeds never reached a limit](small-limits.md).

@@ -132,6 +132,11 @@ impl Cluster {
         })
     }
 
+    /// Takes the bytes of an unfinished frame as a sign of life.
+    pub fn on_part_of_frame(&mut self, from: NodeId) {
+        self.known.peers_mut().on_part_of_frame(from, self.clock.instant);
+    }
+
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///
@@ -152,7 +157,7 @@ impl Cluster {
             self.known.runs_mut().on_header(header, is_near, clock.instant, &mut self.outputs);
         }
         if self.known.watermarks_mut().see(header) {
-            self.log_watermarks();
+            self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
         }
         let view = self.known.view(clock.instant);
         let (theirs, own) = (header.catalog_version, view.catalog().version);
@@ -318,7 +323,7 @@ impl Cluster {
             self.log_watermarks_at = now + LOG_WATERMARKS_EVERY;
             // An unwell node's log may stand still for hours, and its watermarks can wait.
             if self.view().health() != Health::Unwell && self.known.watermarks_mut().has_unsaved() {
-                self.log_watermarks();
+                self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
             }
         }
     }
@@ -352,7 +357,8 @@ impl Cluster {
         let (view, me) = (self.view(), self.view().me().node);
         let (busy_us, is_slow) = (view.load(me).busy_us, view.is_slow(me));
         let is_low_on_room = self.known.lifecycle().room() != Room::Ample;
-        let load = Load { busy_us, is_slow, is_low_on_room, ..load };
+        let is_congested = view.peers().own_pauses().is_congested();
+        let load = Load { busy_us, is_slow, is_congested, is_low_on_room, ..load };
         *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;
@@ -454,7 +460,7 @@ impl Cluster {
     pub fn stop(&mut self) -> bool {
         let is_news = self.known.lifecycle_mut().stop();
         if is_news && !self.known.lifecycle().is_out_of_room() {
-            self.log_watermarks();
+            self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
             let unbroken_since = self.known.watermarks_mut().unbroken_since();
             self.outputs.log(LogRecord::Stopped { boot: self.rollback.boot(), unbroken_since });
         }
@@ -546,10 +552,6 @@ impl Cluster {
         if self.catalog_sync.on_stranger(theirs, own, self.clock.instant) {
             self.outputs.push(Output::AskStranger(header.from.node));
         }
-    }
-
-    fn log_watermarks(&mut self) {
-        self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
     }
 
     fn log_incarnations(&mut self, news: Vec<IncarnationRecord>) {

@@ -24,6 +24,7 @@ mod cluster;
 mod failing_disk;
 mod founding;
 mod lifecycle;
+mod limits;
 mod memory;
 mod output;
 mod past;
@@ -40,14 +41,15 @@ mod watermarks;
 
 pub use cluster::Cluster;
 pub use lifecycle::Room;
+pub use limits::Limits;
 pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
 pub use peers::{Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
-    first_successor, founding_floors, is_lost, is_repair_urgent, place, registrars, regroup,
-    successors, too_few_nodes, unavailable,
+    first_successor, founding_floors, is_disk_lost, is_lost, is_repair_urgent, place, registrars,
+    regroup, successors, too_few_nodes, unavailable,
 };
 pub use report::{
     AtRisk, Event, MemoryUse, PeerStatus, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats,

@@ -155,6 +155,8 @@ pub struct AtRisk {
     pub awaited: Vec<NodeId>,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
+    /// Those of them that have a lost disk to replace, and still can.
+    pub endangered: u64,
     /// Replicas whose own state is damaged.
     pub damaged: u64,
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use edgeward_topology::NodeId;
 
+use crate::limits::Limits;
 use crate::memory::MemoryBudget;
 
 /// One node's settings.
@@ -13,6 +14,8 @@ pub struct Settings {
     pub me: NodeId,
     /// How much memory the node may use.
     pub memory: MemoryBudget,
+    /// The sizes of its windows, pieces and batches.
+    pub limits: Limits,
     /// How much partition state is kept in memory. It is usually the budget's share.
     pub cache_bytes: usize,
     /// How long the log may grow before it is cut. A node whose partitions are dear to save lets it
@@ -20,8 +23,6 @@ pub struct Settings {
     pub checkpoint_bytes: usize,
     /// After a restart, wait for every peer's watermark, however long it takes.
     pub strict: bool,
-    /// Whether old intents are collected. Off only to show what happens without.
-    pub collect: bool,
     /// When partitions move unasked.
     pub placement: PlacementSettings,
     /// The most bandwidth that snapshots for other nodes may take, beyond small ones for planned moves.
@@ -37,7 +38,7 @@ pub struct Settings {
     pub trace: bool,
 }
 
-/// The [`Settings`] that decide when partitions move unasked.
+/// The [`Settings`] that decide how partitions move.
 #[derive(Clone, Debug)]
 pub struct PlacementSettings {
     /// Whether partitions follow their requests unasked.
@@ -47,6 +48,8 @@ pub struct PlacementSettings {
     /// How long a partition must stay where it was moved before it is given to its
     /// leader's copyset.
     pub copyset_after: Duration,
+    /// Whether old intents are collected. Off only to show what happens without.
+    pub collect: bool,
 }
 
 impl Settings {
@@ -55,12 +58,13 @@ impl Settings {
         Self {
             me,
             memory: MemoryBudget::USUAL,
+            limits: Limits::USUAL,
             cache_bytes: MemoryBudget::USUAL.cache(),
             checkpoint_bytes: 128 << 20,
             strict: false,
-            collect: true,
             placement: PlacementSettings {
                 follow: true,
+                collect: true,
                 repair_after: Duration::from_secs(20),
                 copyset_after: Duration::from_secs(30),
             },

@@ -37,6 +37,8 @@ pub(crate) const NEWER_CATALOG: Duration = ms(3500);
 pub const IDLE_ELECTION: Duration = SLOW_HEARTBEAT.saturating_mul(6);
 /// How long a candidate may fetch a snapshot before the member that sends it would rather lead itself.
 pub const FETCH: Duration = SLOW_HEARTBEAT.saturating_mul(2);
+/// How long a campaign goes on while long frames, which may be its promises, are still arriving.
+pub const LONG_PROMISES: Duration = SLOW_HEARTBEAT.saturating_mul(120);
 /// How long a request waits for a handoff that its sender has heard of, and its receiver has not.
 pub const HANDOFF: Duration = HEARTBEAT.saturating_mul(5);
 /// How long a request waits for a partition whose members are all down.
@@ -95,6 +97,12 @@ pub fn declaration(round_trip: Duration, margin: Duration) -> Duration {
 pub fn election(is_waiting: bool, round_trip: Duration, failures: u32) -> Duration {
     let least = if is_waiting { DETECTION } else { SLOW_HEARTBEAT };
     (least + round_trip * 3) * (1 << failures.min(2))
+}
+
+/// The same for a partition that has lost a disk, and must be repaired before it loses the next. It
+/// never backs off, and allows only for the two round trips that an attempt takes at the least.
+pub fn urgent_election(round_trip: Duration) -> Duration {
+    HANDOFF + round_trip * 2
 }
 
 /// How long a cohort's pre-vote may take, after which each of its partitions asks for itself.

@@ -252,6 +252,11 @@ impl<'a> View<'a> {
         self.peers().get(node).map_or(own, Peer::earned_margin).shows_cpu_shortage(self.now)
     }
 
+    /// The longest round trip to any of `members`.
+    pub fn furthest(self, members: &[Member]) -> Duration {
+        members.iter().map(|it| self.peers().round_trip(it.node)).max().unwrap_or_default()
+    }
+
     /// What to add to a wait for these members.
     pub fn margin(self, members: &[Member]) -> Duration {
         self.peers().margin(members.iter().map(|member| member.node), self.now)

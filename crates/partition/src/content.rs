@@ -1,6 +1,7 @@
 //! A partition's state machine, and how much of it is in memory, in the log and in the engine.
 
 use bytes::Bytes;
+use edgeward_cluster::Limits;
 use edgeward_cluster::{Phase, Trace};
 use edgeward_paxos::{Ballot, Entry, Log, Replica, Slot};
 use edgeward_schema::{Descriptor, Row, decode};
@@ -9,9 +10,6 @@ use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
 
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
-
-/// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn.
-const MOST_UNSEALED_BYTES: u32 = 8 << 20;
 
 /// How many of the unapplied slots have their pages read at the same time.
 const READ_AHEAD_SLOTS: usize = 64;
@@ -135,8 +133,8 @@ impl Content {
         self.is_resident
     }
 
-    pub(crate) fn is_too_large_to_leave_unsealed(&self) -> bool {
-        self.unsealed_bytes > MOST_UNSEALED_BYTES
+    pub(crate) fn is_too_large_to_leave_unsealed(&self, limits: &Limits) -> bool {
+        self.unsealed_bytes as usize > limits.unsealed_bytes
     }
 
     pub(crate) fn append(&mut self, record: StoredRecord, env: &mut Env) -> Lsn {

@@ -22,9 +22,6 @@ use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
 use crate::snapshots::Snapshots;
 
-/// A state of this size keeps its recent slots through a save, for members that are a little behind.
-const COSTLY_SNAPSHOT_BYTES: u64 = 1 << 20;
-
 /// How many committed slots a follower may leave unapplied, while its log is under this size.
 pub(crate) const MOST_DEFERRED: usize = 14;
 pub(crate) const MOST_DEFERRED_BYTES: usize = 16 << 10;
@@ -305,8 +302,8 @@ impl Core {
         }
         let removed = self.content.seal(&self.replica, env);
         self.snapshots.discard_pages(removed, &mut self.content, &self.replica, env);
-        if self.content.cached().is_none_or(|state| state.snapshot_bytes() < COSTLY_SNAPSHOT_BYTES)
-        {
+        let costly = env.limits().costly_snapshot_bytes as u64;
+        if self.content.cached().is_none_or(|state| state.snapshot_bytes() < costly) {
             self.replica.shrink();
         }
         let row = Row {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Quota, Trace, View};
+use edgeward_cluster::{Instant, Limits, Quota, Trace, View};
 use edgeward_paxos::{Ballot, Outbox, PartitionId, Record};
 use edgeward_schema::{
     Answer, Failure, KnownLeader, Lane, Pace, PeerMessage, PreVote, Request, SnapshotStep,
@@ -160,6 +160,10 @@ impl<'a> Env<'a> {
 
     pub(crate) fn view(&self) -> View<'a> {
         self.view
+    }
+
+    pub(crate) fn limits(&self) -> &'a Limits {
+        &self.view.settings().limits
     }
 
     pub(crate) fn now(&self) -> Instant {

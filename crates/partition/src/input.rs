@@ -35,8 +35,9 @@ pub enum Input<'a> {
     /// and appends [`crate::Effect::AwaitsAnswers`] again if it still waits for any peer.
     Lost(&'a [NodeId]),
     /// It was waiting for answers, and about a second has passed. It repeats whatever has made no
-    /// progress, and appends [`crate::Effect::AwaitsAnswers`] again if it still waits.
-    Reminder,
+    /// progress, and appends [`crate::Effect::AwaitsAnswers`] again if it still waits. Frames for
+    /// these peers have been on their way for all that time, so more would not help.
+    Reminder(&'a [NodeId]),
     /// Pages that it asked for have been read.
     PagesRead,
     /// Its state is damaged or wrong, for this reason.

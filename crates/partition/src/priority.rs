@@ -3,8 +3,8 @@
 //! Failures are survived only if each is repaired before the next. So the work that restores a
 //! partition's safety goes first, and nothing can put it off for long.
 
-use edgeward_cluster::{View, is_lost};
-use edgeward_paxos::{Configuration, Intents, Member};
+use edgeward_cluster::{View, is_disk_lost, is_lost};
+use edgeward_paxos::{Configuration, Intents, Member, Reach};
 
 /// The place of a repair or a snapshot in its queue, the least pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +37,13 @@ impl Priority {
         let worst: usize = losses.iter().rev().take(groups).sum();
         if worst * 2 >= majority * groups { Self::Critical } else { Self::DiskLost }
     }
+}
+
+/// Whether a partition has a disk to replace that will not come back, and can still replace it.
+pub fn is_endangered(intents: &Intents, view: View) -> bool {
+    let may_vote = |member| view.reach(member) != Reach::Gone;
+    intents.live().flat_map(Configuration::members).any(|member| is_disk_lost(*member, view))
+        && intents.floor().configuration.is_election_quorum(may_vote)
 }
 
 #[cfg(test)]

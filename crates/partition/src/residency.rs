@@ -14,9 +14,6 @@ use crate::core::Core;
 use crate::effect::RequestKey;
 use crate::env::Env;
 
-/// Requests for partitions that are not in memory are refused while this many page reads wait.
-const MOST_PAGE_READS: usize = 4096;
-
 /// For something that needs the head and no page.
 #[inline]
 pub(crate) fn load_head(core: &mut Core, env: &mut Env) -> bool {
@@ -36,7 +33,7 @@ pub(crate) fn admit(core: &mut Core, env: &mut Env) -> bool {
     let has_no_room =
         content.cached().is_none() && content.has_head() && !env.shard().has_room_to_load();
     // The directory is small, and nodes whose disks are well wait for it too.
-    if (has_no_room || env.disk().read_backlog() >= MOST_PAGE_READS)
+    if (has_no_room || env.disk().read_backlog() >= env.limits().page_reads)
         && core.descriptor().keyspace != SYSTEM_KEYSPACE
     {
         return false;

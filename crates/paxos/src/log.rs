@@ -5,12 +5,7 @@ use std::collections::VecDeque;
 use edgeward_prefetch::{self as prefetch, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Slot, Value};
-
-/// Applied entries are kept for members that lag, up to these limits. A dead member claims this in
-/// every partition at once, so the owner calls `shrink` wherever a snapshot would be cheap.
-const RETAINED_SLOTS: usize = 4096;
-const RETAINED_BYTES: usize = 4 << 20;
+use crate::{Ballot, LogLimits, Slot, Value};
 
 /// One accepted slot. An empty value fills a gap and means nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -181,12 +176,12 @@ impl Log {
     }
 
     /// Forgets applied entries that every member holds, or that are too many to keep.
-    pub(crate) fn trim(&mut self, held_by_all: Slot) {
+    pub(crate) fn trim(&mut self, held_by_all: Slot, limits: &LogLimits) {
         while let Some(front) = self.entries.front().map(|entry| entry.slot)
             && front <= self.applied
             && (front <= held_by_all
-                || self.applied.since(front) >= RETAINED_SLOTS
-                || self.bytes() > RETAINED_BYTES)
+                || self.applied.since(front) >= limits.retained_slots
+                || self.bytes() > limits.retained_bytes)
         {
             self.forget_through(front);
         }

@@ -101,6 +101,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         self.replay_window(view)?;
         let Self { mut partitions, mut traffic, reader, .. } = self;
         partitions.outbox_mut().neighbours_mut().start(run_id);
+        partitions.outbox_mut().set_limits(view.settings().limits.log);
         partitions.disk_mut().continue_log(found, replayed_bytes);
         for index in (0..partitions.table().len() as u32).map(Index) {
             partitions.run(index, &mut traffic, view, Partition::start);

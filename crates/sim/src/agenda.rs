@@ -18,6 +18,8 @@ pub(crate) enum Event {
     Boot(NodeId),
     Flush(NodeId),
     Arrive(Box<Packet>),
+    /// More of a long frame from the first node reaches the second.
+    PartArrives(NodeId, NodeId),
     /// The disk gets to the batch, or to the oldest save, of the process with this number.
     Append(NodeId, u32),
     Save(NodeId, u32),

@@ -9,6 +9,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::{Faults, Nemesis};
 use crate::machine::{EPOCH_MS, Machine};
+use crate::network::Queues;
 use crate::transcript::Transcript;
 use crate::{Meter, Nodes, Plan, Sink, Tally, Violation};
 
@@ -24,6 +25,7 @@ pub struct Cluster {
     pub(crate) agenda: Agenda,
     pub(crate) dice: Dice,
     pub(crate) machines: Vec<Machine>,
+    pub(crate) queues: Queues,
     pub(crate) faults: Faults,
     pub(crate) nemesis: Nemesis,
     pub(crate) clients: Clients,
@@ -51,6 +53,7 @@ impl Cluster {
             clients: Clients::new(&plan, &topology, &mut dice),
             checks: Checks::new(&plan, &topology),
             catalog: Catalog::founding(topology.clone()),
+            queues: Queues::new(),
             faults: Faults::default(),
             tally: Tally::default(),
             players_dice: Dice::new(plan.seed.reverse_bits() ^ 1),
@@ -141,6 +144,7 @@ impl Cluster {
             Event::Boot(node) => self.boot(node),
             Event::Flush(node) => self.flush_if_due(node),
             Event::Arrive(packet) => self.arrive(*packet),
+            Event::PartArrives(from, to) => self.arrive_in_part(from, to),
             Event::Append(node, run_id) => self.append(node, run_id),
             Event::Save(node, run_id) => self.save(node, run_id),
             Event::PageRead(node, run_id) => self.read_page(node, run_id),

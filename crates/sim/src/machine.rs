@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edgeward_node::{
-    Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request, Room,
-    SATURATED_US, Settings, Ticket, Trace,
+    Client, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase,
+    Request, Room, SATURATED_US, Settings, Ticket, Trace,
 };
 use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
@@ -65,6 +65,7 @@ pub(crate) struct Process {
 
 pub(crate) enum Input {
     Frame(Frame),
+    PartOfFrame(NodeId),
     Request(Ticket, Request),
     Synced(Lsn),
     Saved(u64),
@@ -82,6 +83,7 @@ impl Input {
     fn source(&self) -> Source {
         match self {
             Self::Frame(frame) => Source::Peer(frame.from()),
+            Self::PartOfFrame(from) => Source::Peer(*from),
             Self::Request(..) => Source::Clients,
             Self::Synced(_) | Self::Saved(_) | Self::PageReadResult(_) => Source::Disk,
         }
@@ -90,7 +92,10 @@ impl Input {
     pub(crate) fn give(self, node: &mut Node, now: Now) {
         match self {
             Self::Frame(frame) => node.handle_frame(now, frame),
-            Self::Request(ticket, request) => node.handle_request(now, ticket, request),
+            Self::PartOfFrame(from) => node.handle_part_of_frame(now, from),
+            Self::Request(ticket, request) => {
+                node.handle_requests(now, Client::LOCAL, vec![(ticket, request)]);
+            }
             Self::Synced(last) => node.handle_synced(now, last),
             Self::Saved(number) => node.handle_saved(now, number),
             Self::PageReadResult(finished) => node.handle_page_read(now, finished),

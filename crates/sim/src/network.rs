@@ -1,5 +1,7 @@
 //! Carries frames between nodes, and loses, delays, repeats and reorders them.
 
+use std::collections::BTreeMap;
+
 use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES};
 use edgeward_topology::NodeId;
 
@@ -10,7 +12,20 @@ use crate::{Blow, Cluster, Rare, Violation};
 /// One way, inside a zone.
 pub(crate) const NEAR: Micros = 400;
 
+/// As in the server: a link drops frames while this much is queued, and the receiver is told this
+/// often that a long frame is still arriving.
+const MOST_QUEUED_BYTES: u64 = 16 << 20;
+const SIGN_OF_LIFE: Micros = 40 * MS;
+
+/// When each lane of each link will have sent all that it has been given.
+pub(crate) type Queues = BTreeMap<(NodeId, NodeId, usize), Micros>;
+
 impl Cluster {
+    /// From now on, each lane of each link carries only this much.
+    pub fn limit_links(&mut self, bytes_per_second: u64) {
+        self.plan.link_bytes_per_second = Some(bytes_per_second);
+    }
+
     pub(crate) fn send(
         &mut self,
         from: NodeId,
@@ -28,6 +43,10 @@ impl Cluster {
             self.transcript.frame(self.agenda.now(), format_args!("{from} -x {to}"), &frame);
             return Ok(());
         }
+        let Some(queued) = self.queue_frame(from, to, lane, &frame) else {
+            self.transcript.frame(self.agenda.now(), format_args!("{from} -| {to}"), &frame);
+            return Ok(());
+        };
         if frame.has_chunk() {
             self.tally.note(Rare::ChunkedSnapshot);
         }
@@ -35,7 +54,7 @@ impl Cluster {
         let member = self.machines[from.index()].member;
         let vouches_for = self.checks.durability.last_synced(member);
         let packet = Packet { from: member, to, vouches_for, frame };
-        let mut delay = self.one_way(from, to) + self.dice.within(0..=weather.jitter);
+        let mut delay = queued + self.one_way(from, to) + self.dice.within(0..=weather.jitter);
         match blow {
             Some(Blow::Repeat(ms)) => {
                 self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone().into()));
@@ -66,6 +85,40 @@ impl Cluster {
         *heard = vouches_for.max(*heard);
         self.transcript.frame(self.agenda.now(), format_args!("{} -> {to}", from.node), &frame);
         self.input(to, Input::Frame(frame))
+    }
+
+    /// Returns how long it takes until the frame's last byte has left, or `None` if there is no room.
+    fn queue_frame(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        lane: Lane,
+        frame: &Frame,
+    ) -> Option<Micros> {
+        let Some(rate) = self.plan.link_bytes_per_second else { return Some(0) };
+        let (now, one_way) = (self.agenda.now(), self.one_way(from, to));
+        let free_at = self.queues.entry((from, to, lane as usize)).or_default();
+        let start = free_at.saturating_sub(now);
+        if start * rate / SECOND >= MOST_QUEUED_BYTES {
+            return None;
+        }
+        let bytes = 100 + frame.messages.iter().map(|it| it.size() as u64).sum::<u64>();
+        let end = start + bytes * SECOND / rate;
+        *free_at = now + end;
+        for at in
+            (start..end).step_by(SIGN_OF_LIFE as usize).skip(1).filter(|_| lane == Lane::Commit)
+        {
+            self.agenda.after(at + one_way, Event::PartArrives(from, to));
+        }
+        Some(end)
+    }
+
+    pub(crate) fn arrive_in_part(&mut self, from: NodeId, to: NodeId) -> Result<(), Violation> {
+        let is_cut = self.faults.blocks(from, to, self.agenda.now(), &mut self.dice);
+        if is_cut || self.node(from).is_none() {
+            return Ok(());
+        }
+        self.input(to, Input::PartOfFrame(from))
     }
 
     fn one_way(&self, from: NodeId, to: NodeId) -> Micros {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{Address, Keyspace, Settings};
+use edgeward_node::{Address, Keyspace, Limits, MemoryBudget, Settings};
 use edgeward_paxos::PartitionId;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
@@ -32,6 +32,8 @@ pub struct Plan {
     pub result_ttl_ms: u64,
     /// The requests a second, as leader, at which a node reports that its thread is saturated.
     pub full_rate: u64,
+    /// What each lane of each link carries, if that is limited.
+    pub(crate) link_bytes_per_second: Option<u64>,
     /// Whether the load also issues names, and plays in those partitions.
     pub(crate) has_matches: bool,
     pub(crate) directory_partitions: u16,
@@ -76,6 +78,9 @@ impl Plan {
     /// The load of this seed and of all later ones includes partitions with issued names.
     pub const FIRST_SEED_WITH_MATCHES: u64 = 1_000_000;
 
+    /// The share of the seeds that make limits smaller.
+    pub(crate) const SHRUNK_PERCENT: u64 = 67;
+
     /// A cluster in which nothing goes wrong by itself, with a partition for each tolerance.
     pub fn calm(shape: [usize; 3], tolerances: &[Tolerance]) -> Self {
         let partition = |&tolerance| PartitionPlan { tolerance, is_large: false, expires: false };
@@ -88,6 +93,7 @@ impl Plan {
             mistake: None,
             result_ttl_ms: Keyspace::new(Tolerance::LOCAL).result_ttl_ms,
             full_rate: USUAL_FULL_RATE,
+            link_bytes_per_second: None,
             has_matches: false,
             directory_partitions: 2,
             zone_step_ms: 10,
@@ -114,7 +120,7 @@ impl Plan {
         let usual_ttl_ms = if has_matches { 3000 } else { 120_000 };
         let partitions = (0..count).map(partition).collect();
         let (settings, full_rate) = draw_settings(dice);
-        Self {
+        let plan = Self {
             seed,
             partitions,
             settings,
@@ -136,7 +142,28 @@ impl Plan {
             skew_ms: dice.pick(&[0, 5, 500]),
             step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
             ..Self::calm(shape, &[])
+        };
+        if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan }
+    }
+
+    /// Whether its limits, its memory and its links are as large as a real cluster's.
+    pub(crate) fn has_full_size(&self) -> bool {
+        (self.settings.limits, self.settings.memory) == (Limits::USUAL, MemoryBudget::USUAL)
+            && self.link_bytes_per_second.is_none()
+    }
+
+    /// A seed's load is far too light to reach any limit of the usual size.
+    fn shrink(mut self, dice: &mut Dice) -> Self {
+        let is_large = self.partitions.iter().any(|it| it.is_large);
+        self.settings.limits = draw_limits(is_large, dice);
+        if dice.percent(45) {
+            let totals: &[_] =
+                if is_large { &[4 << 20, 16 << 20] } else { &[128 << 10, 512 << 10, 2 << 20] };
+            self.settings.memory = MemoryBudget::new(dice.pick(totals));
         }
+        let slowest = if is_large { 10_000_000 } else { 250_000 };
+        self.link_bytes_per_second = dice.percent(20).then(|| dice.pick(&[slowest, 5 * slowest]));
+        self
     }
 
     /// The failures that every partition survives.
@@ -193,6 +220,30 @@ fn draw_shape(dice: &mut Dice) -> ([usize; 3], Vec<Tolerance>) {
         tolerances.extend(dice.pick_from(fitting));
     }
     ([zones, nodes / per_site, per_site], tolerances)
+}
+
+/// Makes each limit small in half of the runs.
+fn draw_limits(has_large_values: bool, dice: &mut Dice) -> Limits {
+    let mut it = Limits::USUAL;
+    // These keep their proportions, and one value must not be many times all three.
+    if !has_large_values && dice.percent(50) {
+        (it.log.retained_bytes, it.log.window_bytes, it.log.above_hole_bytes) = (500, 1000, 3000);
+    }
+    let sizes = [
+        (&mut it.log.window_slots, 12),
+        (&mut it.log.resend_bytes, 200),
+        (&mut it.log.retained_slots, 3),
+        (&mut it.inline_pages, 0),
+        (&mut it.piece_bytes, 600),
+        (&mut it.window_pages, 2),
+        (&mut it.costly_snapshot_bytes, 0),
+        (&mut it.unsealed_bytes, 400),
+        (&mut it.page_reads, 4),
+        (&mut it.log_batch_bytes, 500),
+        (&mut it.frame_bytes, 100),
+    ];
+    sizes.into_iter().filter(|_| dice.percent(50)).for_each(|(limit, small)| *limit = small);
+    it
 }
 
 /// Returns the settings, and [`Plan::full_rate`].

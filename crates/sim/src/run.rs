@@ -83,7 +83,9 @@ impl Cluster {
             Some(Tolerance { f_d: 1, f_z: 2 }) => self.tally.note(Rare::SurvivedTwoZones),
             _ => {}
         }
-        if self.well() == self.all() && self.dice.percent(10) {
+        // It measures delays, which small limits lengthen. One run in ten is checked all the same.
+        let share = 10 * 100 / (100 - Plan::SHRUNK_PERCENT);
+        if self.well() == self.all() && self.plan.has_full_size() && self.dice.percent(share) {
             self.check_a_bad_link()?;
             self.recover()?;
         }

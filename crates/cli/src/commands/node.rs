@@ -136,8 +136,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 
     let (me, topology) = crate::commands::runtime()?.block_on(args.identity.resolve())?;
     let (tuning, testing) = (args.tuning, args.testing);
-    let (strict, collect) = (args.strict, !testing.no_collect);
-    let settings = Settings { strict, collect, ..tuning.settings(me) };
+    let mut settings = Settings { strict: args.strict, ..tuning.settings(me) };
+    settings.placement.collect = !testing.no_collect;
     Ok(edgeward_server::run(Config {
         settings,
         topology,

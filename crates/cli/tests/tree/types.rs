@@ -24,6 +24,7 @@ const PLAIN: &[&str] = &[
     "Index",
     "Instant",
     "LeaderSummary",
+    "Limits",
     "Listing",
     "Mark",
     "MemoryUse",

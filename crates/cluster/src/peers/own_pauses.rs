@@ -1,15 +1,13 @@
-//! Notices that this node itself has stood still, so that it does not blame its peers for that.
+//! Notices that this node itself has stood still, or that its link is full, so that it does not blame its peers for that.
 
 use std::time::Duration;
 
 use super::response_time::Margin;
 use crate::time::{Instant, TICK};
-use crate::timeouts::{DETECTION, HEARTBEAT, SLOW_HEARTBEAT};
+use crate::timeouts::{HEARTBEAT, SLOW_HEARTBEAT, STALL};
 
 /// After this long between two turns, silence from peers is more likely this node's own deafness.
 const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
-/// The timeout margin of a node that gets only a few turns a second.
-const STARVED: Duration = DETECTION.saturating_mul(6);
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -18,21 +16,34 @@ pub struct OwnPauses {
     judge_from: Instant,
     /// A node that has stood still expects the same of its peers.
     margin: Margin,
+    /// Set while long frames are arriving, and for a moment after.
+    congested_until: Option<Instant>,
 }
 
 impl OwnPauses {
-    /// Whether the node gets only a few turns a second.
+    /// Whether the node has lately stood still again and again.
     pub fn is_starved(&self, now: Instant) -> bool {
         // The margin outlasts the starving by up to a minute, so the last pause must be recent too.
-        now < self.judge_from + SLOW_HEARTBEAT && self.margin.left(now) > STARVED
+        now < self.judge_from + SLOW_HEARTBEAT && self.margin.shows_cpu_shortage(now)
+    }
+
+    /// Whether a frame is taking long to arrive, so that any peer's answer may be queued behind it.
+    pub fn is_congested(&self) -> bool {
+        self.congested_until.is_some()
     }
 
     pub(super) fn new(now: Instant) -> Self {
-        Self { turn_at: now, judge_from: now, margin: Margin::default() }
+        Self { turn_at: now, judge_from: now, margin: Margin::default(), congested_until: None }
     }
 
     pub(crate) fn margin(&self) -> Margin {
-        self.margin
+        // A full link drops packets, and TCP then delivers nothing for a while.
+        let congestion = self.congested_until.map(|until| Margin::of(STALL, until));
+        self.margin.max(congestion.unwrap_or_default())
+    }
+
+    pub(super) fn on_part_of_frame(&mut self, now: Instant) {
+        self.congested_until = Some(now + STALL * 2);
     }
 
     pub(super) fn judge_from(&self) -> Instant {
@@ -46,6 +57,7 @@ impl OwnPauses {
     /// Returns how long ago the last turn began.
     pub(super) fn on_turn(&mut self, now: Instant) -> Duration {
         let gap = now - std::mem::replace(&mut self.turn_at, now);
+        self.congested_until.take_if(|until| *until <= now);
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);

@@ -69,6 +69,11 @@ impl ResponseTime {
 }
 
 impl Margin {
+    /// One of which `left` remains at `at`.
+    pub(super) fn of(left: Duration, at: Instant) -> Self {
+        Self(at + left * MARGIN_LASTS)
+    }
+
     pub(super) fn left(self, now: Instant) -> Duration {
         (self.0 - now) / MARGIN_LASTS
     }

@@ -147,7 +147,7 @@ impl Table {
     pub(super) fn compare_neighbours(&self) -> (Duration, bool) {
         let counts = |it: &&Peer| it.place().is_near && it.pace() == Pace::Fast && it.is_known_up();
         let neighbours = || self.in_touch().filter(counts);
-        let mut times = Vec::from_iter(neighbours().map(|peer| peer.response().mean()));
+        let mut times = Vec::from_iter(neighbours().map(|peer| peer.link().response().mean()));
         times.sort_unstable();
         // With one neighbour there is no telling which of the two is slow.
         let median = (times.len() > 1).then(|| times[(times.len() - 1) / 2]);
@@ -156,7 +156,7 @@ impl Table {
         // also much slower than some neighbour that has work to do.
         let most = neighbours().map(|peer| peer.report().load.replicas).max().unwrap_or(0);
         let working = neighbours().filter(|peer| peer.report().load.replicas >= most / 4);
-        let usual = median.zip(working.map(|peer| peer.response().mean()).min());
+        let usual = median.zip(working.map(|peer| peer.link().response().mean()).min());
         (usual.map_or(Duration::MAX, |(median, best)| median.max(best) * 2 + LATE), is_slow)
     }
 

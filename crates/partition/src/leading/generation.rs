@@ -264,7 +264,7 @@ impl Generation {
 
     /// Even with collection switched off, it takes a floor to confirm a repaired creation.
     fn wants_floor(&self, view: View) -> bool {
-        view.settings().collect || self.is_unborn()
+        view.settings().placement.collect || self.is_unborn()
     }
 
     /// Only data members campaign, so each data group must know of the partition before it can no

@@ -10,7 +10,7 @@ use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
 
-use super::timing::{RECEIVER_GIVES_UP, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
+use super::timing::{RECEIVER_GIVES_UP, SENDER_GIVES_UP, pages_to_read};
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
@@ -154,7 +154,7 @@ impl Incoming {
 
     /// Asking for no pages tells the sender that the snapshot is still under way.
     fn ask(&mut self, env: &mut Env) {
-        let pages: Vec<_> = self.missing.iter().copied().take(WINDOW_PAGES).collect();
+        let pages: Vec<_> = self.missing.iter().copied().take(env.limits().window_pages).collect();
         self.awaited = pages.len();
         let want = SnapshotStep::Want { pages, asked_us: env.now().0 };
         env.send_snapshot_step(self.from.node, Lane::Commit, want);

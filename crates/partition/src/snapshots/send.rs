@@ -8,21 +8,16 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View, is_repair_urgent};
+use edgeward_cluster::{Instant, Limits, View, is_repair_urgent};
 use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 
-use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
+use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, pages_to_read};
 use crate::effect::{Effect, Rank, Receiver};
 use crate::env::Env;
 use crate::priority::Priority;
-
-/// A state of up to this many pages goes with its offer, in one message.
-const INLINE_PAGES: usize = 16;
-/// Pages are sent in pieces of about this size.
-const PIECE_BYTES: usize = 256 << 10;
 
 /// The snapshots that a partition is sending, at most one to each node.
 #[derive(Default)]
@@ -79,12 +74,12 @@ impl Sender {
             None => {
                 outgoing.charge(OVERHEAD_BYTES, env);
                 // The size may be twice too much.
-                outgoing.take_turn((size / 2).min(PIECE_BYTES), env);
+                outgoing.take_turn((size / 2).min(env.limits().piece_bytes), env);
             }
             Some(offer) if offer.must_repeat => outgoing.repeat_offer(replica, env),
             Some(offer) => {
                 let estimate = offer.size * outgoing.wanted.len() / offer.pages.len();
-                outgoing.take_turn(estimate.min(PIECE_BYTES), env);
+                outgoing.take_turn(estimate.min(env.limits().piece_bytes), env);
                 outgoing.send_piece(replica, env);
             }
         }
@@ -221,7 +216,7 @@ impl Sender {
             (outgoing.has_turn, outgoing.active_at) = (false, env.now());
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
             if !outgoing.is_awaited {
-                outgoing.pay(inline_bytes(pages.len(), size), env);
+                outgoing.pay(inline_bytes(pages.len(), size, env.limits()), env);
             }
         }
     }
@@ -242,7 +237,7 @@ impl Sender {
         let is_first = offer.answered_by.is_none();
         offer.must_repeat = false;
         offer.answered_by = env.view().peers().run_id(from.node);
-        let pages = pages.into_iter().take(WINDOW_PAGES);
+        let pages = pages.into_iter().take(env.limits().window_pages);
         outgoing.wanted = pages.filter(|it| offer.pages.contains(it)).collect();
         (outgoing.asked_us, outgoing.active_at) = (asked_us, env.now());
         // The offer's turn has paid for a first piece, unless that went with the offer.
@@ -344,7 +339,7 @@ impl Outgoing {
         offer.must_repeat = false;
         if !has_arrived {
             offer.is_head_due = true;
-            let bytes = OVERHEAD_BYTES + inline_bytes(offer.pages.len(), offer.size);
+            let bytes = OVERHEAD_BYTES + inline_bytes(offer.pages.len(), offer.size, env.limits());
             self.charge(bytes, env);
             self.send_head(env);
         }
@@ -354,11 +349,19 @@ impl Outgoing {
     /// Sends a head that is due, unless the pages that go with it are being read.
     fn send_head(&mut self, env: &mut Env) {
         let Some(offer) = self.offer.as_mut().filter(|it| it.is_head_due) else { return };
-        let inline = if offer.pages.len() <= INLINE_PAGES { offer.piece_pages() } else { 0 };
+        let inline = if offer.pages.len() <= env.limits().inline_pages {
+            offer.piece_pages(env.limits())
+        } else {
+            0
+        };
         let Some(mut pages) = env.read_pages(offer.pages.iter().take(inline)) else { return };
         let snapshot = offer.head.clone().expect("it is due only once it has been released");
-        let bytes = cut_to_piece(&mut pages, snapshot.image.len());
-        let lane = if self.is_awaited && bytes < PIECE_BYTES { Lane::Commit } else { Lane::Bulk };
+        let bytes = cut_to_piece(&mut pages, snapshot.image.len(), env.limits());
+        let lane = if self.is_awaited && bytes < env.limits().piece_bytes {
+            Lane::Commit
+        } else {
+            Lane::Bulk
+        };
         if !offer.has_left {
             self.active_at = env.now();
         }
@@ -372,10 +375,12 @@ impl Outgoing {
     /// Uses its turn and asks for the next, unless it has none or the piece is being read.
     fn send_piece(&mut self, replica: &Replica, env: &mut Env) {
         let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn) else { return };
-        let Some(mut pages) = env.read_pages(self.wanted.iter().take(offer.piece_pages())) else {
+        let Some(mut pages) =
+            env.read_pages(self.wanted.iter().take(offer.piece_pages(env.limits())))
+        else {
             return;
         };
-        let bytes = cut_to_piece(&mut pages, 0);
+        let bytes = cut_to_piece(&mut pages, 0, env.limits());
         self.wanted.drain(..pages.len());
         (self.has_turn, self.active_at) = (false, env.now());
         self.pay(bytes, env);
@@ -386,20 +391,20 @@ impl Outgoing {
 }
 
 impl Offer {
-    fn piece_pages(&self) -> usize {
-        pages_to_read(PIECE_BYTES, self.size, self.pages.len())
+    fn piece_pages(&self, limits: &Limits) -> usize {
+        pages_to_read(limits.piece_bytes, self.size, self.pages.len())
     }
 }
 
 /// How much of a state goes with its offer. The other pages are charged for when they are sent.
-fn inline_bytes(pages: usize, size: usize) -> usize {
-    if pages <= INLINE_PAGES { size.min(PIECE_BYTES) } else { 0 }
+fn inline_bytes(pages: usize, size: usize, limits: &Limits) -> usize {
+    if pages <= limits.inline_pages { size.min(limits.piece_bytes) } else { 0 }
 }
 
 /// Drops the pages after the one that fills a message which has `bytes` already. Returns its size.
-fn cut_to_piece(pages: &mut Vec<Bytes>, mut bytes: usize) -> usize {
+fn cut_to_piece(pages: &mut Vec<Bytes>, mut bytes: usize, limits: &Limits) -> usize {
     pages.retain(|page| {
-        let has_room = bytes < PIECE_BYTES;
+        let has_room = bytes < limits.piece_bytes;
         bytes += if has_room { page.len() } else { 0 };
         has_room
     });

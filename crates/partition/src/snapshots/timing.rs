@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use edgeward_cluster::ms;
 
-/// How many pages a receiver asks for at once.
-pub(super) const WINDOW_PAGES: usize = 64;
 /// Either end reads no more than this many pages from its disk at once.
 const MOST_READ_PAGES: usize = 32;
 /// What a snapshot is charged besides its bytes, for the work at both ends.

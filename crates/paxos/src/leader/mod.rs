@@ -16,11 +16,9 @@ use stall::Stall;
 
 use crate::neighbours::Epoch;
 use crate::outbox::Port;
-use crate::{Acceptor, Ballot, Chosen, Configuration, Member, ReadRound, Slot, Value, Values};
-
-/// How much may be proposed and not yet committed.
-const WINDOW_SLOTS: usize = 16_384;
-const WINDOW_BYTES: usize = 8 << 20;
+use crate::{
+    Acceptor, Ballot, Chosen, Configuration, LogLimits, Member, ReadRound, Slot, Value, Values,
+};
 
 /// What the owner knows about a member's health. It decides only whether to resend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,8 +128,9 @@ impl Leader {
     }
 
     /// Whether the window has room for another proposal.
-    pub fn has_room(&self) -> bool {
-        self.votes.len() + self.unsent.len() < WINDOW_SLOTS && self.window_bytes < WINDOW_BYTES
+    pub fn has_room(&self, limits: &LogLimits) -> bool {
+        self.votes.len() + self.unsent.len() < limits.window_slots
+            && self.window_bytes < limits.window_bytes
     }
 
     /// Whether it sends its slots to `member`, as a data member or as a learner.

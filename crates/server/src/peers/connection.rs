@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use edgeward_node::Lane;
 use edgeward_topology::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinHandle;
@@ -18,6 +19,8 @@ use crate::listener::Counted;
 const READ_BYTES: usize = 32 << 10;
 /// A buffer that one burst grew beyond this is let go.
 const KEPT_BYTES: usize = 1 << 20;
+/// While a frame that holds up heartbeats takes longer than this to arrive, the node is told so this often.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(40);
 const PARTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
@@ -35,7 +38,7 @@ impl Connection {
     pub(super) fn open<F: Wire>(
         network: &Arc<Network<F>>,
         stream: Stream,
-        peer: NodeId,
+        (peer, lane): (NodeId, Lane),
         dialler: NodeId,
     ) -> Self {
         let (reader, writer) = tokio::io::split(stream);
@@ -43,7 +46,7 @@ impl Connection {
         let reader = tokio::spawn({
             let (network, used) = (network.clone(), used.clone());
             async move {
-                if let Err(error) = read(&network, reader, peer, &used).await {
+                if let Err(error) = read(&network, reader, (peer, lane), &used).await {
                     network.report(peer, &error);
                 }
             }
@@ -109,11 +112,13 @@ async fn write(
 async fn read<F: Wire>(
     network: &Network<F>,
     mut reader: ReadHalf<Stream>,
-    peer: NodeId,
+    (peer, lane): (NodeId, Lane),
     used: &AtomicBool,
 ) -> Result<(), PeerError> {
     let mut buffer = BytesMut::new();
+    let mut told_at = Instant::now();
     loop {
+        let was_between_frames = buffer.is_empty();
         // It grows only with what arrives, never with what a length promises.
         buffer.reserve(READ_BYTES);
         if reader.read_buf(&mut buffer).await? == 0 {
@@ -122,16 +127,21 @@ async fn read<F: Wire>(
         used.store(true, Relaxed);
         let before = buffer.len();
         let frames = framing::take(&mut buffer, peer)?;
-        if frames.is_empty() {
+        let now = Instant::now();
+        if was_between_frames {
+            told_at = now;
+        }
+        if frames.is_empty() && (lane == Lane::Bulk || now - told_at < SIGN_OF_LIFE) {
             continue;
         }
-        let bytes = (before - buffer.len()).min(network.inbox_bytes) as u32;
+        told_at = now;
+        let bytes = (before - buffer.len()).clamp(1, network.inbox_bytes) as u32;
         let room = network.inbox_room.clone().acquire_many_owned(bytes).await;
         let arrival = Arrival { from: peer, frames, _room: room.expect("it is never closed") };
         if network.inbox.send(arrival).is_err() {
             return Ok(());
         }
-        if before > KEPT_BYTES {
+        if before > KEPT_BYTES && before > buffer.len() {
             buffer = BytesMut::from(&buffer[..]);
         }
     }

@@ -86,7 +86,7 @@ impl<F: Wire> Link<F> {
             tokio::select! {
                 biased;
                 Some(stream) = self.offers.recv() => {
-                    return Some(Connection::open(&network, stream, peer, peer));
+                    return Some(Connection::open(&network, stream, (peer, lane), peer));
                 }
                 dialled = &mut dialling, if !self.queue.is_empty() => break dialled,
                 Some(frame) = self.frames.recv() => self.enqueue(frame),
@@ -94,7 +94,9 @@ impl<F: Wire> Link<F> {
         };
         self.failures = failures.wrapping_add(1);
         match dialled {
-            Ok(stream) => Some(Connection::open(&network, stream, peer, network.handle.me())),
+            Ok(stream) => {
+                Some(Connection::open(&network, stream, (peer, lane), network.handle.me()))
+            }
             Err(error) => {
                 network.report(peer, &error);
                 // A peer that returns wants news, not a backlog.
@@ -131,7 +133,7 @@ impl<F: Wire> Link<F> {
     /// The peer dials when it has no connection, so ours is usually dead. But if both dialled at
     /// once, each end must keep the same one: that of the lower node.
     fn weigh(&self, current: &mut Connection, stream: Stream) {
-        let offered = Connection::open(&self.network, stream, self.peer, self.peer);
+        let offered = Connection::open(&self.network, stream, (self.peer, self.lane), self.peer);
         if current.dialler < offered.dialler && current.opened.elapsed() < CROSSING {
             offered.retire();
         } else {

@@ -30,7 +30,7 @@ use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
 use crate::unauthenticated::Pool;
 
-/// Frames that one read brought from one peer.
+/// Frames that one read brought from one peer. With none, it says that a long frame is still arriving.
 pub(crate) struct Arrival<F> {
     pub(crate) from: NodeId,
     pub(crate) frames: Vec<F>,

@@ -9,7 +9,7 @@ mod scrub;
 mod sweep;
 
 use edgeward_cluster::{Instant, Stats, View, ms};
-use edgeward_paxos::{Member, PartitionId, Reach};
+use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::{Health, Scrub};
 
 use checkpoint::Checkpointer;
@@ -59,11 +59,10 @@ impl Background {
         self.sweeper.stats()
     }
 
-    /// Whether clients are turned away, because the node is starved and its partitions have lost a
-    /// disk. It could serve few of them anyway, and the next lost disk would be one too many.
+    /// Whether requests are turned away and routine moves wait, because the node is starved and its
+    /// partitions have lost a disk. The next lost disk would be one too many.
     pub(crate) fn must_put_repairs_first(&self, view: View) -> bool {
-        view.peers().own_pauses().is_starved(view.now())
-            && self.stats().stranded.keys().any(|member| view.reach(*member) == Reach::Gone)
+        self.stats().at_risk.endangered > 0 && view.peers().own_pauses().is_starved(view.now())
     }
 
     /// Pages have been read for the partition at `index`.
@@ -103,7 +102,7 @@ impl Background {
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
-            partitions.remind();
+            partitions.remind(traffic.links_mut().take_congested());
             router.on_second(view);
             self.placements.on_second(traffic.totals(), partitions, view);
             self.idleness.observe(partitions.disk(), traffic.totals(), now);
@@ -126,6 +125,7 @@ impl Background {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
+        let is_calm = is_calm && !self.must_put_repairs_first(view);
         self.placements.step(is_calm, partitions, traffic, view)
     }
 

@@ -189,8 +189,7 @@ impl Scrubber {
         });
         let Some((stretch, sum, members)) = asked else { return Some(0) };
         visit.compare_from = sum.next;
-        let until =
-            view.now() + timeouts::answer(view.peers().furthest(&members), view.margin(&members));
+        let until = view.now() + timeouts::answer(view.furthest(&members), view.margin(&members));
         let (partition, answers) =
             (partitions.table()[index].replica().id(), vec![(view.me(), sum.value)]);
         self.comparison = Some(Comparison { partition, stretch, members, answers, until });

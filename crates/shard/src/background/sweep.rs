@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, ms};
-use edgeward_partition::{DirectoryTask, Input, Partition, Visit};
+use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::Reach;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Descriptor, is_directory_tombstone};
@@ -161,7 +161,9 @@ impl Sweeper {
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
         // A follower's members change with no notice, and somebody waits for this count.
-        if stats.stranded.keys().any(|member| !view.topology().is_removed(member.node)) {
+        if stats.stranded.keys().any(|member| !view.topology().is_removed(member.node))
+            || stats.at_risk.endangered > 0
+        {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.stats = stats;
@@ -247,6 +249,7 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
         stats.at_risk.short_of_replicas += u64::from(partition.is_damaged());
         let members = || intents.live().flat_map(|live| live.members());
         stats.at_risk.exposed += u64::from(!members().all(|member| view.is_up(*member)));
+        stats.at_risk.endangered += u64::from(is_endangered(intents, view));
         for member in members()
             .filter(|it| view.reach(**it) == Reach::Gone || !view.topology().is_active(it.node))
         {

@@ -2,20 +2,19 @@
 
 use edgeward_cluster::View;
 use edgeward_partition::{Input, Partition};
-use edgeward_schema::{Failure, Health};
+use edgeward_schema::issued::is_registry;
+use edgeward_schema::{Failure, Health, Request, SYSTEM_KEYSPACE};
 
+use crate::background::Background;
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
 use crate::traffic::Traffic;
 
-/// Requests wait in the admission queue while this much waits for the log's next sync.
-const LOG_BATCH_BYTES: usize = 2 << 20;
-
 /// Whether requests may leave the admission queue.
 #[inline]
 pub(crate) fn may_start(partitions: &Partitions, view: View) -> bool {
-    partitions.disk().wal().next_batch_bytes() < LOG_BATCH_BYTES
+    partitions.disk().wal().next_batch_bytes() < view.settings().limits.log_batch_bytes
         && partitions.has_room_for(Work::Request, view)
         && !partitions.disk().is_untrusted()
 }
@@ -27,6 +26,18 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
         return Some(Failure::NotServing);
     }
     (!requests.has_room(view.settings().memory.requests())).then_some(Failure::Overloaded)
+}
+
+/// A node that must put repairs first still serves the directory and the registries, which repairs ask.
+#[inline]
+pub(super) fn refusal_for_repairs(
+    request: &Request,
+    background: &Background,
+    view: View,
+) -> Option<Failure> {
+    let address = &request.address;
+    let is_needed = || **address.keyspace() == *SYSTEM_KEYSPACE || is_registry(address.name());
+    (background.must_put_repairs_first(view) && !is_needed()).then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

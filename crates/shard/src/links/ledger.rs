@@ -35,6 +35,8 @@ pub(super) struct Ledger {
     has_dropped: bool,
     /// The frame in the commit lane that carries the last report.
     report: u64,
+    /// The last frame in that lane when congestion was last checked.
+    checked: u64,
     /// The peer with the disk that it was last known to have.
     member: Option<Member>,
 }
@@ -134,6 +136,12 @@ impl Ledger {
             }
         }
         self.outgoing.iter().any(|outgoing| outgoing.is_probe_due)
+    }
+
+    /// Returns whether a frame that left before the last call is still unacknowledged.
+    pub(super) fn check_congestion(&mut self) -> bool {
+        let commit = &self.outgoing[Lane::Commit as usize];
+        commit.acknowledged < std::mem::replace(&mut self.checked, commit.sent)
     }
 
     pub(super) fn is_probe_due(&self, lane: Lane) -> bool {

@@ -16,17 +16,13 @@ pub(super) struct Awaiting {
     telling: Vec<NodeId>,
     /// The peers whose losses wait until those have been told.
     lost: Vec<NodeId>,
-    /// Whether the untold partitions are to be reminded as well.
-    is_reminding: bool,
-    is_reminder_due: bool,
+    /// Set if the untold partitions are to be reminded as well. It lists the congested links.
+    reminding: Option<Vec<NodeId>>,
+    next_reminder: Option<Vec<NodeId>>,
 }
 
-/// Some partitions, which have left the list, and what they must be told.
-pub(super) struct Telling {
-    pub(super) indexes: Vec<Index>,
-    pub(super) lost: Vec<NodeId>,
-    pub(super) is_reminder: bool,
-}
+/// Some partitions, which have left the list, the peers that have lost messages, and any reminder.
+type Telling = (Vec<Index>, Vec<NodeId>, Option<Vec<NodeId>>);
 
 impl Awaiting {
     pub(super) fn join(&mut self, index: Index) {
@@ -39,19 +35,18 @@ impl Awaiting {
         }
     }
 
-    pub(super) fn remind(&mut self) {
-        self.is_reminder_due = true;
+    pub(super) fn remind(&mut self, congested: Vec<NodeId>) {
+        self.next_reminder = Some(congested);
     }
 
     /// Up to `most` partitions.
     pub(super) fn take(&mut self, most: usize) -> Option<Telling> {
-        if self.untold.is_empty() && (self.is_reminder_due || !self.lost.is_empty()) {
+        if self.untold.is_empty() && (self.next_reminder.is_some() || !self.lost.is_empty()) {
             self.untold = std::mem::take(&mut self.listed);
             self.telling = std::mem::take(&mut self.lost);
-            self.is_reminding = std::mem::take(&mut self.is_reminder_due);
+            self.reminding = self.next_reminder.take();
         }
         let indexes = self.untold.split_off(self.untold.len().saturating_sub(most));
-        let is_reminder = self.is_reminding;
-        (!indexes.is_empty()).then(|| Telling { indexes, lost: self.telling.clone(), is_reminder })
+        (!indexes.is_empty()).then(|| (indexes, self.telling.clone(), self.reminding.clone()))
     }
 }

@@ -293,20 +293,22 @@ impl Partitions {
     }
 
     /// Has every partition that waits for a peer check that it makes progress.
-    pub(crate) fn remind(&mut self) {
-        self.queues.awaiting().remind();
+    pub(crate) fn remind(&mut self, congested: Vec<NodeId>) {
+        self.queues.awaiting().remind(congested);
     }
 
     /// Tells one step's worth of partitions of the losses or reminds them, and says whether there were any to tell.
     pub(crate) fn resend(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let Some(telling) = self.queues.awaiting().take(STEP) else { return false };
-        for index in telling.indexes {
+        let Some((indexes, lost, reminder)) = self.queues.awaiting().take(STEP) else {
+            return false;
+        };
+        for index in indexes {
             self.table.entry_mut(index).1.leave_awaiting();
-            if !telling.lost.is_empty() {
-                self.handle(index, Input::Lost(&telling.lost), traffic, view);
+            if !lost.is_empty() {
+                self.handle(index, Input::Lost(&lost), traffic, view);
             }
-            if telling.is_reminder {
-                self.handle(index, Input::Reminder, traffic, view);
+            if let Some(congested) = &reminder {
+                self.handle(index, Input::Reminder(congested), traffic, view);
             }
         }
         true

@@ -9,9 +9,11 @@ use std::collections::VecDeque;
 use edgeward_cluster::Instant;
 use edgeward_partition::RequestKey;
 use edgeward_schema::Request;
+use rustc_hash::FxHashMap;
 use slotmap::DenseSlotMap;
 
 pub(crate) use doubts::meant_for_other_run;
+use pending::Sender;
 pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo};
 pub(crate) use stage_timer::Vote;
 
@@ -23,6 +25,8 @@ const MAX_REQUESTS: usize = 100_000;
 pub(crate) struct Requests {
     table: DenseSlotMap<RequestKey, PendingRequest>,
     bytes: usize,
+    /// Those that peers have forwarded, so that a repeat is not taken for another request.
+    forwarded: FxHashMap<Sender, RequestKey>,
     /// Requests that must be routed before this turn ends.
     unrouted: VecDeque<RequestKey>,
     /// Requests that were sent to a node that is gone. There may be thousands, so they take turns.
@@ -34,6 +38,7 @@ pub(crate) struct Requests {
 impl Requests {
     pub(crate) fn check_invariants(&self) {
         assert_eq!(self.bytes, self.table.values().map(|it| it.request().size()).sum::<usize>());
+        assert_eq!(self.forwarded.len(), self.iter().filter_map(|it| it.forwarder()).count());
         assert!(self.unrouted.is_empty(), "a request was left unrouted");
         self.table.values().for_each(PendingRequest::check_invariants);
     }
@@ -49,11 +54,21 @@ impl Requests {
         now: Instant,
     ) -> RequestKey {
         self.bytes += request.size();
-        self.table.insert(PendingRequest::new(reply_to, request, now))
+        let key = self.table.insert(PendingRequest::new(reply_to, request, now));
+        self.forwarded.extend(reply_to.sender().map(|sender| (sender, key)));
+        key
+    }
+
+    /// The request that a peer's forward repeats, if that is still unanswered.
+    pub(crate) fn original_of(&mut self, repeat: ReplyTo) -> Option<&mut PendingRequest> {
+        self.table.get_mut(*self.forwarded.get(&repeat.sender()?)?)
     }
 
     pub(crate) fn remove(&mut self, key: RequestKey) -> Option<PendingRequest> {
-        self.table.remove(key).inspect(|pending| self.bytes -= pending.request().size())
+        let pending = self.table.remove(key)?;
+        self.bytes -= pending.request().size();
+        pending.reply_to().sender().inspect(|sender| _ = self.forwarded.remove(sender));
+        Some(pending)
     }
 
     #[inline]
@@ -123,6 +138,7 @@ impl Requests {
     pub(crate) fn shrink(&mut self) {
         self.unrouted.shrink_to_fit();
         self.stranded.shrink_to_fit();
+        self.forwarded.shrink_to_fit();
     }
 }
 

@@ -151,3 +151,18 @@ fn a_write_that_was_meant_for_an_earlier_run_may_have_been_proposed() {
     script.hear(0, from_peer(write(), RUN_ID - 1));
     assert!(matches!(script.replied(), Outcome::Redirect { proposed: true, .. }));
 }
+
+#[test]
+fn a_relay_passes_a_request_on_once_however_often_it_is_repeated() {
+    let mut script = Script::with_hint();
+    let PeerMessage::Forward(forward) = from_peer(write(), RUN_ID) else { unreachable!() };
+    let relayed = PeerMessage::Forward(Box::new(Forward { relay: true, ..*forward }));
+    (0..3).for_each(|_| script.hear(0, relayed.clone()));
+    let passed_on = script.forwarded();
+    script.reply(&passed_on, done(Err(Failure::Overloaded)));
+    assert!(matches!(script.replied(), Outcome::Done(_)));
+
+    // That reply may have been lost, so the next repeat is served.
+    script.hear(0, relayed);
+    script.forwarded();
+}

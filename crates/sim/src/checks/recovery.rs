@@ -77,17 +77,16 @@ impl Cluster {
                 return Err(format!("is not whole: {member} lags behind {by}"));
             }
         }
-        let is_there =
-            |it: &Member| well.contains(it.node) && self.machines[it.node.index()].member == *it;
-        if let Some(member) = leader.awaited(acceptor).find(is_there) {
-            return Err(format!("is not whole: {by} still awaits {member}"));
-        }
         let is_left_behind = |(member, replica): &(Member, &Replica)| {
             !configuration.holds_data(*member) && !replica.acceptor().log().is_empty()
         };
-        self.replicas(id, well).find(is_left_behind).map_or(Ok(()), |(member, _)| {
-            Err(format!("has left a replica on {member}: {by} leads {configuration:?}"))
-        })
+        if let Some((member, _)) = self.replicas(id, well).find(is_left_behind) {
+            return Err(format!("has left a replica on {member}: {by} leads {configuration:?}"));
+        }
+        let is_there =
+            |it: &Member| well.contains(it.node) && self.machines[it.node.index()].member == *it;
+        let awaited = leader.awaited(acceptor).find(is_there);
+        awaited.map_or(Ok(()), |member| Err(format!("is not whole: {by} still awaits {member}")))
     }
 
     /// Whether its zone has a spare node, or else is lost and there is a spare zone.

@@ -1,6 +1,7 @@
 //! Draws what clients ask for, and from where.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use edgeward_node::Operation;
@@ -36,6 +37,8 @@ enum Kind {
     Pin,
     Create,
     Locate,
+    Inspect,
+    Export,
     DeletePartition,
     Commute,
     Burst,
@@ -46,7 +49,7 @@ enum Kind {
     DeleteRange,
 }
 
-const KINDS: [(Kind, u64); 15] = [
+const KINDS: [(Kind, u64); 17] = [
     (Kind::Put, 100),
     (Kind::Get, 80),
     (Kind::Scan, 20),
@@ -58,6 +61,8 @@ const KINDS: [(Kind, u64); 15] = [
     (Kind::Pin, 3),
     (Kind::Create, 3),
     (Kind::Locate, 3),
+    (Kind::Inspect, 3),
+    (Kind::Export, 6),
     (Kind::DeletePartition, 2),
     (Kind::Commute, 3),
     (Kind::Burst, 2),
@@ -209,6 +214,11 @@ impl Cluster {
         }
     }
 
+    /// The SDKs give every move and pin an ID, and plain HTTP need not.
+    fn draw_move_id(&mut self) -> Option<NonZeroU64> {
+        NonZeroU64::new(self.dice.any()).filter(|_| self.dice.percent(80))
+    }
+
     /// A put of a new value, under a new request ID.
     pub fn draw_put(&mut self, partition: usize) -> Operation {
         let actions = vec![self.draw_put_action(partition, None)];
@@ -263,10 +273,15 @@ impl Cluster {
                     self.clients.writes.iter().rev().filter(|it| it.0 == partition).take(8);
                 Operation::Read(Read::Outcome(self.dice.pick_from(latest)?.1))
             }
-            Kind::Move => Operation::Move { site, id: None },
-            Kind::Pin => Operation::Pin { site: self.dice.percent(30).then_some(site), id: None },
+            Kind::Move => Operation::Move { site, id: self.draw_move_id() },
+            Kind::Pin => Operation::Pin {
+                site: self.dice.percent(30).then_some(site),
+                id: self.draw_move_id(),
+            },
             Kind::Create => Operation::Create { site },
             Kind::Locate => Operation::Locate,
+            Kind::Inspect => Operation::Inspect,
+            Kind::Export => Operation::Export { start: key(any), own_copy: self.dice.percent(50) },
             _ => {
                 let write = self.draw_write(partition, kind, key(any));
                 self.identify(&write)

@@ -30,6 +30,7 @@ pub enum Step {
     Introduce,
     Collect,
     Collected,
+    PreVote,
     Prepare,
     Promise,
     Forward,
@@ -93,7 +94,7 @@ impl Step {
             Self::Declare | Self::Declared => Rare::AmbushedDeclaration,
             Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
-            Self::Prepare | Self::Promise => Rare::AmbushedElection,
+            Self::PreVote | Self::Prepare | Self::Promise => Rare::AmbushedElection,
             Self::Forward => Rare::AmbushedForward,
             Self::Confirm => Rare::AmbushedRead,
         }
@@ -129,6 +130,7 @@ impl Cluster {
         let takes = |step| match step {
             Step::Snapshot => lane == Lane::Bulk || frame.has_offer(),
             Step::Want => frame.has_want(),
+            Step::PreVote => frame.has_pre_vote(),
             Step::Forward => frame.has_forward(),
             Step::Prepare if frame.bulks().any(Bulk::holds_prepares) => true,
             Step::Promise if !frame.bulks().all(Bulk::holds_prepares) => true,

@@ -1,7 +1,7 @@
 //! A lost disk is replaced soon, however slow or busy the cluster is.
 
 use edgeward_paxos::Member;
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -93,6 +93,37 @@ fn a_disk_in_doubt_is_replaced_without_the_wait_that_a_silent_one_gets() -> Resu
     cluster.wait(3000)?;
     assert!(cluster.node(copied).expect("it runs").status().doubt.is_some());
     assert!(has_replaced(&cluster, 0, copied));
+    cluster.finish()
+}
+
+#[test]
+fn a_disk_in_doubt_is_replaced_without_waiting_for_the_snapshots() -> Result<(), Violation> {
+    let mut cluster = with_slow_snapshots([1, 5, 1])?;
+    let copied = (cluster.members(0) - NodeId(0)).iter().next().expect("there are two");
+    let affected = Vec::from_iter((0..4).filter(|it| cluster.members(*it).contains(copied)));
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    cluster.wait(3500)?;
+    assert!(affected.iter().all(|partition| has_replaced(&cluster, *partition, copied)));
+    cluster.finish()
+}
+
+/// Its pre-votes are lost again and again, and the usual timeouts would double.
+#[test]
+fn a_partition_that_has_lost_a_disk_does_not_back_off_from_its_election() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, [leader, other, wiped]) = led_by_one(plan)?;
+    // With no quorum meanwhile, the leader steps down and the repair cannot come first.
+    cluster.inflict(Harm::Pause.on(other));
+    cluster.wipe(wiped);
+    cluster.wait_until(|it| it.replica(leader, 0).is_some_and(|it| it.leader().is_none()))?;
+    cluster.wait(3000)?;
+    cluster.heal();
+    let began = cluster.now_ms();
+    (0..40).for_each(|_| cluster.lay(Ambush { step: Step::PreVote, blow: Blow::Lose }));
+    cluster.wait_until(|it| has_replaced(it, 0, wiped))?;
+    assert!(cluster.now_ms() - began < 5000, "it took {} ms", cluster.now_ms() - began);
     cluster.finish()
 }
 

@@ -2,6 +2,7 @@
 
 use edgeward_node::{Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
+use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -89,5 +90,22 @@ fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> 
     cluster.wait(1000)?;
     assert!(!matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)));
     cluster.heal();
+    cluster.finish()
+}
+
+/// The node stands still for a third of the time. Its partitions' other disk is a copy, and in doubt.
+#[test]
+fn a_node_that_is_short_of_cpu_puts_a_disk_in_doubt_before_its_clients() -> Result<(), Violation> {
+    let (mut cluster, [starved, _, copied]) = one_zone(false)?;
+    // The zone has no spare node, so the repair waits until the copy is given up.
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    for _ in 0..12 {
+        cluster.inflict_for(Harm::Pause.on(starved), 150);
+        cluster.wait(450)?;
+    }
+    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    cluster.wait(1500)?;
+    cluster.try_put(starved, 0)?.expect("it has caught up");
     cluster.finish()
 }

@@ -1,0 +1,18 @@
+# On one core, repairs lost the race against the next lost disk
+
+**How it showed.** `chaos` on one core [sometimes lost partitions](one-core-with-matches.md), and more readily beside a loop that took a sixth of that core: 20 were stuck after 680 s.
+In each, a zone had lost two disks about 60 s apart, and the floor still named the first.
+
+**Causes.**
+
+- A node turned clients away only with a timeout margin of 720 ms, and only for a disk that was known to be gone. A copy in doubt did not count, and forwarded requests got in anyway.
+- An election's timeout grew with the margin, and doubled twice. A partition that was one disk from its end waited up to 32 s for its next attempt.
+- The repair of a disk in doubt waited for every snapshot, for up to 20 s, and then began again. Only a disk that was gone was replaced by an empty member after a second.
+
+**Fix.** A partition is *endangered* if it names a disk that is gone or in doubt, and still has the disks to elect. A node that has such replicas, and has lately stood still again and again,
+refuses all requests but those for the directory and the registries, and starts no routine move. An endangered partition that has its voters tries again after two round trips, and never backs off.
+A campaign keeps its usual time, since giving it up would only throw its promises away. A disk in doubt is replaced as quickly as one that is gone.
+
+**Tests.** In the simulator's `starvation` and `repair`, one story for each cause.
+
+**Cost.** A node that is short of CPU refuses requests as `overloaded` for as long as a repair takes. In `chaos` on a shared core, a node did so for about a quarter of the time.
