@@ -8,7 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use edgeward_client::Client;
+use edgeward_client::api::{Call, CallBatch, GetRequest, call};
 use edgeward_topology::NodeId;
+use prost::Message;
 use tempfile::TempDir;
 
 use crate::clients::shell;
@@ -54,7 +56,10 @@ impl Siege {
     /// Sends each of `inputs` on a connection of its own, for as long as the node takes it. A new
     /// client then writes through that node, while the connections are still open.
     async fn survives(&self, attack: &str, inputs: impl IntoIterator<Item = Vec<Vec<u8>>>) {
-        let _held: Vec<_> = inputs.into_iter().filter_map(|input| self.send(&input)).collect();
+        self.serves(attack, inputs.into_iter().filter_map(|it| self.send(&it)).collect()).await;
+    }
+
+    async fn serves(&self, attack: &str, _held: Vec<TcpStream>) {
         assert_eq!(self.cluster.exits(), [], "{attack}");
         let partition = self.connect().await.expect(attack).partition("local", "honest");
         // The node may take a while to get through what it has been sent.
@@ -63,6 +68,26 @@ impl Siege {
             tokio::time::sleep(Duration::from_millis(150)).await;
         }
         assert_eq!(self.cluster.exits(), [], "{attack}");
+    }
+
+    /// A WebSocket that has made one call, and has read the reply.
+    fn call(&self, token: &str, request: call::Request) -> Option<TcpStream> {
+        let calls = vec![Call { request: Some(request), ..Call::default() }];
+        let batch = CallBatch { calls, ..CallBatch::default() }.encode_to_vec();
+        let mut parts = websocket(token, 0);
+        parts[2] = [&[0x82, 0x80 | batch.len() as u8, 0, 0, 0, 0], &batch[..]].concat();
+        let mut socket = self.send(&parts)?;
+        let mut read = |count: usize| {
+            let mut bytes = vec![0; count];
+            socket.read_exact(&mut bytes).ok().map(|()| bytes)
+        };
+        let number = |bytes: Vec<u8>| bytes.iter().fold(0, |sum, it| sum << 8 | usize::from(*it));
+        let size = match read(2)?[1] {
+            126 => number(read(2)?),
+            127 => number(read(8)?),
+            size => size.into(),
+        };
+        read(size).map(|_| socket)
     }
 
     /// One dial has only a few seconds, which a busy machine may not give it.
@@ -180,6 +205,17 @@ async fn a_token_that_may_only_read_stops_no_node() {
     }
     siege.survives("unfinished messages", times(100, websocket(&token, LARGE - 1))).await;
     siege.survives("idle after a large message", times(100, websocket(&token, LARGE))).await;
+}
+
+#[tokio::test]
+async fn streams_that_are_idle_after_a_large_reply_stop_no_node() {
+    let siege = Siege::start();
+    let client = siege.connect().await.unwrap();
+    client.partition("local", "p").put("k", vec![0; 1 << 20]).await.unwrap();
+    let token = siege.token("reader --access read --keyspace local");
+    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    let idle = (0..700).filter_map(|_| siege.call(&token, call::Request::Get(get.clone())));
+    siege.serves("idle after a large reply", idle.collect()).await;
 }
 
 #[tokio::test]

@@ -167,6 +167,10 @@ impl Charge {
         }
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Gives back this many bytes, or all.
     pub(super) fn subtract(&mut self, bytes: usize) {
         let (bytes, mut held) = (bytes.min(self.bytes), self.backlog.held());

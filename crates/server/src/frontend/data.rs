@@ -7,11 +7,10 @@ use edgeward_api::call::Request as Call;
 use edgeward_api::create_partitions_response::Creation;
 use edgeward_api::data_server::Data;
 use edgeward_api::{self as api, Access, Error, Fate, Location, Reason, WriteResponse, reply};
-use futures_util::StreamExt;
-use futures_util::stream::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::caller::{Caller, DEFAULT_TIMEOUT, MAX_TIMEOUT};
+use super::framing::{Unused, streamed};
 use super::upload::StreamInput;
 use super::{answers, requests, stream};
 
@@ -111,7 +110,7 @@ impl Data for Service {
         Ok(Response::new(api::CreatePartitionsResponse { creations }))
     }
 
-    type WatchStream = BoxStream<'static, Result<api::WatchResponse, Status>>;
+    type WatchStream = Unused<api::WatchResponse>;
 
     async fn watch(&self, request: Request<api::WatchRequest>) -> Answer<Self::WatchStream> {
         // A step is taken only when the client has room for it, so a slow watcher queues nothing.
@@ -121,14 +120,17 @@ impl Data for Service {
             watch.after = Some(response.through);
             Ok(Some((response, (caller, watch))))
         });
-        Ok(Response::new(steps.boxed()))
+        Ok(streamed(steps))
     }
 
-    type StreamStream = stream::Replies;
+    type StreamStream = Unused<api::ReplyBatch>;
 
-    async fn stream(&self, request: Request<Streaming<api::CallBatch>>) -> Answer<stream::Replies> {
+    async fn stream(
+        &self,
+        request: Request<Streaming<api::CallBatch>>,
+    ) -> Answer<Self::StreamStream> {
         let (caller, input) = (Caller::provisional(&request)?, StreamInput::take_from(&request));
-        Ok(Response::new(stream::open(caller, input)))
+        Ok(streamed(stream::open(caller, input)))
     }
 }
 

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use bytes::Bytes;
-use edgeward_api::Error;
+use edgeward_api::{DESCRIPTORS, Error};
 use http_body_util::BodyExt;
 
 use super::backlog::Charge;
@@ -18,6 +18,9 @@ const OVERHEAD_BYTES: usize = 16 << 10;
 /// What a header takes besides its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 128;
 const PSEUDO_HEADERS: usize = 4;
+pub(super) const REFLECTION: &str = "/grpc.reflection.";
+/// Such a call keeps a buffer that has held the API's descriptors.
+const REFLECTION_BYTES: usize = 2 * DESCRIPTORS.len();
 
 pub(super) struct Head {
     connection: Arc<Connection>,
@@ -56,9 +59,10 @@ impl Head {
         let headers =
             headers.map(|(name, it)| HEADER_OVERHEAD_BYTES + name.as_str().len() + it.len());
         let uri = request.uri();
+        let buffer = if uri.path().starts_with(REFLECTION) { REFLECTION_BYTES } else { 0 };
         let uri = uri.path_and_query().map_or(0, |it| it.as_str().len())
             + uri.authority().map_or(0, |it| it.as_str().len());
-        let bytes = OVERHEAD_BYTES + uri + headers.sum::<usize>();
+        let bytes = OVERHEAD_BYTES + buffer + uri + headers.sum::<usize>();
         let held = Mutex::new(Held::Tokenless(connection.intake.unjudged().charge(bytes)));
         Arc::new(Self { connection, bytes, held })
     }
@@ -104,6 +108,7 @@ impl Head {
 
 impl Drop for Head {
     fn drop(&mut self) {
+        self.connection.intake.on_request_ended();
         match &*self.held() {
             Held::Admitted(room, _) => self.connection.quota.give_back(*room),
             Held::Tokenless(_charge) => {}

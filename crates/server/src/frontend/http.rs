@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::error::Error as _;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -16,8 +15,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use bytes::Bytes;
 use edgeward_api::{
-    Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, MAX_RESPONSE_BYTES, Reason,
-    ScanResponse, WriteResponse, json,
+    Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, ScanResponse,
+    WriteResponse, json,
 };
 use futures_util::{StreamExt, stream};
 use heck::ToKebabCase;
@@ -25,11 +24,10 @@ use percent_encoding::percent_decode_str;
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
 use serde_json::{Map, Value as Json, json};
-use tonic::codec::{Codec, DecodeBuf, Decoder};
-use tonic::{Status, Streaming};
-use tonic_prost::ProstEncoder;
+use tonic::Status;
 
 use super::caller::Caller;
+use super::framing::{Messages, frame};
 use super::http_headers::{self, Preconditions};
 use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
@@ -75,6 +73,7 @@ async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
         let (mut call, body) = Call::read(request).await?;
         Preconditions::read(&call.headers, !is_question(&method))?.require_none()?;
         call.fields.extend(parse(&body)?);
+        drop(body);
         let mut messages = call.make(grpc, &method).await?;
         // An error that comes before the first message can still have its status code.
         let first = json::write_message(&first(&mut messages).await?);
@@ -191,32 +190,24 @@ impl Call {
         Ok(message.transcode_to().expect("the caller names the method's response type"))
     }
 
-    async fn make(
-        mut self,
-        grpc: Router,
-        method: &MethodDescriptor,
-    ) -> Result<Streaming<DynamicMessage>, Error> {
+    async fn make(mut self, grpc: Router, method: &MethodDescriptor) -> Result<Answers, Error> {
         let timeout = self.fields.remove("timeout_ms");
         let mut message = json::read_message(&method.input(), &self.fields.into())?;
         if !is_question(method) {
             http_headers::apply_idempotency_key(&self.headers, &mut message)?;
         }
-        let mut request = tonic::Request::new(message);
-        request.extensions_mut().insert(self.caller);
+        let path = format!("/{}/{}", method.parent_service().full_name(), method.name());
+        let mut request = Request::post(path).header(header::CONTENT_TYPE, "application/grpc");
         if let Some(timeout) = timeout {
             let millis = timeout.as_str().map_or(timeout.to_string().parse(), str::parse::<u32>);
             let malformed =
                 |_| Error::new(Reason::Malformed, "timeout_ms: expected a 32-bit count");
-            request.set_timeout(Duration::from_millis(millis.map_err(malformed)?.into()));
+            request = request.header("grpc-timeout", format!("{}m", millis.map_err(malformed)?));
         }
-        let path = format!("/{}/{}", method.parent_service().full_name(), method.name());
-        let path = path.try_into().expect("protobuf's names are valid in a path");
-        let mut client =
-            tonic::client::Grpc::new(grpc).max_decoding_message_size(MAX_RESPONSE_BYTES);
-        Ok(client
-            .server_streaming(request, path, DynamicCodec(method.output()))
-            .await?
-            .into_inner())
+        let request = request.extension(self.caller).body(frame(&message).into());
+        drop(message);
+        let (messages, _) = Messages::call(grpc, request.expect("its parts are valid")).await?;
+        Ok(Answers { messages, kind: method.output() })
     }
 }
 
@@ -261,46 +252,34 @@ fn count_entries(json: &[u8]) -> usize {
     entries
 }
 
-async fn first(messages: &mut Streaming<DynamicMessage>) -> Result<DynamicMessage, Error> {
-    messages.message().await?.ok_or_else(|| Error::new(Reason::Unspecified, "there was no answer"))
+/// The messages of a response, whose type is known only at run time.
+struct Answers {
+    messages: Messages,
+    kind: MessageDescriptor,
+}
+
+impl Answers {
+    async fn next(&mut self) -> Result<Option<DynamicMessage>, Error> {
+        let decode = |bytes| DynamicMessage::decode(self.kind.clone(), bytes);
+        let decoded = self.messages.next().await?.map(decode).transpose();
+        Ok(decoded.expect("this process has just encoded it"))
+    }
+}
+
+async fn first(answers: &mut Answers) -> Result<DynamicMessage, Error> {
+    answers.next().await?.ok_or_else(|| Error::new(Reason::Unspecified, "there was no answer"))
 }
 
 /// One line for each message, and a last one for the error that ends them.
-fn lines(first: Json, rest: Streaming<DynamicMessage>) -> Response {
-    let rest = rest.map(|message| match message {
-        Ok(message) => json::write_message(&message),
-        Err(status) => error_json(&status.into()),
+fn lines(first: Json, rest: Answers) -> Response {
+    let rest = stream::unfold(Some(rest), async |rest| {
+        let mut rest = rest?;
+        Some(match rest.next().await.transpose()? {
+            Ok(message) => (json::write_message(&message), Some(rest)),
+            Err(error) => (error_json(&error), None),
+        })
     });
-    let lines =
-        stream::iter([first]).chain(rest).map(|json| Ok::<_, Infallible>(format!("{json}\n")));
+    let lines = stream::iter([first]).chain(rest.fuse());
+    let lines = lines.map(|json| Ok::<_, Infallible>(format!("{json}\n")));
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
-}
-
-/// Reads responses of a type that is known only at run time.
-#[derive(Clone)]
-struct DynamicCodec(MessageDescriptor);
-
-impl Codec for DynamicCodec {
-    type Encode = DynamicMessage;
-    type Decode = DynamicMessage;
-    type Encoder = ProstEncoder<DynamicMessage>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(Default::default())
-    }
-
-    fn decoder(&mut self) -> Self {
-        self.clone()
-    }
-}
-
-impl Decoder for DynamicCodec {
-    type Item = DynamicMessage;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<DynamicMessage>, Status> {
-        let decoded = DynamicMessage::decode(self.0.clone(), buffer);
-        Ok(Some(decoded.expect("this process has just encoded it")))
-    }
 }

@@ -36,6 +36,7 @@ const STRANGERS_BYTES_PER_TURN: usize = 4 << 10;
 const HEADERS_PER_TURN: usize = 1024;
 /// How long the line takes for each header, which is more than decoding it does.
 const LINE_US_PER_HEADER: u64 = 2;
+const TABLE_BYTES_PER_REQUEST: usize = 768;
 /// How long a connection leaves its socket alone while closed ones have yet to free their memory.
 const PAUSE: Duration = Duration::from_millis(2);
 
@@ -57,6 +58,7 @@ pub(super) struct Intake {
     is_trusted: OnceLock<bool>,
     /// Of the requests that have begun since the socket was last read.
     new_headers: AtomicUsize,
+    open_requests: AtomicUsize,
     line_ends_us: Arc<AtomicU64>,
     unread: Mutex<Unread>,
 }
@@ -67,6 +69,8 @@ pub(super) struct Intake {
 struct Unread {
     bodies_with_input: usize,
     charge: Option<Charge>,
+    /// Its tables never shrink, so this is for the most requests that were ever open at once.
+    tables: Option<Charge>,
 }
 
 impl Intakes {
@@ -80,13 +84,26 @@ impl Intakes {
 impl Intake {
     pub(super) fn new(all: &Intakes) -> Arc<Self> {
         let (tokenless, arriving) = (Backlog::new(&all.tokenless), Backlog::new(&all.arriving));
-        let ((is_trusted, new_headers, unread), line_ends_us) =
+        let ((is_trusted, new_headers, open_requests, unread), line_ends_us) =
             (Default::default(), all.line_ends_us.clone());
-        Arc::new(Self { tokenless, arriving, is_trusted, new_headers, line_ends_us, unread })
+        Arc::new(Self {
+            tokenless,
+            arriving,
+            is_trusted,
+            new_headers,
+            open_requests,
+            line_ends_us,
+            unread,
+        })
     }
 
     pub(super) fn authenticate(&self, is_trusted: bool) {
         self.is_trusted.get_or_init(|| is_trusted);
+        // What it holds so far must no longer expose it to a flood of strangers.
+        let unread = &mut *self.unread();
+        for charge in unread.charge.iter_mut().chain(&mut unread.tables) {
+            *charge = self.arriving.charge(charge.bytes());
+        }
     }
 
     pub(super) fn is_trusted(&self) -> bool {
@@ -95,6 +112,16 @@ impl Intake {
 
     pub(super) fn on_request(&self, headers: usize) {
         self.new_headers.fetch_add(headers, Relaxed);
+        let bytes = self.open_requests.fetch_add(1, Relaxed) * TABLE_BYTES_PER_REQUEST;
+        if bytes > 0 {
+            let mut unread = self.unread();
+            let tables = unread.tables.get_or_insert_with(|| self.own().charge(0));
+            tables.add(bytes.saturating_sub(tables.bytes()));
+        }
+    }
+
+    pub(super) fn on_request_ended(&self) {
+        self.open_requests.fetch_sub(1, Relaxed);
     }
 
     /// The backlog for a request whose token has not been looked at.
@@ -131,6 +158,11 @@ impl Intake {
         Body::new(Watched { body, waker: state.clone().into(), state })
     }
 
+    /// The backlog for what belongs to the connection, and to none of its requests.
+    fn own(&self) -> &Arc<Backlog> {
+        if self.is_trusted.get().is_some() { &self.arriving } else { &self.tokenless }
+    }
+
     fn unread(&self) -> MutexGuard<'_, Unread> {
         self.unread.lock().expect("no holder panics")
     }
@@ -139,7 +171,8 @@ impl Intake {
     fn take_pause(&self) -> Option<Duration> {
         let headers = self.new_headers.swap(0, Relaxed);
         if headers <= HEADERS_PER_TURN {
-            return (self.is_evicted() || self.unjudged().is_pool_overfull()).then_some(PAUSE);
+            let is_overfull = self.own().is_pool_overfull() || self.unjudged().is_pool_overfull();
+            return (self.is_evicted() || is_overfull).then_some(PAUSE);
         }
         let (now_us, own_us) = (now_us(), headers as u64 * LINE_US_PER_HEADER);
         self.line_ends_us.fetch_max(now_us, Relaxed);
@@ -149,7 +182,7 @@ impl Intake {
     fn on_read(&self, bytes: usize) {
         let mut unread = self.unread();
         if unread.bodies_with_input > 0 {
-            unread.charge.get_or_insert_with(|| self.unjudged().charge(0)).add(bytes);
+            unread.charge.get_or_insert_with(|| self.own().charge(0)).add(bytes);
         }
     }
 }

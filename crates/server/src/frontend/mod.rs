@@ -18,6 +18,7 @@ mod cluster;
 mod connection;
 mod cors;
 mod data;
+mod framing;
 mod gate;
 mod head;
 mod health;
@@ -141,6 +142,7 @@ impl Frontend {
             .add_service(v1.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))
             .add_service(v1alpha.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))
             .into_axum_router()
+            .layer(axum::middleware::map_response(framing::attach_body))
             .layer(axum::middleware::from_fn(gate::judge_again))
             .layer(axum::middleware::from_fn(gate::restrict_methods))
             .layer(axum::middleware::map_response(refusal::explain_status));

@@ -17,6 +17,7 @@ use tonic::Status;
 use super::allowance::{Allowance, Buffered};
 use super::backlog::{Backlog, Charge};
 use super::connection::Connection;
+use super::framing::PREFIX_BYTES;
 use super::head::{Head, holding};
 use super::quota::{Pool, Room};
 use super::refusal::too_large;
@@ -27,8 +28,6 @@ const SLACK: Duration = Duration::from_secs(20);
 const LONGEST: Duration = Duration::from_secs(300);
 /// This much needs no room of its own, so a small request passes however full the pools are.
 const FREE_BYTES: usize = 4 << 10;
-/// gRPC begins a message with a flag and the length.
-const PREFIX_BYTES: usize = 5;
 
 /// A message of which a part has come.
 pub(super) struct Partial {

@@ -3,12 +3,12 @@
 //! The node ends a request on time only once it has taken it in, and only while its own turns are
 //! short. So the stream speaks for a node that is behind, and no call is met with silence.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::time::Duration;
 
 use edgeward_flow::Hold;
 use edgeward_link::now_us;
-use slab::Slab;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::frontend::caller::Admitted;
@@ -20,7 +20,9 @@ const NEVER: u64 = u64::MAX;
 
 pub(super) struct Unanswered {
     /// By the node's tag. A call that has timed out stays, since it holds its room in the node.
-    calls: Slab<Call>,
+    /// It is a tree, which frees the room of a burst while a watch still waits.
+    calls: BTreeMap<u64, Call>,
+    last_tag: u64,
     alarm: Pin<Box<Sleep>>,
     alarm_us: u64,
 }
@@ -37,7 +39,12 @@ struct Call {
 
 impl Unanswered {
     pub(super) fn new() -> Self {
-        Self { calls: Slab::new(), alarm: Box::pin(sleep(Duration::ZERO)), alarm_us: NEVER }
+        Self {
+            calls: BTreeMap::new(),
+            last_tag: 0,
+            alarm: Box::pin(sleep(Duration::ZERO)),
+            alarm_us: NEVER,
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -56,13 +63,16 @@ impl Unanswered {
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
-        self.calls.insert(Call { tag: Some(tag), admitted, hold, due_us, traced_since_us }) as u64
+        self.last_tag += 1;
+        let call = Call { tag: Some(tag), admitted, hold, due_us, traced_since_us };
+        self.calls.insert(self.last_tag, call);
+        self.last_tag
     }
 
     /// Takes a call that the node has answered, with the client's tag if the client still waits,
     /// and its arrival if it is traced.
     pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, (Admitted, Hold), Option<u64>) {
-        let call = self.calls.remove(tag as usize);
+        let call = self.calls.remove(&tag).expect("the node answers a call once");
         (call.tag, (call.admitted, call.hold), call.traced_since_us)
     }
 
@@ -73,7 +83,7 @@ impl Unanswered {
         }
         self.alarm.as_mut().await;
         let (now_us, mut next_us, mut overdue) = (now_us(), NEVER, Vec::new());
-        for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.tag.is_some()) {
+        for call in self.calls.values_mut().filter(|call| call.tag.is_some()) {
             match call.tag.take_if(|_| call.due_us <= now_us) {
                 Some(tag) => overdue.push((tag, call.admitted.clone())),
                 None => next_us = next_us.min(call.due_us),

@@ -1,7 +1,4 @@
 //! A call of `Data/Stream` inside the process, whose messages stay encoded.
-//!
-//! A gRPC client would copy each message into buffers of its own, which no quota counts. The
-//! framing is only a five-byte prefix, so it is done here.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,18 +6,16 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::{HeaderMap, HeaderValue, header};
-use bytes::{Buf, Bytes};
+use axum::http::{HeaderValue, header};
+use bytes::Bytes;
 use edgeward_api::{Error, Reason, SITE_HEADER, StreamHello};
 use futures_util::StreamExt;
-use http_body_util::BodyExt;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Code, Status};
-use tower::ServiceExt;
 
 use crate::frontend::allowance::Allowance;
 use crate::frontend::connection::Connection;
+use crate::frontend::framing::Messages;
 use crate::frontend::gate::AlreadyMetered;
 use crate::frontend::stream;
 
@@ -29,9 +24,7 @@ pub(super) type Calls = mpsc::Sender<Bytes>;
 
 /// Gives encoded `ReplyBatch`es.
 pub(super) struct Replies {
-    body: Body,
-    /// The rest of the body's last part. Invariant: it holds whole messages, as tonic writes them.
-    unsent: Bytes,
+    pub(super) batches: Messages,
     allowance: Option<Allowance>,
 }
 
@@ -61,10 +54,8 @@ pub(super) async fn open(
         })?;
         request.headers_mut().insert(SITE_HEADER, site);
     }
-    let Ok(response) = router.oneshot(request).await;
-    let (mut head, body) = response.into_parts();
-    check_status(&head.headers)?;
-    Ok((calls, Replies { body, unsent: Bytes::new(), allowance: head.extensions.remove() }))
+    let (batches, mut extensions) = Messages::call(router, request).await?;
+    Ok((calls, Replies { batches, allowance: extensions.remove() }))
 }
 
 impl Replies {
@@ -72,30 +63,10 @@ impl Replies {
     pub(super) fn allowance(&self) -> Option<&Allowance> {
         self.allowance.as_ref()
     }
-
-    /// `None` once the stream has ended without an error. The batch stays in the connection's
-    /// backlog until it is dropped. Nothing is lost if the future is dropped.
-    pub(super) async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        while self.unsent.is_empty() {
-            let Some(frame) = self.body.frame().await else { return Ok(None) };
-            match frame.map_err(|error| Status::from_error(error.into()))?.into_data() {
-                Ok(data) => self.unsent = data,
-                Err(frame) => frame.trailers_ref().map_or(Ok(()), check_status)?,
-            }
-        }
-        assert_eq!(self.unsent.get_u8(), 0, "the call did not ask for compression");
-        let size = self.unsent.get_u32() as usize;
-        Ok(Some(self.unsent.split_to(size)))
-    }
 }
 
 fn frame(message: Bytes) -> impl futures_util::Stream<Item = Result<Bytes, Infallible>> {
     let size = u32::try_from(message.len()).expect("the socket bounds a message's size");
     let prefix = [&[0][..], &size.to_be_bytes()].concat();
     futures_util::stream::iter([Ok(prefix.into()), Ok(message)])
-}
-
-fn check_status(headers: &HeaderMap) -> Result<(), Error> {
-    let failure = Status::from_header_map(headers).filter(|status| status.code() != Code::Ok);
-    failure.map_or(Ok(()), |status| Err(status.into()))
 }

@@ -131,7 +131,7 @@ async fn write_replies(
     loop {
         let written = tokio::select! {
             Some(payload) = pings.recv() => writer.pong(payload).await,
-            batch = replies.next() => match batch {
+            batch = replies.batches.next() => match batch {
                 Ok(Some(batch)) => writer.send(batch, &connection.backlog).await,
                 Ok(None) => Err(Ending::NodeStopping),
                 Err(error) => Err(error.into()),
