@@ -42,4 +42,5 @@ went on counting on a node that abstained, or renewed its group so that it had t
 | `a_creation_names_the_right_disk_after_everybody_has_restarted`, `a_rollback_is_found_by_peers_that_have_cut_their_logs_and_restarted`, `a_member_that_has_the_data_does_not_wait_out_a_long_fetch`, `a_group_renews_a_member_however_many_disks_its_node_has_had_since` | The nodes that restart beside a dead one are adopted first. All else is the same. |
 | The seeds' lasting faults | They strike at the moment when every node that restarted has caught up, which must be within 20 s, and no crash is left armed. Settling now demands that too. |
 | `a_leader_does_not_take_its_first_floor_for_a_confirmation` | The other members are cut off and not restarted, since a report would tell them of the partition, and one of them would win. |
+| The audit's `disk-forgotten`, `disk-unseen`, `disk-missed` and `drained-in` | Nodes that restart beside an absent one are adopted. A node that loses the second disk is started on an empty one at once, and is still no voter. |
 | `an_old_disk_that_serves_is_reported` | It relied on the bug. It now tells the check of a rollback that did not happen. |

@@ -55,6 +55,13 @@ func (d *Director) diskForgotten() {
 	restarted := d.others(load.Pick(d.RNG, [][]int{a.absent, slices.Concat(d.Cluster.Zones[a.zones[0]], d.Cluster.Zones[a.zones[1]])})...)
 	d.say("nodes %v restart", restarted)
 	d.kill(restarted...)
+	// A node that restarts beside a silent one cannot know that its disk is current, unless it is told.
+	for _, id := range restarted {
+		if slices.Contains(a.zones, d.Cluster.Nodes[id].Zone) {
+			_, err := d.Cluster.Command("disk", "adopt", "--data", d.Cluster.Data(id))
+			cluster.Must(err)
+		}
+	}
 	if d.startAndAwait(restarted...) {
 		a.settle()
 		a.loseSecondDisks()
@@ -235,17 +242,20 @@ func (d *Director) locate(p *load.Partition, through int) *record.Attempt {
 // loseSecondDisks takes one zone's the moment that its absent node serves, so that it never has two
 // faults. Slow disks keep a repair from slipping in between. The other zone's goes just before its node
 // returns. That zone may refuse until then, but has lost only a minority of its disks for good.
+// Each is started on its empty disk, or the node that returns could not know that it need not wait for it.
 func (a *absence) loseSecondDisks() {
 	first := a.RNG.IntN(2)
 	after, before := load.Pick(a.RNG, a.present(a.zones[first])), load.Pick(a.RNG, a.present(a.zones[1-first]))
 	a.say("then %d, before its neighbour is back, and %d, after", before, after)
 	a.afflict(cluster.NodeFaults{DiskDelayUs: 60_000}, a.present(a.zones[first])...)
 	a.loseDisks(before)
+	a.Cluster.Start(before)
 	a.Cluster.Start(a.absent[1-first])
 	if !a.startAndAwait(a.absent[first]) {
 		return
 	}
 	a.loseDisks(after)
+	a.Cluster.Start(after)
 	a.afflict(cluster.NodeFaults{}, a.present(a.zones[first])...)
 	if a.startAndAwait(a.absent...) {
 		a.probe(record.Serves, a.others(before, after), a.settlers)
