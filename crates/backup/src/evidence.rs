@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use edgeward_client::ClusterClient;
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::topology::Zone;
-use edgeward_client::api::{Ballot, InspectPartitionsRequest, ListRecordsRequest, Member};
+use edgeward_client::api::{
+    Ballot, ExportPartitionRequest, InspectPartitionsRequest, ListRecordsRequest, Member,
+};
+use edgeward_client::{ClusterClient, Reason};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,7 +55,11 @@ pub(crate) struct Inquiry {
 pub(crate) struct Findings {
     pub(crate) partitions: BTreeMap<Bytes, Evidence>,
     /// Each node of the topology, with its incarnation if it answered.
-    disks: BTreeMap<u32, Option<u32>>,
+    pub(crate) disks: BTreeMap<u32, Option<u32>>,
+    /// The newest that any of them has.
+    pub(crate) catalog_version: u64,
+    /// For each chosen name, the number of the directory's partition that lists it.
+    pub(crate) homes: BTreeMap<Bytes, u32>,
 }
 
 /// All that the nodes know of one partition.
@@ -84,6 +90,16 @@ type Rank = (u32, u32, u32, u32);
 impl Inquiry {
     /// The names that any node has a record of: those of one registry, or else all.
     pub(crate) async fn names(&self, admin: &Admin, registry: &Bytes) -> Result<BTreeSet<Bytes>> {
+        let (names, silent) = self.names_heard(admin, registry).await;
+        self.check_heard_enough(admin, &silent).map(|()| names)
+    }
+
+    /// The same as far as the nodes answer, and the nodes that do not.
+    pub(crate) async fn names_heard(
+        &self,
+        admin: &Admin,
+        registry: &Bytes,
+    ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
         let list = async |node: &mut Node| {
             let (mut names, mut next) = (Vec::new(), Some(0));
             while let Some(start) = next {
@@ -103,8 +119,7 @@ impl Inquiry {
         };
         let mut all = BTreeSet::new();
         let silent = self.ask_all(admin, list, |_, names| all.extend(names)).await;
-        self.check_heard_enough(admin, &silent)?;
-        Ok(all)
+        (all, silent)
     }
 
     /// With `inquire`, each node also asks the directory about its records.
@@ -117,6 +132,7 @@ impl Inquiry {
                 let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
                 match page.map(tonic::Response::into_inner) {
                     Ok(page) if page.catalog_version >= self.catalog_version => pages.push(page),
+                    Err(status) if status.code() == tonic::Code::PermissionDenied => return None,
                     _ => node.pause().await?,
                 }
             }
@@ -125,7 +141,9 @@ impl Inquiry {
         let mut findings = Findings::default();
         if !names.is_empty() {
             let silent = self.ask_all(admin, inspect, |node, pages| {
-                for page in pages {
+                for (page, names) in pages.into_iter().zip(names.chunks(INSPECTED_AT_ONCE)) {
+                    findings.catalog_version = findings.catalog_version.max(page.catalog_version);
+                    findings.homes.extend(names.iter().cloned().zip(page.homes));
                     findings.disks.insert(node, Some(page.incarnation));
                     page.records.into_iter().for_each(|record| findings.add(node, record));
                 }
@@ -147,11 +165,17 @@ impl Inquiry {
         let none = Evidence::default();
         let evidence = findings.partitions.get(name).unwrap_or(&none);
         let is_out_of_reach = |members: &[Member]| match self.cause {
-            Cause::Zone => members.iter().any(|member| member.zone == self.zone),
+            Cause::Zone => has_lost_quorum(members, &self.zone, |it| {
+                it.zone != self.zone && findings.may_have(it)
+            }),
             Cause::Disks => findings.has_lost_quorum(members, &self.zone),
             Cause::Returned => false,
         };
-        !evidence.is_led && evidence.live_intents(entry).any(is_out_of_reach)
+        match evidence.is_led {
+            false => evidence.live_intents(entry).any(is_out_of_reach),
+            // A leader takes some seconds to resign. With its disks gone it can commit nothing meanwhile.
+            true => self.cause == Cause::Disks && evidence.live_intents(entry).all(is_out_of_reach),
+        }
     }
 
     fn check_heard_enough(&self, admin: &Admin, silent: &BTreeSet<u32>) -> Result<()> {
@@ -244,17 +268,23 @@ impl Findings {
         }
     }
 
-    /// Whether too few of the members are left for any election, and `zone` is among those to blame.
     /// Silence proves nothing: a disk is gone only if its node runs on another, or has been removed.
-    fn has_lost_quorum(&self, members: &[Member], zone: &str) -> bool {
-        let is_left = |it: &&Member| {
-            self.disks.get(&it.node).is_some_and(|now| now.is_none_or(|now| now == it.incarnation))
-        };
-        let groups = || members.chunk_by(|a, b| a.zone == b.zone);
-        let broken =
-            || groups().filter(|group| 2 * group.iter().filter(is_left).count() <= group.len());
-        2 * broken().count() > groups().count() && broken().any(|group| group[0].zone == zone)
+    fn may_have(&self, disk: &Member) -> bool {
+        self.disks.get(&disk.node).is_some_and(|now| now.is_none_or(|now| now == disk.incarnation))
     }
+
+    fn has_lost_quorum(&self, members: &[Member], zone: &str) -> bool {
+        has_lost_quorum(members, zone, |member| self.may_have(member))
+    }
+}
+
+/// Whether too few of the members are left for any election, and `zone` is among those to blame.
+fn has_lost_quorum(members: &[Member], zone: &str, is_left: impl Fn(&Member) -> bool) -> bool {
+    let groups = || members.chunk_by(|a, b| a.zone == b.zone);
+    let broken = || {
+        groups().filter(|group| 2 * group.iter().filter(|it| is_left(it)).count() <= group.len())
+    };
+    2 * broken().count() > groups().count() && broken().any(|group| group[0].zone == zone)
 }
 
 impl Evidence {
@@ -281,6 +311,25 @@ impl Evidence {
         let above = self.intents.iter().filter(move |(ballot, _)| **ballot > floor);
         [members].into_iter().chain(above.map(|(_, members)| &members[..]))
     }
+}
+
+/// Whether a partition gives no page of itself in so many attempts.
+pub(crate) async fn is_closed(
+    admin: &Admin,
+    keyspace: &str,
+    partition: Bytes,
+    attempts: u32,
+) -> bool {
+    let (keyspace, start) = (keyspace.into(), Bytes::from_static(&[u8::MAX; 16]));
+    let request = ExportPartitionRequest { keyspace, partition, start, own_copy: false };
+    let export = async |mut it: ClusterClient| it.export_partition(request.clone()).await;
+    for _ in 0..attempts {
+        match admin.attempt(&export).await {
+            Err(error) if error.reason() != Reason::Finished => {}
+            _ => return false,
+        }
+    }
+    true
 }
 
 pub(crate) fn nodes(zone: &Zone) -> Vec<u32> {

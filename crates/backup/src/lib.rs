@@ -3,11 +3,12 @@
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
 //! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes, once `salvage` has saved what is left of them. `saved`
-//! says what the backups have of each, and `registry` how a lost registry is rebuilt.
+//! says what the backups have of each, and `registry` and `directory` rebuild what listed them.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
+mod directory;
 mod evidence;
 mod format;
 mod import;

@@ -50,6 +50,20 @@ pub async fn replace(
     recovery: &Recovery<'_>,
     mut survey: Survey,
 ) -> Result<Vec<Replacement>> {
+    if !survey.ruins.is_empty() {
+        recovery.check(&survey)?;
+        recovery.sites(admin, &survey).await?;
+        let Recovery { holdings, empty_if_missing, .. } = *recovery;
+        survey.ruins.rebuild(admin, &survey.inquiry, holdings, empty_if_missing).await?;
+        survey = crate::survey(admin, survey.keyspace(), survey.zone(), holdings).await?;
+        ensure!(
+            survey.ruins.is_empty() && survey.unread.is_empty(),
+            "the directory is not yet whole. {RESUME}"
+        );
+        if survey.lost.is_empty() && survey.over.is_empty() && survey.awaiting.is_empty() {
+            return Ok(Vec::new());
+        }
+    }
     let has_work =
         !(survey.lost.is_empty() && survey.over.is_empty() && survey.awaiting.is_empty());
     // A zone that answers is not given up. But a run that was begun before it came back is

@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::{RebuiltEntry, ends_at_ms, registry_of};
 
-use crate::evidence::{Evidence, Inquiry, Remnant};
+use crate::evidence::{Evidence, Findings, Inquiry, Remnant};
 use crate::{Admin, Holdings};
 
 /// What one registry is to hold.
@@ -27,13 +27,8 @@ pub(crate) async fn plan(
     holdings: &Holdings<'_>,
     agreed_ms: Option<u64>,
 ) -> Result<Plan> {
-    let mut names = inquiry.names(admin, registry).await?;
-    let is_its = |name: &&Bytes| registry_of(name).is_some_and(|it| it == *registry);
-    names.extend(holdings.partitions.keys().filter(is_its).cloned());
-    let names: Vec<_> = names.into_iter().collect();
-    let findings = inquiry.inspect(admin, &names, false).await;
-    inquiry.check(admin, &findings)?;
-
+    let is_its = |name: &Bytes| registry_of(name).is_some_and(|it| it == *registry);
+    let (names, findings) = gather(admin, inquiry, registry, holdings, is_its).await?;
     let (mut plan, none) = (Plan::default(), Evidence::default());
     for partition in names {
         let evidence = findings.partitions.get(&partition).unwrap_or(&none);
@@ -59,9 +54,25 @@ pub(crate) async fn plan(
                 RebuiltEntry { lost_with, generation, abandoned, ..Default::default() }
             }
         };
-        plan.entries.push(RebuiltEntry { partition, ..entry });
+        plan.entries.push(RebuiltEntry { keyspace: inquiry.keyspace.clone(), partition, ..entry });
     }
     Ok(plan)
+}
+
+/// The wanted names that the nodes or the backups have, and what the nodes know of them.
+pub(crate) async fn gather(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    registry: &Bytes,
+    holdings: &Holdings<'_>,
+    is_wanted: impl Fn(&Bytes) -> bool,
+) -> Result<(Vec<Bytes>, Findings)> {
+    let mut names = inquiry.names(admin, registry).await?;
+    names.extend(holdings.partitions.keys().cloned());
+    let names: Vec<_> = names.into_iter().filter(is_wanted).collect();
+    let findings = inquiry.inspect(admin, &names, false).await;
+    inquiry.check(admin, &findings)?;
+    Ok((names, findings))
 }
 
 /// Whether it is an issued name whose lifetime is known to be over.

@@ -16,7 +16,7 @@ use crate::{Admin, Backup, Place, Remnant, Survey};
 /// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.
 pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
     // An empty backup would read as if there were nothing to save.
-    if !survey.answering.is_empty() && survey.lost.is_empty() {
+    if !survey.answering.is_empty() && survey.lost.is_empty() && survey.ruins.is_empty() {
         bail!(survey.why_nothing_is_lost());
     }
     let mut writer = Writer::new(root, describe(admin, survey.keyspace()).await?);

@@ -12,7 +12,9 @@ use crate::{Admin, Backup, Manifest};
 /// What some backups of one keyspace hold.
 #[derive(Default)]
 pub struct Holdings<'a> {
-    pub(crate) backups: &'a [Backup],
+    pub(crate) backups: Vec<&'a Backup>,
+    /// With those of other keyspaces, which a lost directory needs.
+    all: &'a [Backup],
     pub(crate) partitions: BTreeMap<Bytes, Saved>,
 }
 
@@ -29,9 +31,20 @@ pub struct Saved {
 }
 
 impl<'a> Holdings<'a> {
-    /// Verifies the backups, and that they are of this keyspace and cluster.
-    pub async fn read(admin: &Admin, keyspace: &str, backups: &'a [Backup]) -> Result<Self> {
-        for backup in backups {
+    /// Verifies those of the backups that are of this keyspace. If there are any backups, some must be.
+    pub async fn read(admin: &Admin, keyspace: &str, all: &'a [Backup]) -> Result<Self> {
+        let holdings = Self { all, ..Self::default() }.of(admin, keyspace).await?;
+        if let Some(other) = all.first().filter(|_| holdings.backups.is_empty()) {
+            check_origin(admin, keyspace, other).await?;
+        }
+        Ok(holdings)
+    }
+
+    /// What the same backups hold of another keyspace.
+    pub(crate) async fn of(&self, admin: &Admin, keyspace: &str) -> Result<Self> {
+        let backups: Vec<_> =
+            self.all.iter().filter(|it| it.manifest.keyspace == keyspace).collect();
+        for backup in &backups {
             check_origin(admin, keyspace, backup).await?;
         }
         let mut partitions = BTreeMap::<Bytes, Saved>::new();
@@ -55,7 +68,7 @@ impl<'a> Holdings<'a> {
             });
             partitions.append(&mut older);
         }
-        Ok(Self { backups, partitions })
+        Ok(Self { backups, all: self.all, partitions })
     }
 
     /// `None` if no backup has the partition.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use edgeward_paxos::Floor;
 use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,9 @@ pub struct Catalog {
     pub extras: BTreeMap<String, Bytes>,
     /// One for each zone and keyspace whose partitions have been given up as lost.
     pub fences: Vec<Fence>,
+    /// The first floors of system partitions that were lost and begun again. No directory could hold
+    /// these, so every node learns them from here.
+    pub refounded: Vec<Floor>,
 }
 
 /// Tells a zone that comes back after all that its partitions of a keyspace may have been replaced.
@@ -84,7 +88,14 @@ impl Catalog {
             ("local".to_owned(), Keyspace::new(Tolerance::LOCAL)),
             ("regional".to_owned(), Keyspace::new(Tolerance::REGIONAL)),
         ]);
-        Self { version: 0, topology, keyspaces, extras: BTreeMap::new(), fences: Vec::new() }
+        Self {
+            version: 0,
+            topology,
+            keyspaces,
+            extras: BTreeMap::new(),
+            fences: Vec::new(),
+            refounded: Vec::new(),
+        }
     }
 
     /// Puts up a fence, or renews it, as part of the next version.

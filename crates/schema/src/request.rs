@@ -10,7 +10,7 @@ use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, V
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::SYSTEM_KEYSPACE;
+use crate::{Catalog, SYSTEM_KEYSPACE};
 
 /// A partition's full name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +117,9 @@ pub enum Operation {
     /// The names in the keyspace that the node has records of, from this place in its table on. If the
     /// address is a registry's, only those that it should list. It is never passed on.
     Records { start: u32 },
+    /// Has the node that is asked take up a newer catalog, and spread it, when the root partition is
+    /// lost. The answer is that of `Inspect`.
+    Adopt(Box<Catalog>),
 }
 
 impl Operation {

@@ -357,9 +357,11 @@ type Topology struct {
 	CatalogVersion uint64           `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Zones          []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The node that answered.
-	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
+	// How many partitions the directory has.
+	DirectoryPartitions uint32 `protobuf:"varint,5,opt,name=directory_partitions,json=directoryPartitions,proto3" json:"directory_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -416,6 +418,13 @@ func (x *Topology) GetZones() []*Topology_Zone {
 func (x *Topology) GetNode() uint32 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *Topology) GetDirectoryPartitions() uint32 {
+	if x != nil {
+		return x.DirectoryPartitions
 	}
 	return 0
 }
@@ -1950,7 +1959,9 @@ type ListPartitionsRequest struct {
 	Registry []byte `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Also lists the issued names that only a recovery cares about: those whose lifetime is over but
 	// which still have members, and those that were written off with nothing to restore.
-	WithEnded     bool `protobuf:"varint,5,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
+	WithEnded bool `protobuf:"varint,5,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
+	// The numbers of the directory's partitions to leave out, because they are lost.
+	Skipped       []uint32 `protobuf:"varint,6,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2029,13 @@ func (x *ListPartitionsRequest) GetWithEnded() bool {
 		return x.WithEnded
 	}
 	return false
+}
+
+func (x *ListPartitionsRequest) GetSkipped() []uint32 {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
 }
 
 // Some partitions, in order of name. One page usually covers a cluster of up to 12,000 partitions.
@@ -2603,7 +2621,7 @@ type RestorePartitionRequest struct {
 	Items []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
 	// As in `ExportPartitionResponse`.
 	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,10,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// A registry is given these in place of items. Every name that it then lacks has finished.
+	// A registry, or a partition of the directory, is given these in place of items.
 	Entries       []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2716,7 +2734,7 @@ func (x *RestorePartitionRequest) GetEntries() []*RebuiltEntry {
 	return nil
 }
 
-// What a registry that is being rebuilt is to hold for one name.
+// What a registry or a directory that is being rebuilt is to hold for one name.
 type RebuiltEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -2724,9 +2742,11 @@ type RebuiltEntry struct {
 	EncodedFloor []byte `protobuf:"bytes,2,opt,name=encoded_floor,json=encodedFloor,proto3" json:"encoded_floor,omitempty"`
 	// For one that is written off: the zone with which it was lost, its highest known generation, and
 	// whether there is nothing to restore.
-	LostWith      string `protobuf:"bytes,3,opt,name=lost_with,json=lostWith,proto3" json:"lost_with,omitempty"`
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Abandoned     bool   `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	LostWith   string `protobuf:"bytes,3,opt,name=lost_with,json=lostWith,proto3" json:"lost_with,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Abandoned  bool   `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Of the name.
+	Keyspace      string `protobuf:"bytes,6,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2794,6 +2814,13 @@ func (x *RebuiltEntry) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *RebuiltEntry) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
 }
 
 // What came of one part.
@@ -3041,7 +3068,10 @@ type InspectPartitionsResponse struct {
 	// The zone of each node that the records name, removed nodes included.
 	Zones map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Of the disk that it runs on.
-	Incarnation   uint32 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint32 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For each name that was asked about, the number of the directory's partition that lists it, unless
+	// the name was issued.
+	Homes         []uint32 `protobuf:"varint,5,rep,packed,name=homes,proto3" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3132,13 @@ func (x *InspectPartitionsResponse) GetIncarnation() uint32 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *InspectPartitionsResponse) GetHomes() []uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
 }
 
 // Fences a zone, or says that its lost partitions have all been written off.
@@ -3348,6 +3385,134 @@ func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
 	return false
 }
 
+// Begins lost system partitions again.
+type RefoundDirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The zone with which, or in which, they were lost.
+	Zone string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Removes its nodes from the cluster in the same step. It must, unless their disks are known to be gone.
+	RemoveZone bool `protobuf:"varint,2,opt,name=remove_zone,json=removeZone,proto3" json:"remove_zone,omitempty"`
+	// Each name, `root` or `directory-N`, with the highest generation that any node has of it.
+	Generations map[string]uint32 `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// One group, in one zone.
+	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// The newest that any node has. If the root is lost, the node that is asked must have it.
+	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RefoundDirectoryRequest) Reset() {
+	*x = RefoundDirectoryRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefoundDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefoundDirectoryRequest) ProtoMessage() {}
+
+func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RefoundDirectoryRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *RefoundDirectoryRequest) GetRemoveZone() bool {
+	if x != nil {
+		return x.RemoveZone
+	}
+	return false
+}
+
+func (x *RefoundDirectoryRequest) GetGenerations() map[string]uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *RefoundDirectoryRequest) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *RefoundDirectoryRequest) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+// The change is made, and spreading.
+type RefoundDirectoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first catalog version that has it.
+	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RefoundDirectoryResponse) Reset() {
+	*x = RefoundDirectoryResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefoundDirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefoundDirectoryResponse) ProtoMessage() {}
+
+func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
+func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // Sites that are a couple of milliseconds apart, and that may fail together.
 type Topology_Zone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3363,7 +3528,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3540,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3596,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3608,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3655,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3667,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3722,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3734,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3788,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3800,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3896,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3908,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3990,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4002,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,12 +4030,13 @@ var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
 const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x19edgeward/v1/cluster.proto\x12\vedgeward.v1\x1a\x1aedgeward/v1/edgeward.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"\xec\x03\n" +
+	"\x12GetTopologyRequest\"\x9f\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x120\n" +
 	"\x05zones\x18\x03 \x03(\v2\x1a.edgeward.v1.Topology.ZoneR\x05zones\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\x1a\x8e\x01\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\x121\n" +
+	"\x14directory_partitions\x18\x05 \x01(\rR\x13directoryPartitions\x1a\x8e\x01\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05sites\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.SiteR\x05sites\x12$\n" +
@@ -4027,7 +4193,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12 \n" +
 	"\vmemberships\x18\x02 \x01(\x04R\vmemberships\x12\x1f\n" +
 	"\bobstacle\x18\x03 \x01(\tH\x00R\bobstacle\x88\x01\x01B\v\n" +
-	"\t_obstacle\"\xa5\x01\n" +
+	"\t_obstacle\"\xbf\x01\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
@@ -4035,7 +4201,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1a\n" +
 	"\bregistry\x18\x04 \x01(\fR\bregistry\x12\x1d\n" +
 	"\n" +
-	"with_ended\x18\x05 \x01(\bR\twithEnded\"\x9a\x05\n" +
+	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
+	"\askipped\x18\x06 \x03(\rR\askipped\"\x9a\x05\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -4126,7 +4293,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02\"\xac\x01\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\xc8\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rencoded_floor\x18\x02 \x01(\fR\fencodedFloor\x12\x1b\n" +
@@ -4134,7 +4301,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xc1\x01\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1a\n" +
+	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\"\xc1\x01\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
 	"\aOutcome\x12\x12\n" +
@@ -4158,12 +4326,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
 	"partitions\x12\x18\n" +
-	"\ainquire\x18\x03 \x01(\bR\ainquire\"\xc4\x05\n" +
+	"\ainquire\x18\x03 \x01(\bR\ainquire\"\xda\x05\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
 	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x1a\xd5\x02\n" +
+	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12\x14\n" +
+	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\xd5\x02\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
@@ -4197,12 +4366,24 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"<\n" +
 	"\x19WriteOffPartitionResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x01(\bR\n" +
-	"writtenOff*N\n" +
+	"writtenOff\"\xbf\x02\n" +
+	"\x17RefoundDirectoryRequest\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vremove_zone\x18\x02 \x01(\bR\n" +
+	"removeZone\x12W\n" +
+	"\vgenerations\x18\x03 \x03(\v25.edgeward.v1.RefoundDirectoryRequest.GenerationsEntryR\vgenerations\x12-\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.edgeward.v1.MemberR\amembers\x12'\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x1a>\n" +
+	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
+	"\x18RefoundDirectoryResponse\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion*N\n" +
 	"\x06Access\x12\x0f\n" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\x83\r\n" +
+	"\fACCESS_ADMIN\x10\x032\xe4\r\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -4223,7 +4404,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
 	"\tFenceZone\x12\x1d.edgeward.v1.FenceZoneRequest\x1a\x1e.edgeward.v1.FenceZoneResponse\x12b\n" +
-	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
+	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponse\x12_\n" +
+	"\x10RefoundDirectory\x12$.edgeward.v1.RefoundDirectoryRequest\x1a%.edgeward.v1.RefoundDirectoryResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
 
 var (
 	file_edgeward_v1_cluster_proto_rawDescOnce sync.Once
@@ -4238,7 +4420,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -4289,101 +4471,108 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*FenceZoneResponse)(nil),                 // 46: edgeward.v1.FenceZoneResponse
 	(*WriteOffPartitionRequest)(nil),          // 47: edgeward.v1.WriteOffPartitionRequest
 	(*WriteOffPartitionResponse)(nil),         // 48: edgeward.v1.WriteOffPartitionResponse
-	(*Topology_Zone)(nil),                     // 49: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 50: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 51: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 52: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),      // 53: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 54: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	nil,                                       // 55: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 56: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Members)(nil), // 57: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 58: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	(*Item)(nil),   // 59: edgeward.v1.Item
-	(*Ballot)(nil), // 60: edgeward.v1.Ballot
-	(*Intent)(nil), // 61: edgeward.v1.Intent
+	(*RefoundDirectoryRequest)(nil),           // 49: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 50: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 51: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 52: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 53: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 54: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),      // 55: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 56: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	nil,                                       // 57: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 58: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Members)(nil), // 59: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 60: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 61: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 62: edgeward.v1.Item
+	(*Ballot)(nil), // 63: edgeward.v1.Ballot
+	(*Intent)(nil), // 64: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	49, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	51, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	52, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	54, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
 	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	53, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	53, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	55, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	55, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
 	35, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	34, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	59, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	54, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	62, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	56, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
 	3,  // 19: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	34, // 20: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	59, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	55, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	62, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	57, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	39, // 23: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	4,  // 24: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	56, // 25: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	58, // 26: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	50, // 27: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	51, // 28: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	60, // 29: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	31, // 30: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	61, // 31: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	57, // 32: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	60, // 33: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	31, // 34: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	5,  // 35: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 36: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 37: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 38: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 39: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 40: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 41: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 42: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 43: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 44: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 45: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 46: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 47: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	32, // 48: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	36, // 49: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	38, // 50: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	41, // 51: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	43, // 52: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	45, // 53: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	47, // 54: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 55: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 56: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 57: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 58: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 59: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 60: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 61: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 62: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 63: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 64: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 65: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 66: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 67: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	33, // 68: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	37, // 69: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	40, // 70: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	42, // 71: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	44, // 72: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	46, // 73: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	48, // 74: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	55, // [55:75] is the sub-list for method output_type
-	35, // [35:55] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	58, // 25: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	60, // 26: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	61, // 27: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	31, // 28: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	52, // 29: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	53, // 30: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	63, // 31: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	31, // 32: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	64, // 33: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	59, // 34: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	63, // 35: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	31, // 36: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	5,  // 37: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 38: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 39: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 40: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 41: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 42: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 43: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 44: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 45: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 46: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 47: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 48: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 49: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	32, // 50: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	36, // 51: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	38, // 52: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	41, // 53: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	43, // 54: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	45, // 55: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	47, // 56: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	49, // 57: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	6,  // 58: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 59: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 60: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 61: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 62: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 63: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 64: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 65: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 66: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 67: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 68: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 69: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 70: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	33, // 71: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	37, // 72: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	40, // 73: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	42, // 74: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	44, // 75: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	46, // 76: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	48, // 77: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	50, // 78: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	58, // [58:79] is the sub-list for method output_type
+	37, // [37:58] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -4398,15 +4587,15 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[50].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   54,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

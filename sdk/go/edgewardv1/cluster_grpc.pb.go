@@ -43,6 +43,7 @@ const (
 	Cluster_InspectPartitions_FullMethodName = "/edgeward.v1.Cluster/InspectPartitions"
 	Cluster_FenceZone_FullMethodName         = "/edgeward.v1.Cluster/FenceZone"
 	Cluster_WriteOffPartition_FullMethodName = "/edgeward.v1.Cluster/WriteOffPartition"
+	Cluster_RefoundDirectory_FullMethodName  = "/edgeward.v1.Cluster/RefoundDirectory"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -94,6 +95,10 @@ type ClusterClient interface {
 	// Gives up a partition that was lost with a fenced zone or with its disks, and all that it held.
 	// Its name then takes nothing but a restore.
 	WriteOffPartition(ctx context.Context, in *WriteOffPartitionRequest, opts ...grpc.CallOption) (*WriteOffPartitionResponse, error)
+	// Gives up lost partitions of the directory, or the root, and begins them again on other nodes.
+	// Each takes nothing until it has been rebuilt. This needs admin access to all keyspaces, as does
+	// inspecting, exporting or rebuilding them, in the keyspace `_system`.
+	RefoundDirectory(ctx context.Context, in *RefoundDirectoryRequest, opts ...grpc.CallOption) (*RefoundDirectoryResponse, error)
 }
 
 type clusterClient struct {
@@ -304,6 +309,16 @@ func (c *clusterClient) WriteOffPartition(ctx context.Context, in *WriteOffParti
 	return out, nil
 }
 
+func (c *clusterClient) RefoundDirectory(ctx context.Context, in *RefoundDirectoryRequest, opts ...grpc.CallOption) (*RefoundDirectoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RefoundDirectoryResponse)
+	err := c.cc.Invoke(ctx, Cluster_RefoundDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -353,6 +368,10 @@ type ClusterServer interface {
 	// Gives up a partition that was lost with a fenced zone or with its disks, and all that it held.
 	// Its name then takes nothing but a restore.
 	WriteOffPartition(context.Context, *WriteOffPartitionRequest) (*WriteOffPartitionResponse, error)
+	// Gives up lost partitions of the directory, or the root, and begins them again on other nodes.
+	// Each takes nothing until it has been rebuilt. This needs admin access to all keyspaces, as does
+	// inspecting, exporting or rebuilding them, in the keyspace `_system`.
+	RefoundDirectory(context.Context, *RefoundDirectoryRequest) (*RefoundDirectoryResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -422,6 +441,9 @@ func (UnimplementedClusterServer) FenceZone(context.Context, *FenceZoneRequest) 
 }
 func (UnimplementedClusterServer) WriteOffPartition(context.Context, *WriteOffPartitionRequest) (*WriteOffPartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteOffPartition not implemented")
+}
+func (UnimplementedClusterServer) RefoundDirectory(context.Context, *RefoundDirectoryRequest) (*RefoundDirectoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RefoundDirectory not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -804,6 +826,24 @@ func _Cluster_WriteOffPartition_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RefoundDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RefoundDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RefoundDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RefoundDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RefoundDirectory(ctx, req.(*RefoundDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -890,6 +930,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteOffPartition",
 			Handler:    _Cluster_WriteOffPartition_Handler,
+		},
+		{
+			MethodName: "RefoundDirectory",
+			Handler:    _Cluster_RefoundDirectory_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -6,7 +6,7 @@
 //! its descriptor, and the next write creates the generation after it, wherever the writer is.
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
+use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
 use edgeward_schema::creation::{
     Entry, Update, generation_after_loss, is_spent, version_after_loss,
 };
@@ -64,6 +64,19 @@ impl<'a> WriteOff<'a> {
         (Entry::key(address.id()), entry.encode())
     }
 
+    /// The first floor with which a system partition begins again, after the generation `known`.
+    pub fn refound(zone: &str, address: &Address, known: u32, members: Vec<Member>) -> Floor {
+        let generation = known.saturating_add(1);
+        let version = Version(u64::from(generation) << 30);
+        let descriptor = Descriptor { version, lost_with: Some(zone), ..Descriptor::new(address) };
+        Floor {
+            ballot: Ballot::origin(generation),
+            configuration: Configuration::new(vec![members]),
+            leftovers: [].into(),
+            descriptor: descriptor.encode(),
+        }
+    }
+
     fn next(self, address: &'a Address, first_version: Version) -> Descriptor<'a> {
         let Self { zone, is_abandoned, unix_ms } = self;
         let blank = Descriptor::new(address);
@@ -81,6 +94,11 @@ impl Listing {
     /// The directory partition and the key that hold the entry of a client's partition.
     pub fn place(address: &Address, topology: &Topology) -> Option<(Address, Bytes)> {
         Some((directory::home(address, topology)?, Entry::key(address.id())))
+    }
+
+    /// The number of the directory partition that lists a chosen name.
+    pub fn home_number(address: &Address, topology: &Topology) -> u16 {
+        directory::home_number(address.id(), topology)
     }
 
     /// Whether this key of a directory partition is an entry. The others are watch markers.
@@ -183,6 +201,7 @@ pub(super) fn answer(
         | Operation::Export { .. }
         | Operation::Inspect
         | Operation::Inquire
+        | Operation::Adopt(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(Read::Get { .. }) => Finding::Item(None),
         Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {

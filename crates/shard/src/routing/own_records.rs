@@ -18,6 +18,7 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
         operation,
         Operation::Inspect
             | Operation::Inquire
+            | Operation::Adopt(_)
             | Operation::Records { .. }
             | Operation::Export { own_copy: true, .. }
     )
@@ -31,6 +32,9 @@ pub(super) fn answer(
     traffic: &mut Traffic,
     view: View,
 ) -> Option<Result<Answer, Failure>> {
+    if let Operation::Adopt(catalog) = &request.operation {
+        traffic.offer_catalog(catalog.clone(), view);
+    }
     match (&request.operation, index) {
         (Operation::Records { start }, _) => Some(Ok(names(&request.address, *start, partitions))),
         (Operation::Export { start, .. }, Some(index)) => {

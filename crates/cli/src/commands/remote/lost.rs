@@ -73,6 +73,7 @@ impl Run for Args {
         let admin = pacing.connect(options).await?;
         let holdings = &Holdings::read(&admin, keyspace, backups).await?;
         let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+        warn_of_directory(&survey);
         let is_whole = survey.unread.is_empty();
         match &self.action {
             Action::List(_) => list(&survey, holdings, output)?,
@@ -119,7 +120,11 @@ impl Before {
     fn of(survey: &Survey) -> Self {
         Self {
             cause: survey.cause(),
-            returned: survey.answering.first().copied().filter(|_| survey.lost.is_empty()),
+            returned: survey
+                .answering
+                .first()
+                .copied()
+                .filter(|_| survey.lost.is_empty() && survey.lost_system_partitions() == 0),
             replaced: names(&survey.replaced),
             abandoned: names(&survey.abandoned),
             unread: names(&survey.unread),
@@ -228,6 +233,23 @@ fn report(
         );
     }
     Ok(())
+}
+
+fn warn_of_directory(survey: &Survey) {
+    let (count, zone) = (survey.lost_system_partitions(), survey.zone());
+    if count == 0 {
+        return;
+    }
+    eprintln!(
+        "warning: {count} of the partitions that make up the directory are lost too, and `lost restore` \
+         rebuilds them. A lost partition of any keyspace that they listed, and that neither a backup \
+         nor a node has, cannot be named: it starts again empty."
+    );
+    if survey.cause() == Cause::Zone {
+        eprintln!(
+            "warning: that also removes the nodes of zone {zone} from the cluster, for good."
+        );
+    }
 }
 
 fn warn_of_unread(keyspace: &str, registries: &[String]) {

@@ -4,6 +4,7 @@ mod backup;
 mod issued;
 mod lines;
 mod lost;
+mod lost_directory;
 mod lost_disks;
 mod lost_matches;
 mod recorders;
@@ -12,6 +13,7 @@ mod schedule;
 
 use std::io;
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use edgeward_client::{BoxFuture, Client, Connector, Io, Partition, Tcp};
 use edgeward_topology::NodeId;
@@ -22,13 +24,17 @@ use crate::support::{BINARY, PATIENCE, TestCluster, until};
 impl TestCluster {
     /// The command with these words, as an operator in zone z0 would run it.
     fn operator(&self, words: &str) -> Command {
+        self.operator_for(words, PATIENCE)
+    }
+
+    fn operator_for(&self, words: &str, timeout: Duration) -> Command {
         let address = |node| self.topology().node(node).unwrap().client_address.clone();
         let addresses: Vec<_> = self.zone("z0").into_iter().map(address).collect();
         let mut command = Command::new(BINARY);
         command.args(words.split_whitespace()).env("EDGEWARD_ADDRESS", addresses.join(","));
         command.env("EDGEWARD_CA", self.ca_path()).env("EDGEWARD_TOKEN", self.token().unwrap());
         command.env("EDGEWARD_SIGNING_KEY", self.secrets().signing_key_path());
-        command.arg("--json").arg(format!("--timeout={}s", PATIENCE.as_secs()));
+        command.arg("--json").arg(format!("--timeout={}s", timeout.as_secs()));
         command.current_dir(self.folder());
         command
     }

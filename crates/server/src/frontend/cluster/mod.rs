@@ -4,6 +4,7 @@ mod catalog;
 mod directory_cursor;
 mod membership;
 mod recovery;
+mod refounding;
 mod reliance;
 mod signing_keys;
 mod status;
@@ -198,6 +199,14 @@ impl Cluster for Service {
         Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner()).await?))
     }
 
+    async fn refound_directory(
+        &self,
+        request: Request<api::RefoundDirectoryRequest>,
+    ) -> Answer<api::RefoundDirectoryResponse> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(refounding::refound(&caller, timeout, request.get_ref()).await?))
+    }
+
     async fn write_off_partition(
         &self,
         request: Request<api::WriteOffPartitionRequest>,
@@ -288,5 +297,6 @@ fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
         catalog_version: catalog.version,
         zones: topology.zones().iter().map(zone).collect(),
         node: number(me),
+        directory_partitions: topology.file().directory_partitions.into(),
     }
 }

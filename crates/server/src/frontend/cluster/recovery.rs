@@ -13,8 +13,8 @@ use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, IssuedName, Listing, Member, Operation, Request, Response,
-    WriteOff, is_registry,
+    Address, Answer, CATALOG_KEY, Catalog, Failure, IssuedName, Listing, Member, Operation,
+    Request, Response, SYSTEM_KEYSPACE, WriteOff, is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
@@ -50,8 +50,14 @@ impl Recovery {
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
-        let api::ListPartitionsRequest { keyspace, page_token, prefix, registry, with_ended } =
-            request;
+        let api::ListPartitionsRequest {
+            keyspace,
+            page_token,
+            prefix,
+            registry,
+            with_ended,
+            skipped,
+        } = request;
         self.caller.check_keyspace(Access::Read, Some(&keyspace))?;
         self.check_exists(&keyspace).await?;
         if !registry.is_empty() && !is_registry(&registry) {
@@ -62,14 +68,17 @@ impl Recovery {
         let count =
             if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
         let mut cursor = DirectoryCursor::decode(&page_token, count)?;
-        let scans = cursor.take_scans().into_iter().map(async |(index, start, scan)| {
-            (
-                index,
-                start,
-                self.read(registry.clone().unwrap_or_else(|| Address::directory(index)), scan)
-                    .await,
-            )
-        });
+        let is_wanted =
+            |(index, ..): &(u16, _, _)| registry.is_some() || !skipped.contains(&(*index).into());
+        let scans =
+            cursor.take_scans().into_iter().filter(is_wanted).map(async |(index, start, scan)| {
+                (
+                    index,
+                    start,
+                    self.read(registry.clone().unwrap_or_else(|| Address::directory(index)), scan)
+                        .await,
+                )
+            });
         let pages = join_all(scans).await;
         if let [(_, _, Err(error)), ..] = &pages[..]
             && pages.iter().all(|(_, _, page)| page.is_err())
@@ -134,7 +143,7 @@ impl Recovery {
         self,
         request: api::ExportPartitionRequest,
     ) -> Result<api::ExportPartitionResponse, Error> {
-        self.admit(&request.keyspace, None).await?;
+        self.admit_or_system(&request.keyspace, None).await?;
         let address = address(&request.keyspace, &request.partition)?;
         let export = Operation::Export { start: request.start, own_copy: request.own_copy };
         let response = self.call(address, export, None).await;
@@ -169,13 +178,13 @@ impl Recovery {
     ) -> Result<api::RestorePartitionResponse, Error> {
         let (name, replaces) = (request.partition.escape_ascii().to_string(), request.replaces());
         let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
-        self.admit(&request.keyspace, (request.number == 0).then_some(&action)).await?;
+        self.admit_or_system(&request.keyspace, (request.number == 0).then_some(&action)).await?;
         let address = address(&request.keyspace, &request.partition)?;
-        // The live names that it lacked afterwards would count as finished, and lose their replicas.
-        if is_registry(address.name())
+        // The live names that it lacked afterwards would count as finished, or as free.
+        if (is_registry(address.name()) || request.keyspace == SYSTEM_KEYSPACE)
             && (replaces != Allowed::Unfinished || !request.items.is_empty())
         {
-            let message = "a registry is not restored, but rebuilt, and only after it was lost";
+            let message = "a registry or directory is not restored, but rebuilt once it is lost";
             return Err(Error::new(Reason::BadName, message));
         }
         let Some(site) = self.topology().site_named(&request.site) else {
@@ -185,6 +194,11 @@ impl Recovery {
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let mut part = part(request);
         part.items.extend(entries);
+        if address == Address::root() {
+            // Nothing can change the catalog while the root is closed, so a node's copy is the truth.
+            let (key, value) = (Bytes::from_static(CATALOG_KEY), self.catalog.encode());
+            part.items = vec![Item { key, value, version: Version(0), expires_at_ms: None }];
+        }
         let body = Body::encode(&Write::Restore(Box::new(part)));
         let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
         let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
@@ -215,7 +229,7 @@ impl Recovery {
         self,
         request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
-        self.admit(&request.keyspace, None).await?;
+        self.admit_or_system(&request.keyspace, None).await?;
         if request.partitions.len() > MAX_INSPECTED {
             let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
             return Err(Error::new(Reason::RequestTooLarge, message));
@@ -228,8 +242,13 @@ impl Recovery {
         let Some(status) = self.caller.handle.status() else {
             return Err(answers::failure(&Failure::NotServing));
         };
+        let home = |name: &Bytes| {
+            let address = Address::new(request.keyspace.as_str().into(), name.clone());
+            u32::from(Listing::home_number(&address, self.topology()))
+        };
         let mut response = api::InspectPartitionsResponse {
             incarnation: status.member.incarnation.0,
+            homes: request.partitions.iter().map(home).collect(),
             catalog_version: self.catalog.version,
             ..Default::default()
         };
@@ -324,7 +343,7 @@ impl Recovery {
 
     /// What `home` is to hold for one of its names.
     fn rebuild(&self, home: &Address, entry: &api::RebuiltEntry) -> Result<Item, Error> {
-        let address = address(home.keyspace(), &entry.partition)?;
+        let address = address(&entry.keyspace, &entry.partition)?;
         let is_its = Listing::place(&address, self.topology()).is_some_and(|(it, _)| it == *home);
         let rebuilt = match entry.encoded_floor.is_empty() {
             true => {
@@ -332,7 +351,7 @@ impl Recovery {
             }
             false => Listing::rebuilt(&address, &entry.encoded_floor),
         };
-        let misplaced = || Error::new(Reason::Malformed, "this is no entry of that registry");
+        let misplaced = || Error::new(Reason::Malformed, "this is no entry of that partition");
         let (key, value) = rebuilt.filter(|_| is_its).ok_or_else(misplaced)?;
         Ok(Item { key, value, version: Version(0), expires_at_ms: None })
     }
@@ -359,6 +378,20 @@ impl Recovery {
             self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
         }
         self.check_exists(keyspace).await
+    }
+
+    /// The same, and an admin of all keyspaces may name the system's.
+    async fn admit_or_system(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
+        match keyspace {
+            SYSTEM_KEYSPACE => self
+                .caller
+                .admin(
+                    None,
+                    &format!("{} in the system's keyspace", action.unwrap_or("read partitions")),
+                )
+                .map(drop),
+            _ => self.admit(keyspace, action).await,
+        }
     }
 
     async fn check_exists(&self, keyspace: &str) -> Result<(), Error> {

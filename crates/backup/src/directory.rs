@@ -1,0 +1,264 @@
+//! Rebuilds the root, and the partitions of the directory, that were lost too.
+//!
+//! With fewer than three zones each of them lives in one. They begin again on surviving nodes, closed,
+//! and are filled like a registry. A name that the directory lacks is free, so none may open before it
+//! has the names of every keyspace: those that a node has a record of, and those that a backup has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::{Member, RebuiltEntry, RefoundDirectoryRequest, registry_of};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::evidence::{Cause, Findings, Inquiry, Remnant, is_closed, nodes};
+use crate::format::Image;
+use crate::registry::gather;
+use crate::restore::Loader;
+use crate::{Admin, Holdings};
+
+const SYSTEM_KEYSPACE: &str = "_system";
+const ROOT: &str = "root";
+
+/// The system's partitions that must be rebuilt.
+#[derive(Debug, Default)]
+pub(crate) struct Ruins {
+    /// Those that can have no leader, each with its highest generation.
+    lost: BTreeMap<String, u32>,
+    /// Those that an earlier run began again, and did not fill.
+    closed: BTreeMap<String, u32>,
+    /// Each node's incarnation.
+    disks: BTreeMap<u32, Option<u32>>,
+    catalog_version: u64,
+}
+
+/// One chosen name that a lost partition of the directory listed.
+pub(crate) struct Name {
+    home: u32,
+    pub(crate) entry: RebuiltEntry,
+    /// Whether its own partition is lost too, and then its best copy.
+    pub(crate) loss: Option<Option<Remnant>>,
+}
+
+impl Ruins {
+    /// Changes nothing.
+    pub(crate) async fn find(admin: &Admin, inquiry: &Inquiry) -> Result<Self> {
+        let inquiry = Inquiry { keyspace: SYSTEM_KEYSPACE.into(), ..inquiry.clone() };
+        let names = (0..admin.client.topology().directory_partitions).map(directory);
+        let names: Vec<String> = names.chain([ROOT.into()]).collect();
+        let findings = inquiry
+            .inspect(admin, &names.iter().cloned().map(Bytes::from).collect::<Vec<_>>(), false)
+            .await;
+        let mut ruins = Self::default();
+        if findings.disks.values().all(Option::is_none) {
+            return Ok(ruins);
+        }
+        let topology = admin.client.topology();
+        let is_lost = |name: &str| {
+            let by_disks = topology.zones.iter().map(|zone| Inquiry {
+                zone: zone.name.clone(),
+                cause: Cause::Disks,
+                ..Inquiry::default()
+            });
+            by_disks.chain([inquiry.clone()]).any(|it| it.is_lost(&findings, name.as_bytes(), None))
+        };
+        for name in names {
+            match findings.partitions.get(name.as_bytes()) {
+                None => _ = ruins.lost.insert(name, 0),
+                Some(it) if is_lost(&name) => {
+                    _ = ruins.lost.insert(name, it.generation());
+                }
+                Some(it) if it.generation() > 0 && it.remnant(0).is_none() => {
+                    _ = ruins.closed.insert(name, it.generation());
+                }
+                Some(_) => {}
+            }
+        }
+        // The zone may be out of the operator's reach alone.
+        let probes =
+            ruins.lost.keys().map(|name| is_closed(admin, SYSTEM_KEYSPACE, name.clone().into(), 1));
+        let mut are_closed = join_all(probes).await.into_iter();
+        ruins.lost.retain(|_, _| are_closed.next() == Some(true));
+        let Findings { disks, catalog_version, .. } = findings;
+        let is_gone = |node: &&u32| inquiry.cause == Cause::Zone && inquiry.silent.contains(node);
+        let silent = disks.iter().filter(|(node, disk)| disk.is_none() && !is_gone(node));
+        let silent: Vec<_> = silent.map(|(node, _)| format!("n{node}")).collect();
+        // Any node may have the newest catalog, or the only record of a name.
+        ensure!(
+            ruins.is_empty() || silent.is_empty(),
+            "part of the directory is out of reach, and cannot be rebuilt while {} do not answer. Start \
+             them, on empty folders if their disks are gone",
+            silent.join(", ")
+        );
+        Ok(Self { disks, catalog_version, ..ruins })
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.lost.len() + self.closed.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Of the directory's partitions among them.
+    pub(crate) fn numbers(&self) -> Vec<u32> {
+        let names = self.lost.keys().chain(self.closed.keys());
+        names.filter_map(|name| name.strip_prefix("directory-")?.parse().ok()).collect()
+    }
+
+    /// One keyspace's share of the names that they listed. Changes nothing.
+    pub(crate) async fn names(
+        &self,
+        admin: &Admin,
+        inquiry: &Inquiry,
+        holdings: &Holdings<'_>,
+    ) -> Result<Vec<Name>> {
+        let numbers = BTreeSet::from_iter(self.numbers());
+        if numbers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let is_chosen = |name: &Bytes| registry_of(name).is_none();
+        let (names, findings) = gather(admin, inquiry, &Bytes::new(), holdings, is_chosen).await?;
+        let name = |partition: Bytes| {
+            let home = *findings.homes.get(&partition).filter(|home| numbers.contains(home))?;
+            let saved = holdings.get(&partition).map_or(0, |saved| saved.generation);
+            let mut entry =
+                RebuiltEntry { keyspace: inquiry.keyspace.clone(), ..Default::default() };
+            // One that is lost keeps its floor if any node has that, and is written off like any other.
+            let loss =
+                match findings.partitions.get(&partition).filter(|it| it.generation() >= saved) {
+                    Some(evidence) => {
+                        let record =
+                            evidence.newest.as_ref().expect("evidence comes from a record");
+                        entry.encoded_floor = record.encoded_floor.clone();
+                        let is_lost =
+                            record.written_off || inquiry.is_lost(&findings, &partition, None);
+                        is_lost.then(|| evidence.remnant(saved))
+                    }
+                    None => {
+                        (entry.lost_with, entry.generation) = (inquiry.zone.clone(), saved);
+                        Some(None)
+                    }
+                };
+            Some(Name { home, entry: RebuiltEntry { partition, ..entry }, loss })
+        };
+        Ok(names.into_iter().filter_map(name).collect())
+    }
+
+    /// Changes nothing unless `holdings` has a backup of every keyspace that the zone may have held, or
+    /// names that are in none may start again empty.
+    pub(crate) async fn rebuild(
+        &self,
+        admin: &Admin,
+        inquiry: &Inquiry,
+        holdings: &Holdings<'_>,
+        empty_if_missing: bool,
+    ) -> Result<()> {
+        let (topology, mut keyspaces) = (admin.client.topology(), Vec::new());
+        let zones = topology.zones.iter().filter(|zone| !nodes(zone).is_empty()).count();
+        for keyspace in admin.client.keyspaces().await? {
+            let its = holdings.of(admin, &keyspace.name).await?;
+            let may_be_here = keyspace.zones.is_empty() || keyspace.zones.contains(&inquiry.zone);
+            let can_exist = 2 * keyspace.f_z < zones as u32;
+            if its.backups.is_empty()
+                && may_be_here
+                && can_exist
+                && !empty_if_missing
+                && !self.numbers().is_empty()
+            {
+                let name = &keyspace.name;
+                bail!(
+                    "the directory is rebuilt for all keyspaces at once, and no backup is of {name}. \
+                     Nothing was changed: give one with another --from. If there is none, `edgeward \
+                     lost salvage` with --keyspace {name} makes one of what is left"
+                );
+            }
+            keyspaces.push((keyspace, its));
+        }
+        let catalog_version = self.refound(admin, inquiry).await?;
+        let inquiry = Inquiry { catalog_version, ..inquiry.clone() };
+        // A node that has the new floors has stopped using the old ones. This finds out that all do.
+        let reread = Self::find(admin, &inquiry).await?;
+        ensure!(
+            reread.lost.is_empty() && !reread.disks.is_empty(),
+            "the directory has yet to begin again"
+        );
+
+        let mut entries = BTreeMap::<String, Vec<RebuiltEntry>>::new();
+        for (keyspace, holdings) in &keyspaces {
+            let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
+            for name in reread.names(admin, &inquiry, holdings).await? {
+                entries.entry(directory(name.home)).or_default().push(name.entry);
+            }
+        }
+        let loader = Loader::new(
+            admin,
+            SYSTEM_KEYSPACE,
+            Replaces::Unfinished,
+            Vec::new(),
+            reread.len() as u64,
+        )?;
+        let rebuild = async |name: &String| {
+            let image = Image { name: name.clone().into(), ..Image::default() };
+            let rebuilt = loader.rebuild(&image, entries.get(name).map_or(&[], |it| it)).await;
+            rebuilt.with_context(|| {
+                format!("cannot rebuild {name}. Run the same command again to resume")
+            })
+        };
+        stream::iter(reread.closed.keys())
+            .map(Ok)
+            .try_for_each_concurrent(admin.pace.parallel, &rebuild)
+            .await
+    }
+
+    /// Returns the catalog's version from which nodes have the new floors.
+    async fn refound(&self, admin: &Admin, inquiry: &Inquiry) -> Result<u64> {
+        if self.lost.is_empty() {
+            return Ok(self.catalog_version);
+        }
+        // A root that is closed could not save the change, so it begins again with them.
+        let closed_root = self.closed.iter().filter(|(name, _)| *name == ROOT);
+        let request = RefoundDirectoryRequest {
+            zone: inquiry.zone.clone(),
+            remove_zone: inquiry.cause == Cause::Zone,
+            generations: self
+                .lost
+                .iter()
+                .chain(closed_root)
+                .map(|(name, it)| (name.clone(), *it))
+                .collect(),
+            members: self.new_group(admin),
+            catalog_version: self.catalog_version,
+        };
+        let refounded =
+            admin.change(async |mut it| it.refound_directory(request.clone()).await).await;
+        Ok(refounded
+            .map_err(|error| anyhow!("cannot begin the directory again: {error}"))?
+            .catalog_version)
+    }
+
+    /// Three nodes of the largest zone that answers, or else one. Their leaders improve on that later.
+    fn new_group(&self, admin: &Admin) -> Vec<Member> {
+        let topology = admin.client.topology();
+        let answering = topology.zones.iter().map(|zone| {
+            let member = |node| {
+                Some(Member {
+                    node,
+                    incarnation: (*self.disks.get(&node)?)?,
+                    zone: zone.name.clone(),
+                })
+            };
+            nodes(zone).into_iter().filter_map(member).collect::<Vec<_>>()
+        });
+        let mut members = answering.max_by_key(Vec::len).unwrap_or_default();
+        members.truncate(if members.len() < 3 { 1 } else { 3 });
+        members
+    }
+}
+
+fn directory(number: u32) -> String {
+    format!("directory-{number}")
+}

@@ -1,0 +1,143 @@
+//! With fewer than three zones, part of the directory is lost with a zone or with its disks.
+
+use std::fs;
+use std::time::Duration;
+
+use edgeward_local::loopback_addresses;
+use edgeward_topology::TopologyFile;
+use futures_util::future::try_join_all;
+
+use super::issued::{HOUR, issue, seen_by};
+use super::{names, printed, sorted, text};
+use crate::support::{TestCluster, grid, until};
+
+/// Two zones. The operator is in z0, and the root is in whichever zone's name comes first.
+async fn lose_one_of_two(gone: &str) {
+    let mut file = TopologyFile { directory_partitions: 8, ..grid(2) };
+    file.zones[1].name = gone.into();
+    let cluster = TestCluster::create(file, &[]);
+    cluster.start_and_wait();
+    cluster.run("keyspace create game");
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z1-s0").await);
+    let some = |client: &edgeward_client::Client, keyspace, prefix| -> Vec<_> {
+        (0..12).map(|number| client.partition(keyspace, format!("{prefix}{number}"))).collect()
+    };
+    let (here, young) = (some(&outside, "local", "here"), some(&outside, "local", "young"));
+    let (there, other) = (some(&inside, "local", "there"), some(&inside, "game", "there"));
+    try_join_all(
+        here.iter().chain(&there).chain(&other).map(|it| it.put("gold", "1").into_future()),
+    )
+    .await
+    .unwrap();
+    let [home, away] = [issue(&outside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
+    let (local, game) = (cluster.back_up("local", ""), cluster.back_up("game", ""));
+    try_join_all(
+        here.iter().chain(&young).chain([&home]).map(|it| it.put("gold", "2").into_future()),
+    )
+    .await
+    .unwrap();
+    cluster.zone(gone).into_iter().for_each(|node| cluster.pause(node).unwrap());
+
+    let restore = format!("lost restore {gone} --confirm {gone} --from {local}");
+    cluster.refused(&restore, "no backup is of game");
+    let restore = format!("{restore} --from {game}");
+    let registry = outside.partition("local", format!("~issued~{gone}"));
+    assert_eq!(
+        names(&cluster.run(&restore)["restored"]),
+        sorted(there.iter().chain([&away, &registry]))
+    );
+    for partition in &other {
+        let read =
+            seen_by(&outside, partition).get("gold").timeout(Duration::from_millis(100)).await;
+        assert!(read.is_err(), "a partition of the other keyspace is served before its restore");
+    }
+    assert_eq!(
+        names(&cluster.run(&format!("{restore} --keyspace game"))["restored"]),
+        sorted(&other)
+    );
+    assert_eq!(names(&cluster.run(&restore)["restored"]), [""; 0]);
+
+    for node in cluster.zone(gone) {
+        cluster.resume(node).unwrap();
+    }
+    for node in cluster.zone(gone) {
+        cluster.until_logged(node, "phase=Left");
+    }
+    cluster.kill_all().unwrap();
+    cluster.zone("z0").into_iter().for_each(|node| cluster.start(node).unwrap());
+    let kept = here.iter().chain(&young).chain([&home]).map(|it| (it, "2"));
+    for (partition, gold) in
+        kept.chain(there.iter().chain(&other).chain([&away]).map(|it| (it, "1")))
+    {
+        assert_eq!(text(&seen_by(&outside, partition), "gold").await.unwrap(), gold);
+    }
+    try_join_all(some(&outside, "local", "new").iter().map(|it| it.put("gold", "3").into_future()))
+        .await
+        .unwrap();
+    cluster.run("keyspace create later");
+    assert_eq!(
+        cluster.run(&format!("restore {} --into later", cluster.back_up("local", "")))["loaded"],
+        50
+    );
+    until("the cluster is whole", || {
+        cluster.operator("status --check").output().unwrap().status.success()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_two_zones_is_given_up_with_half_of_the_directory() {
+    lose_one_of_two("z1").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_two_zones_is_given_up_with_the_root() {
+    lose_one_of_two("first").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partial_backup_saves_the_zone_that_is_left_without_the_directory() {
+    let cluster = TestCluster::running(2, &[]);
+    let client = cluster.client().await;
+    let all: Vec<_> = (0..20).map(|number| client.partition("local", number.to_string())).collect();
+    try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    cluster.back_up("local", "");
+    cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    // It tries the directory for as long as it is told to.
+    let partial = cluster
+        .operator_for("backup create local --partial --to backups", Duration::from_secs(15))
+        .output();
+    let manifest = &printed(&partial.unwrap(), 3)["manifest"];
+    assert_eq!(
+        (&manifest["partitions"], &manifest["missing"][0]),
+        (&20.into(), &"(the directory)".into())
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_single_zone_that_has_lost_two_disks_comes_back_from_the_third() {
+    let file = TopologyFile::grid([1, 3, 1], |_, _| 0, loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    cluster.start_and_wait();
+    let ada = cluster.client().await.partition("local", "ada");
+    ada.create("z0-s0").await.unwrap();
+    ada.pin("z0-s0").await.unwrap();
+    ada.put("gold", "1").await.unwrap();
+    let lost = &cluster.zone("z0")[1..];
+    lost.iter().for_each(|node| cluster.kill(*node).unwrap());
+    for node in lost {
+        fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
+        cluster.start(*node).unwrap();
+    }
+    until("the new disks", || lost.iter().all(|node| cluster.is_ready(*node)));
+    until("its leader resigns", || names(&cluster.run("lost list z0")["lost"]) == ["ada"]);
+    let salvaged = cluster.run("lost salvage z0 --to backups");
+    let restore =
+        format!("lost restore z0 --confirm z0 --from {}", salvaged["backup"].as_str().unwrap());
+    assert_eq!(names(&cluster.run(&restore)["restored"]), ["ada"]);
+    assert_eq!(text(&ada, "gold").await.unwrap(), "1");
+    cluster.run("keyspace create later");
+    cluster.run("put later/bob gold 2");
+    until("the cluster is whole", || {
+        cluster.operator("status --check").output().unwrap().status.success()
+    });
+}
