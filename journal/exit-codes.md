@@ -7,7 +7,7 @@ had written 93,208. A failed condition exited with 0 if its output was closed.
 
 **Fix.** The SDK counts every change that it sends in a `Footprint`, and takes back those that are known to have come to nothing. A command that fails exits with 1 only if its footprint
 is empty, and otherwise with 4. No command has to remember that, except to mark its calls to the cluster service as changes. A closed output is no longer an error, so each command
-comes to its own code, and a closed standard error no longer panics.
+comes to its own code, and a closed standard error no longer panics. `init`, `certs` and `disk prune` have no client, and mark the errors that come after their first change.
 
 **Test.** `an_exit_code_says_whether_anything_was_changed`, in `crates/cli/tests/processes/answers.rs`.
 

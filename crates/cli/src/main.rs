@@ -84,7 +84,11 @@ fn main() -> ExitCode {
         Ok(code) => code,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<commands::PartlyDone>() {
+                commands::EXIT_UNKNOWN.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

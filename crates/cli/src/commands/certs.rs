@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use edgeward_server::Secrets;
 use edgeward_topology::{NodeId, NodeState};
 
+use super::PartlyDone;
 use crate::topology_file::TopologyArg;
 
 #[derive(clap::Args)]
@@ -53,8 +55,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         let present = topology.nodes().filter(|node| node.state != NodeState::Removed);
         nodes.extend(present.map(|node| node.id));
     }
-    for node in &nodes {
-        secrets.issue(&topology, *node, common.days)?;
+    for (done, node) in nodes.iter().enumerate() {
+        match secrets.issue(&topology, *node, common.days) {
+            Err(error) if is_new || done > 0 => return Err(error).context(PartlyDone),
+            issued => issued?,
+        };
     }
     announce!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
     announce!("Give each node its own .pem, and its .key if there is one here.");

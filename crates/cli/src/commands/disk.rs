@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, Topology};
 
@@ -118,7 +118,7 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
         return Ok(());
     }
     ensure!(folder::remains(data)? == remains, "another disk has just been set aside: try again");
-    folder::delete_remains(data)?;
+    folder::delete_remains(data).context(super::PartlyDone)?;
     announce!("Deleted.");
     Ok(())
 }

@@ -15,6 +15,7 @@ use edgeward_server::{Authority, Secrets};
 use edgeward_storage::folder;
 use edgeward_topology::{Node, NodeId, Topology};
 
+use super::PartlyDone;
 use crate::invitation::{InvitationArgs, unconfirmed};
 use crate::topology_file::TopologyArg;
 
@@ -50,8 +51,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let mut founding = Founding::begin(topology, &secrets)?;
         let hosts =
             format!("each of the {} hosts, with the name of its site", founding.waiting.len());
-        args.invitation.print(&listener, &hosts)?;
-        admit_founders(&mut founding, listener, days).await?;
+        args.invitation.print(&listener, &hosts).context(PartlyDone)?;
+        admit_founders(&mut founding, listener, days).await.context(PartlyDone)?;
         let first = founding.topology.nodes().next().expect("a topology has nodes");
         eprintln!(
             "
@@ -123,7 +124,8 @@ fn found_here(
         let start = |node| scope.spawn(move || found(node));
         let threads: Vec<_> = waiting.into_iter().filter(is_here).map(start).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })?;
+    })
+    .context(PartlyDone)?;
     eprintln!(
         "The cluster is founded. Start each node with --id, --topology, --secrets and --data."
     );

@@ -115,6 +115,10 @@ fn an_exit_code_says_whether_anything_was_changed() {
     let good = r#"seq -f '{"partition":"b","key":"k%06g","value":"v"}' 100000"#;
     run(&cluster, 4, "edgeward backup create local --to $OUT/saved > /dev/full");
     run(&cluster, 4, "edgeward signing-key generate $OUT/new.key > /dev/full");
+    let certs = "edgeward certs issue --topology $OUT/topology.toml --secrets $OUT/other";
+    run(&cluster, 0, &certs.replace("issue", "init"));
+    run(&cluster, 1, &format!("{certs} --id 99"));
+    run(&cluster, 4, &format!("{certs} --id 0 --id 99"));
     run(&cluster, 1, &import("echo oops"));
     run(&cluster, 4, &import(&format!("{good}; echo oops")));
 }

@@ -31,12 +31,11 @@ use serde_json::json;
 pub(crate) use self::cluster::reliance;
 use self::output::Output;
 pub(crate) use self::topology::topology_file;
+use super::EXIT_UNKNOWN;
 use crate::connection::{Options, advice};
 
 /// The key is absent, a condition failed, or `status --check` found a problem.
 const EXIT_NO: u8 = 3;
-/// The command failed, and has changed something or may have.
-const EXIT_UNKNOWN: u8 = 4;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
