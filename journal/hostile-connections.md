@@ -17,7 +17,8 @@ stream that was idle after one large message held 8 MiB too. Each connection cou
 - `upload` and `websocket/frames` gather messages themselves, take room before each part is copied, and give a message a deadline that moves with its progress.
 - `intake` bounds what HTTP/2 has buffered by counting the socket's bytes while a body has input that its handler has not taken. A connection reads 4 to 64 KiB in a turn.
 - `framing` writes streamed responses, since gRPC keeps its buffer for them too: 700 streams that had each read one value of 1 MiB, and were idle, still
-  aborted a node after the other fixes. A stream's queues now shrink after a burst, and HTTP/2's tables, which never do, are charged for.
+  aborted a node after the other fixes. A stream's queues now shrink after a burst, and HTTP/2's tables, which never do, are charged for by the most that they
+  have held. Counting only requests there was not enough: 400 connections that had each sent one body in 6,000 frames of a byte aborted a node too.
 - What can be refused is refused. Otherwise the connection that has held the most for the longest is closed. Until its memory is free, the others wait.
 - Frames have 16 KiB, and the numbers of connections follow the budget.
 

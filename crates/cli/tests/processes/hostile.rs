@@ -219,6 +219,20 @@ async fn streams_that_are_idle_after_a_large_reply_stop_no_node() {
 }
 
 #[tokio::test]
+async fn connections_that_once_sent_many_tiny_frames_stop_no_node() {
+    let siege = Siege::start();
+    let token = siege.token("reader --access read --keyspace local");
+    let frames = calls(1, "/edgeward.v1.Data/Get", &token, 0).into_iter();
+    let frames = frames.chain(std::iter::repeat_n(frame(DATA, 0, 1, &[0]), 14_000));
+    siege
+        .survives(
+            "tiny frames",
+            times(600, http2(frames.chain([frame(DATA, END_STREAM, 1, &[0])]))),
+        )
+        .await;
+}
+
+#[tokio::test]
 async fn a_few_players_stop_no_node() {
     let siege = Siege::start();
     let rules = "--access edit --keyspace local --rate 1000000 --partition";

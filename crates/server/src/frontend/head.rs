@@ -11,6 +11,7 @@ use http_body_util::BodyExt;
 
 use super::backlog::Charge;
 use super::connection::Connection;
+use super::intake::Entry;
 use super::quota::{Pool, Room};
 
 /// For a request's task, its buffers in gRPC, and a small body.
@@ -26,6 +27,7 @@ pub(super) struct Head {
     connection: Arc<Connection>,
     bytes: usize,
     held: Mutex<Held>,
+    _entry: Entry,
 }
 
 enum Held {
@@ -64,7 +66,7 @@ impl Head {
             + uri.authority().map_or(0, |it| it.as_str().len());
         let bytes = OVERHEAD_BYTES + buffer + uri + headers.sum::<usize>();
         let held = Mutex::new(Held::Tokenless(connection.intake.unjudged().charge(bytes)));
-        Arc::new(Self { connection, bytes, held })
+        Arc::new(Self { _entry: connection.intake.enter(), connection, bytes, held })
     }
 
     /// Its token is valid. It may stay for long, so it needs room that nobody can take from it.
@@ -96,7 +98,7 @@ impl Head {
         let hold = move |data: Bytes| {
             let is_tokenless = matches!(*self.held(), Held::Tokenless(_));
             let charge = is_tokenless.then(|| self.connection.intake.unjudged().charge(data.len()));
-            holding(data, (self.clone(), charge))
+            holding(data, (self.clone(), charge, self.connection.intake.enter()))
         };
         response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
     }
@@ -108,7 +110,6 @@ impl Head {
 
 impl Drop for Head {
     fn drop(&mut self) {
-        self.connection.intake.on_request_ended();
         match &*self.held() {
             Held::Admitted(room, _) => self.connection.quota.give_back(*room),
             Held::Tokenless(_charge) => {}

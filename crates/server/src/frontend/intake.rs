@@ -23,6 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
 use super::backlog::{Backlog, Backlogs, Charge};
+use super::frame_count::FrameCount;
 
 /// Input that has waited this long counts in full, and newer input for less. A client that sends
 /// much and quickly is then not closed for those that have stalled.
@@ -36,7 +37,10 @@ const STRANGERS_BYTES_PER_TURN: usize = 4 << 10;
 const HEADERS_PER_TURN: usize = 1024;
 /// How long the line takes for each header, which is more than decoding it does.
 const LINE_US_PER_HEADER: u64 = 2;
-const TABLE_BYTES_PER_REQUEST: usize = 768;
+/// HTTP/2 takes less for a request, or for a frame that waits. Its tables grow by doubling.
+const TABLE_ENTRY_BYTES: usize = 512;
+/// These are part of every connection's own buffers.
+const FREE_TABLE_ENTRIES: usize = 16;
 /// How long a connection leaves its socket alone while closed ones have yet to free their memory.
 const PAUSE: Duration = Duration::from_millis(2);
 
@@ -58,7 +62,8 @@ pub(super) struct Intake {
     is_trusted: OnceLock<bool>,
     /// Of the requests that have begun since the socket was last read.
     new_headers: AtomicUsize,
-    open_requests: AtomicUsize,
+    /// The requests that are open, and the parts of responses that wait for the socket.
+    entries: AtomicUsize,
     line_ends_us: Arc<AtomicU64>,
     unread: Mutex<Unread>,
 }
@@ -69,8 +74,18 @@ pub(super) struct Intake {
 struct Unread {
     bodies_with_input: usize,
     charge: Option<Charge>,
-    /// Its tables never shrink, so this is for the most requests that were ever open at once.
+    frames: usize,
+    /// Its tables never shrink, so this is for the most entries and frames that they ever had.
     tables: Option<Charge>,
+}
+
+/// See [`Intake::enter`].
+pub(super) struct Entry(Arc<Intake>);
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.0.entries.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Intakes {
@@ -84,14 +99,14 @@ impl Intakes {
 impl Intake {
     pub(super) fn new(all: &Intakes) -> Arc<Self> {
         let (tokenless, arriving) = (Backlog::new(&all.tokenless), Backlog::new(&all.arriving));
-        let ((is_trusted, new_headers, open_requests, unread), line_ends_us) =
+        let ((is_trusted, new_headers, entries, unread), line_ends_us) =
             (Default::default(), all.line_ends_us.clone());
         Arc::new(Self {
             tokenless,
             arriving,
             is_trusted,
             new_headers,
-            open_requests,
+            entries,
             line_ends_us,
             unread,
         })
@@ -112,16 +127,14 @@ impl Intake {
 
     pub(super) fn on_request(&self, headers: usize) {
         self.new_headers.fetch_add(headers, Relaxed);
-        let bytes = self.open_requests.fetch_add(1, Relaxed) * TABLE_BYTES_PER_REQUEST;
-        if bytes > 0 {
-            let mut unread = self.unread();
-            let tables = unread.tables.get_or_insert_with(|| self.own().charge(0));
-            tables.add(bytes.saturating_sub(tables.bytes()));
-        }
     }
 
-    pub(super) fn on_request_ended(&self) {
-        self.open_requests.fetch_sub(1, Relaxed);
+    /// Counts a request, or a part of a response, until the result is dropped.
+    pub(super) fn enter(self: &Arc<Self>) -> Entry {
+        if self.entries.fetch_add(1, Relaxed) >= FREE_TABLE_ENTRIES {
+            self.grow_tables(&mut self.unread());
+        }
+        Entry(self.clone())
     }
 
     /// The backlog for a request whose token has not been looked at.
@@ -179,10 +192,23 @@ impl Intake {
         Some(Duration::from_micros(self.line_ends_us.fetch_add(own_us, Relaxed) + own_us - now_us))
     }
 
-    fn on_read(&self, bytes: usize) {
+    /// Within a turn, frames pile up even for bodies that no handler has seen yet.
+    fn on_read(&self, bytes: usize, frames: usize, begins_turn: bool) {
         let mut unread = self.unread();
         if unread.bodies_with_input > 0 {
             unread.charge.get_or_insert_with(|| self.own().charge(0)).add(bytes);
+        } else if begins_turn {
+            unread.frames = 0;
+        }
+        unread.frames += frames;
+        self.grow_tables(&mut unread);
+    }
+
+    fn grow_tables(&self, unread: &mut Unread) {
+        let entries = self.entries.load(Relaxed) + unread.frames;
+        if let entries @ 1.. = entries.saturating_sub(FREE_TABLE_ENTRIES) {
+            let tables = unread.tables.get_or_insert_with(|| self.own().charge(0));
+            tables.add((entries * TABLE_ENTRY_BYTES).saturating_sub(tables.bytes()));
         }
     }
 }
@@ -192,12 +218,13 @@ pub(super) struct Socket<S> {
     stream: S,
     intake: Arc<Intake>,
     bytes_this_turn: usize,
+    frames: FrameCount,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S> Socket<S> {
     pub(super) fn new(stream: S, intake: Arc<Intake>) -> Self {
-        Self { stream, intake, bytes_this_turn: 0, pause: None }
+        Self { stream, intake, bytes_this_turn: 0, frames: FrameCount::default(), pause: None }
     }
 
     fn poll_may_read(&mut self, cx: &mut Context<'_>) -> Poll<()> {
@@ -241,11 +268,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             buffer.advance(bytes);
             read
         };
-        let bytes = buffer.filled().len() - before;
-        self.bytes_this_turn = if read.is_ready() { self.bytes_this_turn + bytes } else { 0 };
-        if bytes > 0 {
-            self.intake.on_read(bytes);
+        let bytes = &buffer.filled()[before..];
+        if !bytes.is_empty() {
+            let frames = self.frames.count(bytes);
+            self.intake.on_read(bytes.len(), frames, self.bytes_this_turn == 0);
         }
+        self.bytes_this_turn = if read.is_ready() { self.bytes_this_turn + bytes.len() } else { 0 };
         read
     }
 }
@@ -303,7 +331,7 @@ impl BodyState {
         unread.bodies_with_input += usize::from(new == Some(true));
         unread.bodies_with_input -= usize::from(had);
         if unread.bodies_with_input == 0 {
-            unread.charge = None;
+            (unread.charge, unread.frames) = (None, 0);
         }
     }
 }
@@ -329,7 +357,9 @@ impl hyper::body::Body for Watched {
         match &polled {
             Poll::Ready(Some(Ok(frame))) => {
                 state.set_has_input(Some(true));
-                if let Some(charge) = &mut state.intake.unread().charge {
+                let mut unread = state.intake.unread();
+                unread.frames = unread.frames.saturating_sub(1);
+                if let Some(charge) = &mut unread.charge {
                     charge.subtract(frame.data_ref().map_or(0, Bytes::len));
                 }
             }

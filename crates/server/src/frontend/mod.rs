@@ -18,6 +18,7 @@ mod cluster;
 mod connection;
 mod cors;
 mod data;
+mod frame_count;
 mod framing;
 mod gate;
 mod head;
