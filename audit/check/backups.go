@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
+	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
 )
 
@@ -81,12 +83,11 @@ func (l *ledger) snapshots() {
 	}
 }
 
-// restores allows keys to have expired since, and a backup to omit a provisional deadline.
+// restores allows keys to have expired since.
 func (l *ledger) restores(state contents, restored record.Restored) bool {
 	for key, item := range restored.Items {
 		was := state[key]
-		omitted := item.ExpiresAtMs == nil && l.bounds(was).earliest != 0
-		if was == nil || !omitted && !l.keepsDeadline(was, item.GetExpiresAtMs()) || !bytes.Equal(was.Value, item.Value) {
+		if was == nil || !l.restoresDeadline(was, item.GetExpiresAtMs(), restored.Read) || !bytes.Equal(was.Value, item.Value) {
 			return false
 		}
 	}
@@ -96,4 +97,11 @@ func (l *ledger) restores(state contents, restored record.Restored) bool {
 		}
 	}
 	return true
+}
+
+// restoresDeadline allows a provisional time to live to start again at the restore, which had ended by a time.
+func (l *ledger) restoresDeadline(was *pb.Item, atMs uint64, by time.Duration) bool {
+	bounds := l.bounds(was)
+	startedAgain := bounds.ttl != 0 && bounds.earliest <= atMs && atMs <= max(bounds.latest, record.UnixMs(by+Skew)+bounds.ttl)
+	return l.keepsDeadline(was, atMs) || startedAgain
 }

@@ -68,7 +68,11 @@ func TestLedgers(t *testing.T) {
 			s.clocks = unagreed
 			*s.changes[0].Edits[1].ExpiresAtMs -= 600_000
 		}},
-		{"a backup omits a provisional deadline", sound, func(s *ledgerStory) { s.clocks, s.restored.Items["a"].ExpiresAtMs = unagreed, nil }},
+		{"a backup omits a provisional deadline", Backups, func(s *ledgerStory) { s.clocks, s.restored.Items["a"].ExpiresAtMs = unagreed, nil }},
+		{"a restore starts it again", sound, func(s *ledgerStory) {
+			s.clocks, s.Restored[0].Read = unagreed, time.Hour
+			s.restored.Items["a"].ExpiresAtMs = proto.Uint64(record.UnixMs(time.Hour))
+		}},
 		{"a restored key has expired since", sound, func(s *ledgerStory) { delete(s.restored.Items, "a"); s.Restored[0].Read = 5 * time.Second }},
 		{"a stale version passes", Conditions, func(s *ledgerStory) { s.add.Call.GetTransact().Conditions[0].Test = &pb.Condition_Version{} }},
 		{"the true version fails", Conditions, func(s *ledgerStory) {

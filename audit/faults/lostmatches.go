@@ -92,7 +92,7 @@ func (d *Director) lostAndRemoved() {
 
 func (d *Director) newTournament(lost int, nodes []int, safe int) *tournament {
 	r := &recovery{Director: d, Loss: record.Loss{Nodes: nodes}, zone: cluster.ZoneName(lost),
-		keyspace: fmt.Sprint(d.scene, "-", d.Played[d.scene]), flags: []string{"--empty-if-missing"}}
+		keyspace: fmt.Sprint(d.scene, "-", d.Played[d.scene])}
 	t := &tournament{recovery: r, settings: &pb.Keyspace{Name: r.keyspace, FD: 1}, lost: lost, safe: safe}
 	for _, there := range []bool{true, false} {
 		for born := range never {

@@ -20,8 +20,7 @@ type recovery struct {
 	*Director
 	record.Loss
 	zone, keyspace string
-	// flags name the backups, among other things.
-	flags []string
+	backups        []string
 	// said is what the last restore printed, and interrupted means that one before it was killed.
 	said        string
 	interrupted bool
@@ -101,7 +100,7 @@ func (r *recovery) bringBack() {
 func (r *recovery) save(command ...string) error {
 	backup, err := r.Cluster.Backup(load.Patience, command...)
 	if backup != "" {
-		r.flags = append(r.flags, "--from", backup)
+		r.backups = append(r.backups, "--from", backup)
 	}
 	return err
 }
@@ -113,7 +112,7 @@ func (r *recovery) salvage() error {
 func (r *recovery) restore(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
-	r.said, err = r.Cluster.OperateUntil(ctx, slices.Concat([]string{"lost", "restore", r.zone, "--keyspace", r.keyspace, "--confirm", r.zone}, r.flags)...)
+	r.said, err = r.Cluster.OperateUntil(ctx, slices.Concat([]string{"lost", "restore", r.zone, "--keyspace", r.keyspace, "--confirm", r.zone}, r.backups)...)
 	return err
 }
 
