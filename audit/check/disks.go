@@ -15,9 +15,9 @@ func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}, map[int
 // Harm notes that a node's disk was wiped, damaged or put back to an earlier state.
 func (d *Disks) Harm(node int) { d.harmed[node] = true }
 
-// Revert notes that a node's volume was put back beneath the file system. The node must catch up, which the
-// histories show, and it may keep its disk to do so.
-func (d *Disks) Revert(node int) { d.either[node] = true }
+// MayReplace notes harm that a node can make good on the disk that it has: a rotten page, or a volume that was put
+// back beneath the file system. Other checks show whether it does.
+func (d *Disks) MayReplace(node int) { d.either[node] = true }
 
 // See is told a serving node's incarnation, which must be new if, and only if, its disk was harmed.
 func (d *Disks) See(verdict *Verdict, node int, incarnation uint32, after string) {

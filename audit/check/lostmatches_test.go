@@ -26,7 +26,7 @@ func TestMatchesOfALostZone(t *testing.T) {
 		{"a new backup lacks it", LostMatches, func(v *veteran) { v.seen.Copied = 0 }},
 		{"it had finished", sound, func(v *veteran) { v.career.Finished, v.seen = true, finished }},
 		{"it had finished, and comes back", LostMatches, func(v *veteran) { v.career.Finished = true }},
-		{"it had finished, and is listed", LostMatches, func(v *veteran) { v.career.Finished, v.seen = true, finished; v.seen.Listed = 1 }},
+		{"it had finished, and is backed up", LostMatches, func(v *veteran) { v.career.Finished, v.seen = true, finished; v.seen.Copied = 5 }},
 		{"it had stayed, and is restored", sound, restored},
 		{"its loss is not printed", LostMatches, func(v *veteran) { restored(v); v.seen.Named = false }},
 		{"it is restored without all that was saved", LostMatches, func(v *veteran) { restored(v); v.seen.Count = 4 }},

@@ -133,6 +133,7 @@ func Outlasted(verdict *Verdict, when string, career record.Career, seen record.
 	if serves {
 		require(seen.Listed == 1 && seen.Copied >= seen.Count, "serves, but is not listed once and backed up")
 	} else {
-		require(seen.Listed == 0 && seen.Copied == 0, "does not serve, but is listed or backed up")
+		// One that was deleted is listed until it retires.
+		require((seen.Listed == 0 || career.Finished) && seen.Copied == 0, "does not serve, but is listed or backed up")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net"
@@ -57,7 +58,7 @@ func (d *Director) minoritySyncs() {
 	}
 }
 
-// rot changes one bit of a value that nobody reads, under a node that runs. The node must find that, and be refilled.
+// rot changes one bit of a value that nobody reads, under a node that runs. The node must find that, and get a sound copy.
 func (d *Director) rot() {
 	zone := d.zone()
 	home := d.Cluster.Nodes[d.leader(zone)]
@@ -68,42 +69,48 @@ func (d *Director) rot() {
 	d.call([]int{home.ID}, "Put", &pb.PutRequest{Keyspace: "local", Partition: name, Key: name, Value: value}, &pb.WriteResponse{})
 	location := &pb.Location{}
 	d.call([]int{home.ID}, "Pin", &pb.PinRequest{Keyspace: "local", Partition: name, Site: &home.Site}, location)
-	id, spoiled := int(location.Leader), false
-	before := d.status(id).GetIncarnation()
+	id, mark := int(location.Leader), value[100_000:100_032]
+	engine := filepath.Join(d.Cluster.Data(id), "disk", "engine")
 	d.say("node %d", id)
-	// The value may not have been saved yet, and a compaction may write it anew.
-	check.Done(d.Verdict, check.Scrubs, d.insistFor(3, func() error {
-		if spoil(filepath.Join(d.Cluster.Data(id), "disk", "engine"), value[100_000:100_032]) {
-			spoiled = true
-			d.disks.Harm(id)
-			d.say("it has rotted")
-		}
+	d.disks.MayReplace(id)
+	// The value has to be saved first. Once it is spoiled, only a sound copy from another node can bring the mark back.
+	err := d.insistFor(3, func() error {
 		time.Sleep(time.Second)
-		if status := d.status(id); !spoiled || status.GetPhase() != pb.NodeStatus_PHASE_SERVING || status.Incarnation == before {
-			return fmt.Errorf("n%d goes on with its disk (spoiled: %v)", id, spoiled)
+		if eachMark(engine, mark, func(file *os.File, at int64) { file.WriteAt([]byte{mark[0] ^ 1}, at) }) == 0 {
+			return fmt.Errorf("n%d has not saved %s", id, name)
 		}
 		return nil
-	}))
+	})
+	if d.say("it has rotted"); err == nil {
+		err = d.insistFor(3, func() error {
+			if time.Sleep(time.Second); eachMark(engine, mark, func(*os.File, int64) {}) == 0 {
+				return fmt.Errorf("n%d goes on with a rotten copy of %s", id, name)
+			}
+			return nil
+		})
+	}
+	check.Done(d.Verdict, check.Scrubs, err)
 	read := &pb.GetResponse{}
 	d.call([]int{id}, "Get", &pb.GetRequest{Keyspace: "local", Partition: name, Key: name}, read)
 	d.Verdict.Require(check.Scrubs, bytes.Equal(read.GetItem().GetValue(), value), "%s has another value after it rotted", name)
 }
 
-// spoil changes each place where a folder's files have a mark, and tells whether there was one.
-func spoil(folder string, mark []byte) (found bool) {
+// eachMark visits each place where a folder's files have a mark, and counts them.
+func eachMark(folder string, mark []byte, visit func(file *os.File, at int64)) (count int) {
 	// Files come and go meanwhile, so errors are passed over.
 	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path)
-		if at := bytes.Index(content, mark); at >= 0 {
-			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-				defer file.Close()
-				_, err = file.WriteAt([]byte{mark[0] ^ 1}, int64(at))
-				found = found || err == nil
+		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			defer file.Close()
+			content, _ := io.ReadAll(file)
+			for at := bytes.Index(content, mark); at >= 0; at = bytes.Index(content, mark) {
+				visit(file, int64(at))
+				content[at] ^= 1
+				count++
 			}
 		}
 		return nil
 	})
-	return found
+	return count
 }
 
 // prune has a node set its disk aside while a neighbour's is stalled, so that nothing can be repaired. The remains

@@ -140,9 +140,17 @@ func (d *Director) add(zone int, sites ...int) (ids []int, added bool) {
 // remove asks again and again from the start of the drain, and kills the nodes the moment that the
 // cluster agrees. So if it agrees too early, something is lost.
 func (d *Director) remove(ids, running []int) {
+	nextReport := record.Now() + 10*time.Second
 	d.despiteMishap(running, func() bool {
 		return d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_DRAINING, ids...) }) &&
-			d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_REMOVED, ids...) })
+			d.insist(check.Membership, func() error {
+				err := d.setState(pb.SetNodeStateRequest_STATE_REMOVED, ids...)
+				if err != nil && record.Now() > nextReport {
+					nextReport = record.Now() + 5*time.Second
+					d.say("%v", err)
+				}
+				return err
+			})
 	})
 	d.kill(ids...)
 }

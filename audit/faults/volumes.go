@@ -75,7 +75,7 @@ func (d *Director) snapshot(id int) {
 
 // revert goes by docs/storage.md if there are no volumes. It leaves the files by which a node knows a copy.
 func (d *Director) revert(id int) {
-	if d.disks.Revert(id); d.Cluster.Volumes {
+	if d.disks.MayReplace(id); d.Cluster.Volumes {
 		d.Cluster.Revert(id)
 		return
 	}
