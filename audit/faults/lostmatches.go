@@ -77,6 +77,7 @@ func (d *Director) lostAndRemoved() {
 		return
 	}
 	t := d.newTournament(zone, guests, d.zone())
+	t.settings.ResultTtlMs = 5000 // So that those which finish also retire.
 	if !t.play() {
 		return
 	}
@@ -208,6 +209,11 @@ func (t *tournament) judge(when string) {
 	var listed []string
 	t.insist(check.LostMatches, func() (err error) {
 		listed, err = load.IssuedNames(t.Load.Nodes[t.Cluster.Zones[t.safe][0]], t.keyspace, nil)
+		for i, e := range t.entrants {
+			if t.settings.ResultTtlMs != 0 && seen[i].Finished && slices.Contains(listed, e.Name) {
+				return fmt.Errorf("%s, %v has finished, but does not retire", when, e)
+			}
+		}
 		return err
 	})
 	into := fmt.Sprint(t.keyspace, "-", record.Now().Milliseconds())
