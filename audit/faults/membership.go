@@ -195,6 +195,8 @@ func (d *Director) despiteMishap(guests []int, work func() bool) bool {
 		for _, id := range victims {
 			d.Cluster.Start(id)
 		}
+		// Until they have caught up they count as failed, and the scene goes on to take all that f_d allows.
+		defer d.awaitCaughtUp(without(victims, guests...)...)
 	} else if rest := without(everyone, victims...); len(victims) > 0 && len(rest) > 0 {
 		d.say("meanwhile %v are cut off", victims)
 		d.cut(victims, rest)

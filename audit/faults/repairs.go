@@ -10,7 +10,7 @@ import (
 	"edgeward.dev/audit/record"
 )
 
-// This file has the scenes in which one disk after another is lost, each as soon as that is said to be safe.
+// This file has the scenes in which one node after another restarts or loses its disk, each as soon as that is said to be safe.
 
 // checkedWipes takes the disks of one zone in turn, each the moment that `status --check` passes.
 func (d *Director) checkedWipes() {
@@ -20,13 +20,30 @@ func (d *Director) checkedWipes() {
 		d.loseDisks(nodes[i])
 		d.Cluster.Start(nodes[i])
 		passed := d.passes(2 * load.Patience)
-		if !passed {
+		if d.Verdict.Require(check.Health, passed, "`status --check` did not pass after n%d lost its disk", nodes[i]); !passed {
 			return
 		}
 		time.Sleep(1200 * time.Millisecond) // The stats are a second old.
 		for _, id := range d.Cluster.All() {
 			stats := d.status(id).GetStats()
 			d.Verdict.Require(check.Health, len(stats.GetStranded()) == 0, "it passed after n%d lost its disk, but then n%d had %v", nodes[i], id, stats)
+		}
+	}
+}
+
+// checkedRestarts restarts the nodes of one zone in turn, on slow disks. The moment that `status --check` passes it
+// must be safe to stop the next, so all must serve without that.
+func (d *Director) checkedRestarts() {
+	nodes := d.Cluster.Zones[d.zone()]
+	d.afflict(cluster.NodeFaults{DiskDelayUs: 60_000, ReadDelayUs: 20_000}, nodes...)
+	for _, i := range slices.Concat(d.RNG.Perm(len(nodes)), d.RNG.Perm(len(nodes))) {
+		d.say("node %d", nodes[i])
+		d.kill(nodes[i])
+		d.survive(nodes[i])
+		d.Cluster.Start(nodes[i])
+		passed := d.passes(2 * load.Patience)
+		if d.Verdict.Require(check.Health, passed, "`status --check` did not pass after n%d restarted", nodes[i]); !passed {
+			return
 		}
 	}
 }

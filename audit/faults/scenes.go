@@ -68,6 +68,7 @@ var scenes = []scene{
 	{"slow-reads", (*Director).slowReads},
 	{"slow-failover", (*Director).slowFailover},
 	{"checked-wipes", (*Director).checkedWipes},
+	{"checked-restarts", (*Director).checkedRestarts},
 	{"many-disks", (*Director).manyDisks},
 	{"old-volume", (*Director).oldVolume},
 	{"hot-volume", (*Director).hotVolume},

@@ -183,7 +183,7 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 			if token == "" {
 				bearing = ctx
 			}
-			_, err := call(bearing, node, method, body)
+			_, err := answered(bearing, node, method, body)
 			in.verdict.Require(check.Credentials, status.Code(err) == codes.Unauthenticated, "%s with a token that is %s: %v", method.Name(), flaw, err)
 			for _, path := range []string{route(method), "/v1/kv/local/p/k", "/metrics/.." + route(method)} {
 				code := in.fetch(ctx, node.ID, load.Pick(rng, []string{"GET", "POST", "PUT", "DELETE"}), path, token, []byte("{}"))
@@ -194,7 +194,7 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 		reads, edits, writes := level(pb.Access_ACCESS_READ), level(pb.Access_ACCESS_EDIT), level(pb.Access_ACCESS_WRITE)
 		for who, weak := range map[string]bool{elsewhere: true, reader: !reads, editor: !reads && !edits, writer: !reads && !edits && !writes} {
 			if open := map[bool][]protoreflect.Name{true: anyToken[:2], false: anyToken}[who == editor]; weak && !slices.Contains(open, method.Name()) {
-				failure, err := call(client.Bearing(ctx, who), node, method, body)
+				failure, err := answered(client.Bearing(ctx, who), node, method, body)
 				in.verdict.Require(check.Credentials, failure.GetReason() == pb.Reason_REASON_FORBIDDEN, "%s with too weak a token: %v, %v", method.Name(), failure, err)
 			}
 		}

@@ -22,7 +22,9 @@ import (
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/token"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -119,6 +121,16 @@ func call(ctx context.Context, node *client.Node, method protoreflect.MethodDesc
 			return batch.Replies[0].GetError(), nil
 		}
 	}
+}
+
+// answered is call, made once more if the connection ended first. A node ends one that has shown no good token
+// for some seconds, maybe in mid-request.
+func answered(ctx context.Context, node *client.Node, method protoreflect.MethodDescriptor, body []byte) (*pb.Error, error) {
+	failure, err := call(ctx, node, method, body)
+	if failure == nil && status.Code(err) == codes.Unavailable {
+		return call(ctx, node, method, body)
+	}
+	return failure, err
 }
 
 var capital = regexp.MustCompile(`\B[A-Z]`)
