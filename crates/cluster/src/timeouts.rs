@@ -21,7 +21,7 @@ pub const DETECTION: Duration = HEARTBEAT.saturating_mul(3);
 /// A link that has been bad for this long is taken to stay so, and partitions stop depending on it.
 pub(crate) const LASTING_DETOUR: Duration = SLOW_HEARTBEAT.saturating_mul(60);
 /// How long a slow node has to hand off what it leads, before its peers elect other leaders.
-pub(crate) const STEP_ASIDE: Duration = SLOW_HEARTBEAT.saturating_mul(2);
+pub(crate) const STEP_ASIDE: Duration = DETECTION.saturating_mul(4);
 /// How often a question is repeated, if it is for a node as a whole and so is not acknowledged.
 pub const ASK_AGAIN: Duration = DETECTION;
 /// How long a disk, a quorum or a lagging member may keep a node waiting, before it does without.

@@ -5,6 +5,7 @@ use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
 use edgeward_topology::NodeId;
 
 use crate::effect::RequestKey;
+use crate::priority::Priority;
 
 /// One event for [`crate::Partition::handle`].
 pub enum Input<'a> {
@@ -55,8 +56,8 @@ pub enum Input<'a> {
     Checkpoint,
     /// It may begin an election. If its cohort has won a pre-vote, it campaigns with this configuration.
     ElectionTurn(Option<Configuration>),
-    /// It may start a handoff, if it should be placed differently.
-    PlacementTurn,
+    /// It may start a handoff, if it should be placed differently. It has waited with this priority.
+    PlacementTurn(Priority),
     /// It may send this node an offer, or one piece of a snapshot.
     SnapshotTurn(NodeId),
 }

@@ -5,6 +5,7 @@
 //! its slowest one, and nothing else keeps Accepts from piling up there.
 //!
 //! One Accept at a time is timed for each peer. A connection keeps its order, so the others wait as long.
+//! Those of elections and handoffs are not timed. They wait in the follower's backlog, which others pass.
 
 use std::time::Duration;
 

@@ -148,6 +148,11 @@ impl Host {
         self.handle(Input::Timer);
     }
 
+    /// Its node is stopping, so a partition that it leads is misplaced.
+    pub(crate) fn begin_to_leave(&mut self) {
+        self.cluster.leave();
+    }
+
     /// Saves the state, and drops it and the applied slots from memory.
     pub(crate) fn evict(&mut self) {
         self.call(Partition::evict);

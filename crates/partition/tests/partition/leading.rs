@@ -1,6 +1,6 @@
 //! What a leader answers, and when.
 
-use edgeward_partition::{Effect, Input};
+use edgeward_partition::{Effect, Input, Priority};
 use edgeward_paxos::{Ballot, Slot};
 use edgeward_schema::{Answer, Failure, Operation, PreVote};
 use edgeward_store::{Finding, Found};
@@ -105,4 +105,20 @@ fn a_new_leader_answers_no_read_and_starts_no_watch_while_an_inherited_slot_wait
     leader.finish_all_reads();
     assert_eq!(size_found(leader.answer(read)), Some(3));
     assert!(leader.answer(watch).is_some());
+}
+
+/// As when a silent zone comes back while its partitions wait for their repair.
+#[test]
+fn a_partition_that_lacks_no_disk_gives_up_an_urgent_turn_and_waits_for_a_routine_one() {
+    let mut group = Group::new();
+    group.hosts[0].begin_to_leave();
+    let mut effects_of_turn = |priority| {
+        group.hosts[0].effects.clear();
+        group.hosts[0].handle(Input::PlacementTurn(priority));
+        std::mem::take(&mut group.hosts[0].effects)
+    };
+    let effects = effects_of_turn(Priority::Critical);
+    assert!(matches!(effects[..], [Effect::WantsPlacementTurn(Priority::Routine)]), "{effects:?}");
+    let effects = effects_of_turn(Priority::Routine);
+    assert!(effects.iter().any(|it| matches!(it, Effect::Placed(..))), "{effects:?}");
 }

@@ -5,6 +5,7 @@ mod checkpoint_schedule;
 mod evict;
 mod idleness;
 mod placements;
+mod routine_limit;
 mod scrub;
 mod sweep;
 
@@ -92,6 +93,7 @@ impl Background {
 
     pub(crate) fn on_tick(
         &mut self,
+        window: u32,
         router: &mut Router,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
@@ -114,6 +116,7 @@ impl Background {
                 traffic.shrink();
             }
         }
+        self.placements.on_tick(window, view);
         self.may_scrub = has_time;
     }
 

@@ -336,7 +336,7 @@ impl Partitions {
     ) -> Option<Priority> {
         let (line, index) = self.queues.pop_placement(least)?;
         self.table.entry_mut(index).1.leave_placements(line);
-        self.handle(index, Input::PlacementTurn, traffic, view);
+        self.handle(index, Input::PlacementTurn(line), traffic, view);
         Some(line)
     }
 

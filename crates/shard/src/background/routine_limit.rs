@@ -1,0 +1,59 @@
+//! Makes the handoffs that can wait give way to clients.
+//!
+//! Handoffs add to the delay that sets the clients' window. If only the clients were held back by
+//! that delay, a wave of handoffs would keep its pace and the clients would fail. So the number
+//! that may be under way falls with the window, and faster than it does.
+
+use std::ops::RangeInclusive;
+
+/// Some always go on, or a pin or a drain would stay undone for as long as the load lasts.
+const LIMITS: RangeInclusive<f32> = 2.0..=64.0;
+/// The limit is at its most from this window on, which is a delay of 10 ms.
+const WIDE_WINDOW: f32 = 4000.0;
+/// The window reopens within a few ticks. A limit that did so too would start the next wave at once.
+const GROWTH_PER_TICK: f32 = 0.25;
+/// A node that serves fewer requests a second than this delays only the clients of the nodes that it
+/// follows, if there are any. So its limit falls less far.
+const FEW_REQUESTS: f32 = 100.0;
+const LEAST_WITH_FEW_REQUESTS: f32 = 16.0;
+
+/// Routine handoffs start while fewer than this many are under way.
+pub(super) struct RoutineLimit(f32);
+
+impl Default for RoutineLimit {
+    fn default() -> Self {
+        Self(*LIMITS.end())
+    }
+}
+
+impl RoutineLimit {
+    pub(super) fn get(&self) -> u32 {
+        self.0 as u32
+    }
+
+    /// `rate` is the requests a second that the node has lately served.
+    pub(super) fn on_tick(&mut self, window: u32, rate: f32) {
+        let (least, most) = LIMITS.into_inner();
+        let share = window as f32 / WIDE_WINDOW;
+        let limit = (most * share * share).min(self.0 + GROWTH_PER_TICK);
+        let least = if rate < FEW_REQUESTS { LEAST_WITH_FEW_REQUESTS } else { least };
+        self.0 = limit.clamp(least, most);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_falls_with_the_window_at_once_and_recovers_slowly() {
+        let mut limit = RoutineLimit::default();
+        let mut after = |ticks, window, rate| {
+            (0..ticks).for_each(|_| limit.on_tick(window, rate));
+            limit.get()
+        };
+        assert_eq!([4000, 2000, 128].map(|window| after(1, window, 5000.0)), [64, 16, 2]);
+        assert_eq!([8, 500].map(|ticks| after(ticks, 16_384, 5000.0)), [4, 64]);
+        assert_eq!([5000.0, 10.0].map(|rate| after(1, 128, rate)), [2, 16]);
+    }
+}

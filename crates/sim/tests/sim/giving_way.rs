@@ -1,0 +1,68 @@
+//! A delay that closes the clients' window also holds back routine handoffs, but no repair.
+
+use edgeward_paxos::Member;
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_topology::{NodeId, Tolerance};
+
+const PARTITIONS: usize = 400;
+const LEADER: NodeId = NodeId(0);
+
+/// One node leads all partitions, under load. Gives the follower that has most of them.
+fn led_by_one() -> Result<(Cluster, NodeId), Violation> {
+    let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..PARTITIONS {
+        cluster.put(partition)?;
+        cluster.move_to(partition, LEADER)?;
+    }
+    cluster.settle()?;
+    let held =
+        |node: &NodeId| (0..PARTITIONS).filter(|it| cluster.members(*it).contains(*node)).count();
+    let follower = (cluster.all() - LEADER).iter().max_by_key(held).expect("there are three");
+    cluster.start_load();
+    Ok((cluster, follower))
+}
+
+/// Makes all frames late, and waits for the handoffs that had already begun.
+fn close_the_window(cluster: &mut Cluster) -> Result<(), Violation> {
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Lag(80).on(node));
+    }
+    cluster.wait(1500)
+}
+
+/// The most handoffs that are under way at once in the next three seconds.
+fn most_at_once(cluster: &mut Cluster) -> Result<usize, Violation> {
+    let mut most = 0;
+    for _ in 0..60 {
+        cluster.wait(50)?;
+        let leaders = (0..PARTITIONS).filter_map(|it| cluster.replica(LEADER, it)?.leader());
+        let handoffs = leaders.filter(|leader| {
+            let is_learner = |it| leader.sends_to(it) && !leader.configuration().holds_data(it);
+            leader.is_declaring() || cluster.all().iter().map(Member::founding).any(is_learner)
+        });
+        most = most.max(handoffs.count());
+    }
+    Ok(most)
+}
+
+#[test]
+fn a_drain_gives_way_to_clients() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one()?;
+    cluster.drain(follower)?;
+    close_the_window(&mut cluster)?;
+    let most = most_at_once(&mut cluster)?;
+    assert!((2..56).contains(&most), "{most} handoffs were under way");
+    Ok(())
+}
+
+#[test]
+fn the_repair_of_a_lost_disk_does_not() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one()?;
+    close_the_window(&mut cluster)?;
+    cluster.wipe(follower);
+    let most = most_at_once(&mut cluster)?;
+    assert!(most > 128, "{most} handoffs were under way");
+    Ok(())
+}

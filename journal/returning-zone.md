@@ -1,0 +1,19 @@
+# A zone's return failed requests
+
+**How it showed.** In `zone-loss`, [2,445 to 8,368 requests failed as `overloaded`](the-city-after-the-rewrite.md#what-got-worse) within seconds of the zone's return, where 618b08f failed none.
+We had put that down to a verdict of excess. A trace showed that most of them had simply got no credit until their cutoff.
+
+**Causes.** The nodes that had taken over kept 256 handoffs under way. Those raised the followers' lag, the lag closed the clients' window, and nothing slowed the handoffs.
+
+- A partition waited for its turn with the priority that it had when it joined the line. Thousands had joined while the zone was silent, so their moves back ran as critical repairs although they lacked no disk.
+- The number of routine handoffs took no notice of the delay.
+- By reading, the lag was also measured on the Accepts of handoffs. Those wait in the follower's backlog, which clients' Accepts pass.
+
+**Fix.** A partition whose priority has fallen joins the right line when its turn comes. The limit on routine handoffs [falls with the window](../docs/flow-control.md#handoffs-give-way), and faster than it. The lag is measured only on
+partitions that are settled. The repair of a lost disk is not slowed.
+
+097da27 had given a slow node 2 s in place of 480 ms to hand off its leaders, on the guess that the busy nodes were being deposed. That was not the cause, and `slow-site` and `slow-node` had failed a few requests since. It is undone.
+
+**Tests.** `a_partition_that_lacks_no_disk_gives_up_an_urgent_turn_and_waits_for_a_routine_one`, and `giving_way::a_drain_gives_way_to_clients` with `the_repair_of_a_lost_disk_does_not`. The change to the lag has no test of its own.
+
+**Cost.** Drains, pins and moves back to a zone take longer on a node whose delay is over 10 ms: at 40 ms it has 4 under way, and not 64. A dip again holds some hundreds of elections in about half of its runs.
