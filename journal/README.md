@@ -215,6 +215,8 @@ Calls that did not end, and watches that stopped.
 - [A slow link was taken for a dead node](slow-links.md): a node that speaks while bytes arrive, and a client that adds no copies.
 - [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.
+- [A starved node answered after the deadline](late-answers.md): calls that were sent too late, and four tries at knowing when a node is well again.
+- [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, and took no notice of the clients' window.
 
 ## Bugs: tests and checks
 

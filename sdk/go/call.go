@@ -197,9 +197,9 @@ func (c *call) excuse(wait time.Duration) {
 }
 
 // hasTimeLeft reports whether a starved node that needs this long could answer in time. A new call
-// always may try.
+// always may try, and so may one that has been sent before, since a node owes it an answer already.
 func (c *call) hasTimeLeft(now time.Time, needed time.Duration) bool {
-	return c.deadline.Sub(now) >= min(needed, c.timeout/4*3)
+	return c.attempts > 0 || c.deadline.Sub(now) >= min(needed, c.timeout/4*3)
 }
 
 // wakeAt replaces the call's one timer.

@@ -270,7 +270,7 @@ func (d *dispatcher) rest(c *call) {
 func (d *dispatcher) chooseAgain(now time.Time) {
 	waiting := slices.Collect(maps.Keys(d.parked))
 	for s := range d.routes.streams() {
-		waiting = append(waiting, s.allHeld()...)
+		waiting = append(waiting, s.movable(now)...)
 	}
 	// The timers of the others are due, and will say why they fail.
 	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return !now.Before(c.cutoff()) })
@@ -299,7 +299,7 @@ func (d *dispatcher) hedgeTarget(now time.Time, c *call, late *stream, need need
 	if !c.mayHedge(now) || now.Before(d.linkSlowUntil) {
 		return nil
 	}
-	isClear := func(s *stream) bool { return s != late && !s.isStalled() && s.hasRoom() && s.isInTimeFor(now, c) }
+	isClear := func(s *stream) bool { return s != late && !s.isStalled() && s.hasRoom() }
 	s := d.routes.choose(c.hash, d.leaderOf(c), late.link, isClear)
 	if s == nil || !d.budget.spend(now, need) {
 		return nil

@@ -3,6 +3,7 @@ package edgeward
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,12 @@ func (s *stream) hasRoom() bool { return s.held.isEmpty() && s.maySend() }
 func (s *stream) holdsCalls() bool { return !s.held.isEmpty() || !s.deferred.isEmpty() }
 
 func (s *stream) allHeld() []*call { return append(s.deferred.all(), s.held.all()...) }
+
+// movable gives the held calls that may choose another node. A starved node keeps those that are too
+// late for it. Its peers may share its trouble, and seem quick only because they are idle.
+func (s *stream) movable(now time.Time) []*call {
+	return slices.DeleteFunc(s.allHeld(), func(c *call) bool { return !s.avoid && !s.isInTimeFor(now, c) })
+}
 
 func (s *stream) isInTimeFor(now time.Time, c *call) bool {
 	return s.minTime == 0 || c.hasTimeLeft(now, s.minTime)

@@ -29,16 +29,16 @@ this.kind!=="watch"?new G(t):void 0}get deadline(){return this.#s}get cutoff(){r
 10)}get mayHedgeStall(){return this.#n<=1&&this.#t.request.length<Qe}get hasError(){return this.#r!==void 0}get retryNeed(){
 if(this.kind!=="watch")return this.#n<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(ts*2**this.#n,es)}renew(t){
 return!this.#t.isPatient||t<this.cutoff?!1:(this.#s=t+this.#t.timeoutMs,!0)}excuse(t){this.#t.isPatient&&(this.#s+=t)}hasTimeLeft(t,e){
-return this.#s-t>=Math.min(e,this.#t.timeoutMs*3/4)}mayHedge(t){return(this.kind==="read"||this.kind==="write")&&t<this.
-cutoff}overdueAt(t){let e=t+Ke*2**(this.#n-1);return this.mayHedge(e)?e:this.deadline}beginAttempt(t,e,s){let{request:n,
-timeoutMs:r}=this.#t;t-this.waitingSince>r/2&&(this.#r??=Mt(e)),this.place="sent",this.node=e,this.#n++,this.#i++,this.#e?.
-onSent(t,this.#o);let o=this.deadline-t,a=Math.min(Ze,o/3)+2*s,h=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,timeoutMs:h,
-request:n,isTraced:this.#e!==void 0}}onReply(t,e,{tag:s,stages:n}){return this.#e?.onReply(t,s,e,n),this.place==="sent"&&
-s===this.#o}onError(t){t.fate!=="unknown"&&this.#i--,this.#r=t}succeed(t){this.#a(),this.#t.resolve(t)}fail(t){this.abandon(
-this.#r??t)}abandon(t){if(this.#i>0&&(this.kind==="write"||this.kind==="placement")){let e=t.fate==="unknown"?"":"; an a\
-ttempt may yet apply",{requestId:s}=this.#t;t={...t,fate:"unknown",message:t.message+e,requestId:s}}else t.fate==="unkno\
-wn"&&t.reason!=="request_id_expired"&&(t={...t,fate:"retry"});this.#a(),this.#t.reject(new l(t))}get#o(){return this.serial*
-xt+this.#n%xt}#a(){this.place="ended";let t=this.#e?.trace;t&&queueMicrotask(()=>this.#t.onTrace?.(t))}};var _t=i=>({test:"exists",key:i,exists:!0}),Et=i=>({test:"exists",key:i,exists:!1});function Jt(i,t,e){return{test:"vers\
+return this.#n>0?!0:this.#s-t>=Math.min(e,this.#t.timeoutMs*3/4)}mayHedge(t){return(this.kind==="read"||this.kind==="wri\
+te")&&t<this.cutoff}overdueAt(t){let e=t+Ke*2**(this.#n-1);return this.mayHedge(e)?e:this.deadline}beginAttempt(t,e,s){let{
+request:n,timeoutMs:r}=this.#t;t-this.waitingSince>r/2&&(this.#r??=Mt(e)),this.place="sent",this.node=e,this.#n++,this.#i++,
+this.#e?.onSent(t,this.#o);let o=this.deadline-t,a=Math.min(Ze,o/3)+2*s,h=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
+timeoutMs:h,request:n,isTraced:this.#e!==void 0}}onReply(t,e,{tag:s,stages:n}){return this.#e?.onReply(t,s,e,n),this.place===
+"sent"&&s===this.#o}onError(t){t.fate!=="unknown"&&this.#i--,this.#r=t}succeed(t){this.#a(),this.#t.resolve(t)}fail(t){this.
+abandon(this.#r??t)}abandon(t){if(this.#i>0&&(this.kind==="write"||this.kind==="placement")){let e=t.fate==="unknown"?"":
+"; an attempt may yet apply",{requestId:s}=this.#t;t={...t,fate:"unknown",message:t.message+e,requestId:s}}else t.fate===
+"unknown"&&t.reason!=="request_id_expired"&&(t={...t,fate:"retry"});this.#a(),this.#t.reject(new l(t))}get#o(){return this.
+serial*xt+this.#n%xt}#a(){this.place="ended";let t=this.#e?.trace;t&&queueMicrotask(()=>this.#t.onTrace?.(t))}};var _t=i=>({test:"exists",key:i,exists:!0}),Et=i=>({test:"exists",key:i,exists:!1});function Jt(i,t,e){return{test:"vers\
 ion",key:i,is:t,operand:e}}function X(i,t,e){return{kind:"put",key:i,value:t,ttlMs:e?.ttlMs}}var bt=i=>({kind:"remove",key:i}),Qt=(i,t)=>({kind:"ad\
 d",key:i,delta:t});var K=0,ss=1,V=2,is=5,ns=10,te=4096,rs=1<<18,v=class{#t=new Uint8Array(te);#e=0;get length(){return this.#e}uint(t,e){if(e===
 void 0)return this;if(!Number.isSafeInteger(e)||e<0)throw new RangeError(`${e} is not a whole number of zero or more`);return this.#n(
@@ -206,20 +206,20 @@ dt=class{node;keepalive;#t;#e;#s=new v;#n=new H(t=>t.route.name);#i=new H(t=>t.r
 this.node=t,this.keepalive=s,this.#t=e,this.#e=n}get standing(){return this.#a===qe||this.keepalive.suspicion>=x.Silent?
 w.Unreachable:this.#a.avoid?w.Avoided:this.#a.slow?w.Slow:w.Good}get isStalled(){return this.keepalive.suspicion!==x.None}get isInExcess(){
 return this.#a.maxWaitMs>0}get hasRoom(){return this.#n.size===0&&this.#f}get isIdle(){return this.#r.size===0&&!this.#d}get awaited(){
-return[...this.#r]}get held(){return this.#p(()=>!0)}isInTimeFor(t,e){return this.#a.minTimeMs===0||e.hasTimeLeft(t,this.#a.
-minTimeMs)}advise(t){this.#a=t}onHeard(t,e){this.keepalive.onHeard(t,e,this.#x),this.sendHeld(t)}pingIfDue(t){let e=this.
-keepalive.takePing(t);return e&&ke(this.#w(0)),e}noteNewCall(){this.#c++}offer(t,e){let s=this.isInTimeFor(t,e);if(this.
-hasRoom&&s)return this.#m(t,e);e.place="held",e.node=this.node,(s?this.#n:this.#i).push(e),this.#e.set(e,e.cutoff),this.
-keepalive.onSent(t,0,"calls")}sendHeld(t){for(;this.#d&&this.#f;){let s=(this.#a.minTimeMs===0?this.#i.shift():void 0)??
-this.#n.shift();if(!s)return;this.isInTimeFor(t,s)?this.#m(t,s):this.#i.push(s)}}findExcess(t){return!this.isInExcess||t<
-this.#u?[]:(this.#u=t+Fs,this.#p(e=>t-e.waitingSince>this.#a.maxWaitMs))}forget(t){t.place==="held"?[this.#n,this.#i].forEach(
-e=>e.delete(t)):this.#r.delete(t)&&t.kind==="watch"&&this.#o--}close(){this.#s.clear()}get#f(){let t=this.standing<=w.Slow,
-e=this.#h<this.#a.callLimit;return t&&e&&this.#t.bufferedAmount<Hs}get#d(){return this.#n.size+this.#i.size>0}get#x(){return this.#r.
-size>this.#o||this.#d?"calls":this.#o>0||this.#a.avoid||this.#a.slow?"watches":"nothing"}#p(t){return this.#i.leading(t).
-concat(this.#n.leading(t))}#m(t,e){let s=e.beginAttempt(t,this.node,this.keepalive.roundTripMs);be(this.#w(s.request.length),
-s),this.#h++,this.#r.add(e),e.kind==="watch"&&this.#o++,this.keepalive.onSent(t,s.request.length,this.#x),this.#e.set(e,
-e.overdueAt(t+this.keepalive.uploadMs))}#w(t){return this.#s.length+t>Ds&&this.#y(),this.#s.length===0&&queueMicrotask(()=>this.#y()),
-this.#s}#y(){this.#s.length>0&&this.#t.send(ve(this.#s,this.#c).take())}};var I=2,zs=3,js=3e3,Ys=20,Gs=500,Ws=100,Ne=3,$t=i=>i.stream?.standing??w.Unreachable,Ut=i=>$t(i)<=w.Slow,ut=class{#t;#e;#s=new Map;#n=[];#i=I;#r=[];#o=0;#a;constructor(t,e){
+return[...this.#r]}get held(){return this.#m(()=>!0)}movable(t){return this.held.filter(e=>this.#a.avoid||this.#l(t,e))}advise(t){
+this.#a=t}onHeard(t,e){this.keepalive.onHeard(t,e,this.#M),this.sendHeld(t)}pingIfDue(t){let e=this.keepalive.takePing(t);
+return e&&ke(this.#y(0)),e}noteNewCall(){this.#c++}offer(t,e){let s=this.#l(t,e);if(this.hasRoom&&s)return this.#w(t,e);
+e.place="held",e.node=this.node,(s?this.#n:this.#i).push(e),this.#e.set(e,e.cutoff),this.keepalive.onSent(t,0,"calls")}sendHeld(t){
+for(;this.#d&&this.#f;){let s=(this.#a.minTimeMs===0?this.#i.shift():void 0)??this.#n.shift();if(!s)return;this.#l(t,s)?
+this.#w(t,s):this.#i.push(s)}}findExcess(t){return!this.isInExcess||t<this.#u?[]:(this.#u=t+Fs,this.#m(e=>t-e.waitingSince>
+this.#a.maxWaitMs))}forget(t){t.place==="held"?[this.#n,this.#i].forEach(e=>e.delete(t)):this.#r.delete(t)&&t.kind==="wa\
+tch"&&this.#o--}close(){this.#s.clear()}get#f(){let t=this.standing<=w.Slow,e=this.#h<this.#a.callLimit;return t&&e&&this.#t.
+bufferedAmount<Hs}get#d(){return this.#n.size+this.#i.size>0}get#M(){return this.#r.size>this.#o||this.#d?"calls":this.#o>
+0||this.#a.avoid||this.#a.slow?"watches":"nothing"}#l(t,e){return this.#a.minTimeMs===0||e.hasTimeLeft(t,this.#a.minTimeMs)}#m(t){
+return this.#i.leading(t).concat(this.#n.leading(t))}#w(t,e){let s=e.beginAttempt(t,this.node,this.keepalive.roundTripMs);
+be(this.#y(s.request.length),s),this.#h++,this.#r.add(e),e.kind==="watch"&&this.#o++,this.keepalive.onSent(t,s.request.length,
+this.#M),this.#e.set(e,e.overdueAt(t+this.keepalive.uploadMs))}#y(t){return this.#s.length+t>Ds&&this.#S(),this.#s.length===
+0&&queueMicrotask(()=>this.#S()),this.#s}#S(){this.#s.length>0&&this.#t.send(ve(this.#s,this.#c).take())}};var I=2,zs=3,js=3e3,Ys=20,Gs=500,Ws=100,Ne=3,$t=i=>i.stream?.standing??w.Unreachable,Ut=i=>$t(i)<=w.Slow,ut=class{#t;#e;#s=new Map;#n=[];#i=I;#r=[];#o=0;#a;constructor(t,e){
 this.#t=t,this.#e=e}setTopology(t,e,s){let n=this.#s,r=h=>n.get(h.id)?.node.url===h.url,o=Xs(e,s,h=>r(h)?-1:this.#t.random());
 this.#s=new Map,this.#n=o.map(({nodes:h,roundTripMs:c},d)=>({links:h.map(u=>{let f=r(u)?n.get(u.id):{node:u,tier:d,since:t,
 failures:0};return f.tier=d,this.#s.set(u.id,f),f}),roundTripMs:c})),this.#h(Math.min(this.#i,o.length)),this.#o=t;let a=new Set(
@@ -255,46 +255,46 @@ let s=t>=this.#r;s&&(this.#r=void 0),this.#o(t,this.#i>0?2:50),this.#e(t,e,s)}};
 silences:0};#t;#e;#s;#n;#i;#r;#o=new Map;#a=new Set;#h=new Map;#c;#u=g("unreachable","no node is serving");#f={version:0,
 node:-1};#d=-1/0;constructor(t,e,s,n){let r=t.now();this.#t=t,this.#c=s,this.#e=n,this.#n=new ct(r),this.#r=new rt(r),this.#s=
 new ut(t,{timers:this.#n,hello:()=>Ee(this.#c.token,this.#c.site,!t.hearsBytes),onHeard:(o,a)=>this.#k(o,a),onClosed:(o,a)=>this.#R(
-o,a)}),this.#s.setTopology(r,e,s.site),this.#i=new ft(t,(...o)=>this.#x(...o)),this.#s.maintain(r,0)}get identity(){return this.#c}get isSettled(){
+o,a)}),this.#s.setTopology(r,e,s.site),this.#i=new ft(t,(...o)=>this.#M(...o)),this.#s.maintain(r,0)}get identity(){return this.#c}get isSettled(){
 return this.#s.isSettled}get newestCatalog(){return this.#f}get nearestNode(){return this.#s.choose(this.stats.calls,void 0,
 void 0)?.node}start(t){let e=this.#t.now(),s=new W(e,++this.stats.calls,t);return this.#i.isStopped?s.fail(Ue):this.#o.size>=
 this.#e?s.fail(g("overloaded","this client has too many calls under way")):(this.#o.set(s.serial,s),s.kind!=="watch"&&this.#i.
-hold(e),this.#p(e,s)?.noteNewCall()),s}abandon(t,e){t.place!=="ended"&&this.#l(t).abandon(e)}noteLeader(t,e){this.#h.size>=
-Ks&&this.#h.clear(),this.#h.set(t.name,e),this.#s.noteLeader(e)}setTopology(t){let e=this.#t.now();this.#M(e,this.#s.setTopology(
+hold(e),this.#l(e,s)?.noteNewCall()),s}abandon(t,e){t.place!=="ended"&&this.#p(t).abandon(e)}noteLeader(t,e){this.#h.size>=
+Ks&&this.#h.clear(),this.#h.set(t.name,e),this.#s.noteLeader(e)}setTopology(t){let e=this.#t.now();this.#_(e,this.#s.setTopology(
 e,t,this.#c.site))}setIdentity(t,e){if(this.#i.isStopped)return;let s=this.#t.now(),n=this.#s.setTopology(s,e,t.site);this.#c=
-t,this.#M(s,[...n,...this.#s.closeAll(s)]),this.#s.maintain(s,0)}close(){this.#i.stop();for(let t of this.#o.values())this.
-abandon(t,Ue);this.#s.closeAll(this.#t.now())}#x(t,e,s){if(this.#r.onTick(t),s)for(let r of this.#n.takeDue(t))this.#b(t,
-r);let n=t<this.#d||this.#s.isZoneStarved(t);for(let r of this.#s.streams)this.#T(t,r,e,n);this.#s.maintain(t,e)}#p(t,e){
+t,this.#_(s,[...n,...this.#s.closeAll(s)]),this.#s.maintain(s,0)}close(){this.#i.stop();for(let t of this.#o.values())this.
+abandon(t,Ue);this.#s.closeAll(this.#t.now())}#M(t,e,s){if(this.#r.onTick(t),s)for(let r of this.#n.takeDue(t))this.#b(t,
+r);let n=t<this.#d||this.#s.isZoneStarved(t);for(let r of this.#s.streams)this.#T(t,r,e,n);this.#s.maintain(t,e)}#l(t,e){
 let s=this.#h.get(e.route.name)??this.#s.siteLeader,n=this.#s.choose(e.route.hash,s,e.leaving);if(!n){e.place="parked",this.#a.
 add(e),this.#n.set(e,e.cutoff);return}return n.isStalled&&n.hasRoom&&(n=this.#w(t,e,n.node,"stallHedge")??n),n.offer(t,e),
-n}#m(t){let e=[...this.#a,...this.#s.streams.flatMap(n=>n.held)];e.sort((n,r)=>n.waitingSince-r.waitingSince);let s=e.filter(
-n=>t<n.cutoff);for(let n of e)t<n.cutoff?this.#g(n):this.#S(n);for(let n of s)this.#p(t,n)}#w(t,e,s,n){if(!e.mayHedge(t)||
-t<this.#d)return;let r=c=>!c.isStalled&&c.hasRoom&&c.isInTimeFor(t,e),{hash:o,name:a}=e.route,h=this.#s.choose(o,this.#h.
-get(a),s,r);if(!(!h||h.node===s||!this.#r.spend(n)))return this.stats.hedges++,h}#y(t,e,s){let n=this.#w(t,e,e.node,s);return n?
-(this.#g(e),e.waitingSince=t,n.offer(t,e),!0):!1}#_(t,e){let s=e.retryNeed;t>=e.cutoff?this.#S(e):!s||this.#r.spend(s)?(this.
-stats.retries++,e.wasRetried=s!==void 0,e.waitingSince=t,this.#p(t,e)):this.#n.set(e,Math.min(t+k(this.#t,Pe),e.cutoff))}#S(t){
-t.place==="held"?(this.stats.overloads++,this.#l(t).fail(Mt(t.node))):t.place==="parked"&&this.#s.bestStanding===w.Avoided?
-this.#l(t).fail(g("not_serving","every node has asked to be avoided")):t.hasError?this.#l(t).fail(this.#u):(this.#g(t),this.#n.
-set(t,t.deadline))}#b(t,e){if(t<this.#d&&e.renew(t)&&e.place!=="resting")return this.#n.set(e,e.place==="sent"?e.deadline:
-e.cutoff);if(e.place==="held"||e.place==="parked")return this.#S(e);if(t>=e.deadline){let s=g("timed_out",`no answer cam\
-e from n${e.node} in time`),n=e.place==="sent"?s:this.#u;this.#l(e).fail(n)}else if(e.place==="resting")this.#_(t,e);else if(!this.#y(
+n}#m(t){let e=[...this.#a,...this.#s.streams.flatMap(n=>n.movable(t))];e.sort((n,r)=>n.waitingSince-r.waitingSince);let s=e.
+filter(n=>t<n.cutoff);for(let n of e)t<n.cutoff?this.#g(n):this.#x(n);for(let n of s)this.#l(t,n)}#w(t,e,s,n){if(!e.mayHedge(
+t)||t<this.#d)return;let r=c=>!c.isStalled&&c.hasRoom,{hash:o,name:a}=e.route,h=this.#s.choose(o,this.#h.get(a),s,r);if(!(!h||
+h.node===s||!this.#r.spend(n)))return this.stats.hedges++,h}#y(t,e,s){let n=this.#w(t,e,e.node,s);return n?(this.#g(e),e.
+waitingSince=t,n.offer(t,e),!0):!1}#S(t,e){let s=e.retryNeed;t>=e.cutoff?this.#x(e):!s||this.#r.spend(s)?(this.stats.retries++,
+e.wasRetried=s!==void 0,e.waitingSince=t,this.#l(t,e)):this.#n.set(e,Math.min(t+k(this.#t,Pe),e.cutoff))}#x(t){t.place===
+"held"?(this.stats.overloads++,this.#p(t).fail(Mt(t.node))):t.place==="parked"&&this.#s.bestStanding===w.Avoided?this.#p(
+t).fail(g("not_serving","every node has asked to be avoided")):t.hasError?this.#p(t).fail(this.#u):(this.#g(t),this.#n.set(
+t,t.deadline))}#b(t,e){if(t<this.#d&&e.renew(t)&&e.place!=="resting")return this.#n.set(e,e.place==="sent"?e.deadline:e.
+cutoff);if(e.place==="held"||e.place==="parked")return this.#x(e);if(t>=e.deadline){let s=g("timed_out",`no answer came \
+from n${e.node} in time`),n=e.place==="sent"?s:this.#u;this.#p(e).fail(n)}else if(e.place==="resting")this.#S(t,e);else if(!this.#y(
 t,e,"overdueHedge")){let s=t+k(this.#t,Pe);this.#n.set(e,e.mayHedge(s)?s:e.deadline)}}#k(t,e){let s=this.#t.now(),{standing:n}=t;
 if(e){t.advise(e.advice),e.catalogVersion>this.#f.version&&(this.#f={version:e.catalogVersion,node:t.node});for(let r of e.
 replies)this.#v(s,t,r)}t.onHeard(s,e?e.pong?"pong":"batch":"part"),(e?.receiving||t.keepalive.isInSlowMessage(s))&&(this.#d=
 s+Vs),t.standing!==n&&this.#m(s)}#v(t,e,s){let n=this.#o.get(Zt(s.tag));if(!n)return;let r=n.onReply(t,e.node,s),o=(s.response??
-s.error)?.leader;if(o!==void 0&&this.noteLeader(n.route,o),s.response)return this.#r.onSuccess(r&&n.wasRetried),this.#l(
+s.error)?.leader;if(o!==void 0&&this.noteLeader(n.route,o),s.response)return this.#r.onSuccess(r&&n.wasRetried),this.#p(
 n).succeed(s.response);let a=s.error??{reason:"unspecified",fate:"unknown",message:"no response"};n.onError(a),r&&this.#A(
 t,n,e,a)}#A(t,e,s,n){this.#g(e);let r=n.reason==="overloaded",o=n.fate==="refused"||n.reason==="request_id_expired"||n.reason===
 "request_id_from_future"||r&&s.isInExcess;r&&(this.stats.overloads++,e.leaving=void 0),e.excuse(n.retryAfterMs??0);let a=t+
-(n.retryAfterMs??0)+k(this.#t,e.backoffMs);o||a>=e.cutoff?this.#S(e):this.#n.set(e,a)}#T(t,e,s,n){e.sendHeld(t);let{hasRoom:r,
-keepalive:o,node:a}=e;for(let c of e.findExcess(t))this.#S(c);if(e.pingIfDue(t))return;let h=o.judge(t,s,n);if(h===x.Stalled){
+(n.retryAfterMs??0)+k(this.#t,e.backoffMs);o||a>=e.cutoff?this.#x(e):this.#n.set(e,a)}#T(t,e,s,n){e.sendHeld(t);let{hasRoom:r,
+keepalive:o,node:a}=e;for(let c of e.findExcess(t))this.#x(c);if(e.pingIfDue(t))return;let h=o.judge(t,s,n);if(h===x.Stalled){
 let c=r?e.awaited.filter(d=>d.mayHedgeStall):[];for(let d of c)this.#y(t,d,"stallHedge")}else if(h!==void 0){if(this.#u=
 g("unreachable",`n${a} went silent`),h===x.Dead)return this.#s.close(t,a,this.#u);this.stats.silences++,this.#E(t,e.awaited)}}#R(t,e){
-if(this.#u=e,this.#M(this.#t.now(),t?[t]:[]),!(t&&(e.reason==="malformed"||e.reason==="request_too_large"))&&e.fate==="r\
-efused"&&this.#s.bestStanding>w.Slow)for(let s of this.#a)this.#l(s).fail(e)}#M(t,e){if(e.length!==0){for(let s of e.flatMap(
+if(this.#u=e,this.#_(this.#t.now(),t?[t]:[]),!(t&&(e.reason==="malformed"||e.reason==="request_too_large"))&&e.fate==="r\
+efused"&&this.#s.bestStanding>w.Slow)for(let s of this.#a)this.#p(s).fail(e)}#_(t,e){if(e.length!==0){for(let s of e.flatMap(
 n=>n.held))s.place="parked",this.#a.add(s);this.#E(t,e.flatMap(s=>s.awaited))}}#E(t,e){for(let s of e)this.#g(s);for(let s of e)
-this.#_(t,s);this.#m(t)}#g(t){t.place==="parked"?this.#a.delete(t):t.place!=="resting"&&this.#s.stream(t.node)?.forget(t),
-t.place==="sent"&&(t.leaving=t.node),t.place="resting"}#l(t){return this.#g(t),this.#n.clear(t),this.#o.delete(t.serial),
+this.#S(t,s);this.#m(t)}#g(t){t.place==="parked"?this.#a.delete(t):t.place!=="resting"&&this.#s.stream(t.node)?.forget(t),
+t.place==="sent"&&(t.leaving=t.node),t.place="resting"}#p(t){return this.#g(t),this.#n.clear(t),this.#o.delete(t.serial),
 t.kind!=="watch"&&this.#i.release(),t}};var L=Array.from({length:256},(i,t)=>t.toString(16).padStart(2,"0")),Zs=10,pt=new Uint8Array(256*Zs),Bt=pt.length;function $e(i){
 Bt===pt.length&&(crypto.getRandomValues(pt),Bt=0);let t=()=>pt[Bt++],e=()=>L[t()]+L[t()],s=Math.floor(i).toString(16).padStart(
 12,"0"),n=L[112|t()&15]+L[t()],r=L[128|t()&63]+L[t()];return`${s.slice(0,8)}-${s.slice(8)}-${n}-${r}-${e()}${e()}${e()}`}var Js=200;async function Dt(i,t){let{urls:e,signal:s,timeoutMs:n}=t,r=new AbortController,o=g("unreachable",`none of th\

@@ -4,6 +4,7 @@
 //! watches and calls that wait for long are all accounted for here.
 
 use crate::excess::Excess;
+use crate::lateness::Lateness;
 use crate::slow_start::SlowStart;
 use crate::window::cost;
 
@@ -13,6 +14,8 @@ const EPOCH_US: u64 = 1_000_000;
 /// How long a client holds a call back while its load is in excess. A spike of three times the
 /// node's capacity therefore leaves 0.6 s of work behind.
 const MAX_WAIT_MS: u32 = 200;
+/// A starved node answers this much within the half second that the oldest held calls have left.
+const CAUTIOUS_WINDOW: u32 = 256;
 /// The mean cost is taken over about this many calls.
 const MEAN_OF_CALLS: f32 = 32.0;
 
@@ -89,6 +92,13 @@ impl Credit {
     /// A call was refused as overload, and so does not count as served.
     pub fn on_refused(&mut self) {
         self.refused += 1;
+    }
+
+    /// This stream's window, given the node's. A node that may be starved takes old calls a few at a
+    /// time. All at once they would starve it again, and get no answer by their deadlines.
+    pub fn window(&self, window: u32, lateness: impl FnOnce() -> Lateness) -> u32 {
+        let is_cautious = self.excess.has_old_backlog() && lateness().may_be_starved();
+        if is_cautious { window.min(CAUTIOUS_WINDOW) } else { window }
     }
 
     /// Whether the client is running out of calls and could be given more, which is worth a batch

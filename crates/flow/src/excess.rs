@@ -10,6 +10,8 @@ const PERIOD_US: u64 = 250_000;
 const BURST_PERIODS: u32 = 2;
 /// A stream that has been behind for this long is in excess, whatever the cause.
 const LONGEST_STALL_US: u64 = 12_000_000;
+/// The calls that have piled up in a slowdown of this length have little time left.
+const OLD_BACKLOG_US: u64 = 1_500_000;
 /// The usual rate is averaged over about this many periods.
 const USUAL_PERIODS: f32 = 32.0;
 /// It rises within this many while the node keeps up. If it lagged behind a load that has just grown,
@@ -67,6 +69,11 @@ impl Excess {
             self.was_waiting = is_waiting;
         }
         self.periods_outrun >= BURST_PERIODS
+    }
+
+    /// Whether the node has served the stream slowly for so long that its calls are near their deadlines.
+    pub(crate) fn has_old_backlog(&self) -> bool {
+        self.excused_until_us > self.period_start_us + OLD_BACKLOG_US
     }
 
     fn end_period(&mut self, demand_rate: f32, rate: f32, now_us: u64) {

@@ -1,11 +1,15 @@
 //! Allows for a node whose thread is starved, so that its answers are in time.
 
 /// A node counts as starved from a turn that is this late, until its turns have been timely for a while.
-const STARVED_US: u64 = 100_000;
-const RECOVERY_US: u64 = 150_000;
+const STARVED_US: u64 = 50_000;
+const TIMELY_US: u64 = 15_000;
+const RECOVERY_US: u64 = 200_000;
+/// It may have recovered only because its clients held their calls back. This long will show that.
+const PROBATION_US: u64 = 1_000_000;
 /// A call waits for a turn at each step: to be read, to be refused or timed out, and to be answered.
-/// The next of those may also be later than any so far.
+/// The next of those may also be far later than any so far.
 const WAITS_PER_CALL: u64 = 8;
+const LEAST_TIME_MS: u32 = 2000;
 
 /// How late a node's turns have lately been. It fades by half of the time that passes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,7 +25,7 @@ impl Lateness {
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
         let late_us = now_us.saturating_sub(due_us);
         self.late_us = self.late_us.saturating_sub(elapsed_us / 2).max(late_us);
-        if late_us >= STARVED_US {
+        if late_us >= if due_us < self.starved_until_us { TIMELY_US } else { STARVED_US } {
             self.starved_until_us = now_us + RECOVERY_US;
         }
     }
@@ -36,7 +40,12 @@ impl Lateness {
     pub fn min_time_ms(&self) -> u32 {
         let is_starved = self.updated_us < self.starved_until_us;
         let needed_ms = (WAITS_PER_CALL * self.late_us / 1000).try_into().unwrap_or(u32::MAX);
-        if is_starved { needed_ms } else { 0 }
+        if is_starved { needed_ms.max(LEAST_TIME_MS) } else { 0 }
+    }
+
+    /// Whether the node is starved, or has been so lately that it may still be.
+    pub(crate) fn may_be_starved(&self) -> bool {
+        self.starved_until_us > 0 && self.updated_us < self.starved_until_us + PROBATION_US
     }
 }
 

@@ -286,7 +286,8 @@ impl Dispatcher {
     fn choose_again(&mut self, now: Instant) {
         let mut waiting = Vec::from(std::mem::take(&mut self.parked));
         for node in self.links.in_reach().collect::<Vec<_>>() {
-            self.links.stream(node).into_iter().for_each(|it| waiting.extend(it.take_held()));
+            let Some(stream) = self.links.stream(node) else { continue };
+            waiting.extend(stream.take_movable(now, &self.calls));
         }
         waiting.retain(|(_, id)| self.calls.get(*id).is_some());
         waiting.sort_by_key(|(since, _)| *since);
@@ -303,8 +304,7 @@ impl Dispatcher {
     fn hedge_target(&mut self, now: Instant, id: CallId, late: u32, need: Need) -> Option<u32> {
         let call = Some(&self.calls[id])
             .filter(|call| call.may_hedge(now) && now >= self.link_slow_until)?;
-        let is_clear =
-            |it: &Stream| !it.is_stalled() && it.has_room() && it.is_in_time_for(now, call);
+        let is_clear = |stream: &Stream| !stream.is_stalled() && stream.has_room();
         let leader = self.leaders.get(call.hash());
         let node = self.links.choose(call.hash(), leader, Some(late), is_clear)?;
         (node != late && self.budget.spend(need)).then(|| self.stats.hedges += 1)?;

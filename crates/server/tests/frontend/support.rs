@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use edgeward_api::{Access, ERROR_TRAILER, Error, Grant};
 use edgeward_client::Client;
+use edgeward_flow::Lateness;
 use edgeward_node::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Member, Operation, PartitionId, Phase, Request,
     Response, Status,
@@ -44,20 +45,28 @@ pub(crate) struct Server {
 impl Server {
     /// One zone of three nodes, all of them this one.
     pub(crate) async fn start() -> Self {
-        Self::start_with(false).await
+        Self::start_with(false, Lateness::default()).await
     }
 
     /// A node that has only just started. Its stand-in would serve whatever reached it.
     pub(crate) async fn start_without_catalog() -> Self {
-        Self::start_with(true).await
+        Self::start_with(true, Lateness::default()).await
     }
 
-    async fn start_with(lacks_catalog: bool) -> Self {
+    /// A node whose last turn was a day late, and which counts as starved for as long again.
+    pub(crate) async fn start_starved() -> Self {
+        let mut lateness = Lateness::default();
+        lateness.on_turn(0, edgeward_link::now_us() + 24 * HOUR.as_micros() as u64);
+        Self::start_with(false, lateness).await
+    }
+
+    async fn start_with(lacks_catalog: bool, lateness: Lateness) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| (String::new(), address.clone()));
         let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
         let (handle, port) = NodeHandle::new(NodeId(0), catalog);
+        port.publish_lateness(lateness, u64::MAX);
         port.publish_status(Some(Status {
             member: Member::founding(NodeId(0)),
             phase: Phase::Serving,

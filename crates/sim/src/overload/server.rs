@@ -207,10 +207,9 @@ impl Server {
         }
         let (avoid, slow, mut work) = (!self.node.takes_requests(), self.report.is_slow, 0);
         for (site, stream) in &mut self.streams {
-            if let Some(batch) = stream.take_batch(self.node.window(), now) {
+            if let Some(batch) = stream.take_batch(self.node.window(), self.lateness, now) {
                 work += PACKET + REPLY * batch.replies.len() as u64;
-                let batch =
-                    ReplyBatch { avoid, slow, min_time_ms: self.lateness.min_time_ms(), ..batch };
+                let batch = ReplyBatch { avoid, slow, ..batch };
                 output.push(Event::Replies(*site, stream.link(), batch));
             }
         }

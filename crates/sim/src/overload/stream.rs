@@ -10,7 +10,7 @@ use edgeward_client::api::{
     reply,
 };
 use edgeward_client::dispatch::{FRAME_HEADER_BYTES, LinkId};
-use edgeward_flow::{Credit, Grant, Hold};
+use edgeward_flow::{Credit, Grant, Hold, Lateness};
 use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response, Ticket};
 use edgeward_store::{Action, Body, Read, RequestId};
 use edgeward_topology::NodeId;
@@ -116,14 +116,28 @@ impl Stream {
     }
 
     /// The batch to send now, if there is anything to say.
-    pub(super) fn take_batch(&mut self, window: u32, now: Micros) -> Option<ReplyBatch> {
+    pub(super) fn take_batch(
+        &mut self,
+        window: u32,
+        lateness: Lateness,
+        now: Micros,
+    ) -> Option<ReplyBatch> {
+        let (window, min_time_ms) =
+            (self.credit.window(window, || lateness), lateness.min_time_ms());
         let (is_owed, pong) =
             (std::mem::take(&mut self.owes_batch), std::mem::take(&mut self.owes_pong));
         (is_owed || pong || !self.replies.is_empty() || self.credit.is_grant_due(window)).then(
             || {
                 let Grant { call_limit, max_wait_ms } = self.credit.grant(window, now);
                 let replies = std::mem::take(&mut self.replies);
-                ReplyBatch { replies, pong, call_limit, max_wait_ms, ..Default::default() }
+                ReplyBatch {
+                    replies,
+                    pong,
+                    call_limit,
+                    max_wait_ms,
+                    min_time_ms,
+                    ..Default::default()
+                }
             },
         )
     }

@@ -155,6 +155,15 @@ fn a_long_dip_leaves_no_request_unanswered() {
     long_dip().passes();
 }
 
+/// The nodes then seem well whenever their clients hold calls back, and their idle peers always do.
+#[test]
+fn nor_does_a_milder_dip_that_lasts_longer() {
+    let limits = Limits { failed: 60_000, normal_after_ms: 15_500, elections: u64::MAX, ..USUAL };
+    for busy_loops in [6, 15] {
+        Story(Overload::new(Trouble::Starved(first(9), busy_loops), 9000), limits).passes();
+    }
+}
+
 #[test]
 fn a_long_dip_leaves_requests_unanswered_if_they_are_sent_late() {
     long_dip().with_client_mistakes(&[ClientMistake::SendingLate]).breaks(&["unanswered"]);

@@ -130,8 +130,11 @@ namespace Edgeward.Dispatch
         /// <summary>A patient call's time does not run during a wait that a node has asked for.</summary>
         public void Excuse(double ms) => Deadline += IsPatient ? ms : 0;
 
-        /// <summary>Whether a starved node that needs this long could answer in time. A new call always may try.</summary>
-        public bool HasTimeLeft(double now, double neededMs) => Deadline - now >= Math.Min(neededMs, _timeoutMs * 3 / 4);
+        /// <summary>
+        /// Whether a starved node that needs this long could answer in time. A new call always may try, and so may one
+        /// that has been sent before, since a node owes it an answer already.
+        /// </summary>
+        public bool HasTimeLeft(double now, double neededMs) => _attempts > 0 || Deadline - now >= Math.Min(neededMs, _timeoutMs * 3 / 4);
 
         /// <summary>When to hedge an attempt that has reached its node by <paramref name="arrival"/>.</summary>
         public double OverdueAt(double arrival)

@@ -217,7 +217,7 @@ namespace Edgeward.Dispatch
             List<Call> waiting = _parked.ToList();
             foreach (Link link in _links.InReach)
             {
-                if (link.Stream != null) waiting.AddRange(link.Stream.ListHeld());
+                if (link.Stream != null) waiting.AddRange(link.Stream.ListMovable(now));
             }
             var timely = new List<Call>();
             foreach (Call call in waiting.OrderBy(call => call.WaitingSince))
@@ -233,7 +233,7 @@ namespace Edgeward.Dispatch
         {
             if (!call.MayHedge(now) || now < _linkSlowUntil) return null;
             NodeStream stream = _links.Choose(call.Route.GetHashCode(), LeaderOf(call), late, true);
-            if (stream == null || stream.Node.Id == late.Id || !stream.IsInTimeFor(now, call) || !_budget.TrySpend(reserve)) return null;
+            if (stream == null || stream.Node.Id == late.Id || !_budget.TrySpend(reserve)) return null;
             Statistics.Hedges++;
             return stream;
         }

@@ -83,7 +83,11 @@ namespace Edgeward.Dispatch
 
         public List<Call> ListHeld() => _deferred.ToList().Concat(_held.ToList()).ToList();
 
-        public bool IsInTimeFor(double now, Call call) => _advice.MinTimeMs == 0 || call.HasTimeLeft(now, _advice.MinTimeMs);
+        /// <summary>
+        /// The held calls that may choose another node. A starved node keeps those that are too late for it. Its peers may
+        /// share its trouble, and seem quick only because they are idle.
+        /// </summary>
+        public List<Call> ListMovable(double now) => ListHeld().FindAll(call => _advice.Avoid || IsInTimeFor(now, call));
 
         public void Advise(ReplyBatch advice) => _advice = advice;
 
@@ -154,6 +158,8 @@ namespace Edgeward.Dispatch
             _connection.Send(_batch.Buffer, _batch.Length);
             _batch.Clear();
         }
+
+        private bool IsInTimeFor(double now, Call call) => _advice.MinTimeMs == 0 || call.HasTimeLeft(now, _advice.MinTimeMs);
 
         private void Send(double now, Call call)
         {

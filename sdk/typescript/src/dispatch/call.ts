@@ -136,8 +136,12 @@ export class Call {
     if (this.#operation.isPatient) this.#deadline += ms;
   }
 
-  /** Whether a starved node that needs this long could answer in time. A new call always may try. */
+  /**
+   * Whether a starved node that needs this long could answer in time. A new call always may try, and
+   * so may one that has been sent before, since a node owes it an answer already.
+   */
   hasTimeLeft(now: number, neededMs: number): boolean {
+    if (this.#attempts > 0) return true;
     return this.#deadline - now >= Math.min(neededMs, (this.#operation.timeoutMs * 3) / 4);
   }
 

@@ -174,7 +174,7 @@ export class Dispatcher {
 
   /** A node's standing has changed, so every call that waits to be sent chooses its node again. */
   #chooseAgain(now: number): void {
-    const waiting = [...this.#parked, ...this.#links.streams.flatMap((stream) => stream.held)];
+    const waiting = [...this.#parked, ...this.#links.streams.flatMap((it) => it.movable(now))];
     waiting.sort((a, b) => a.waitingSince - b.waitingSince);
     const timely = waiting.filter((call) => now < call.cutoff);
     for (const call of waiting) {
@@ -187,7 +187,7 @@ export class Dispatcher {
   /** A stream other than the `late` node's that can take the call at once, if the budget allows. */
   #payForHedge(now: number, call: Call, late: number, need: Need): Stream | undefined {
     if (!call.mayHedge(now) || now < this.#linkSlowUntil) return undefined;
-    const isClear = (it: Stream) => !it.isStalled && it.hasRoom && it.isInTimeFor(now, call);
+    const isClear = (stream: Stream) => !stream.isStalled && stream.hasRoom;
     const { hash, name } = call.route;
     const stream = this.#links.choose(hash, this.#leaders.get(name), late, isClear);
     if (!stream || stream.node === late || !this.#budget.spend(need)) return undefined;

@@ -78,8 +78,12 @@ export class Stream {
     return this.#findHeld(() => true);
   }
 
-  isInTimeFor(now: number, call: Call): boolean {
-    return this.#advice.minTimeMs === 0 || call.hasTimeLeft(now, this.#advice.minTimeMs);
+  /**
+   * The held calls that may choose another node. A starved node keeps those that are too late for it.
+   * Its peers may share its trouble, and seem quick only because they are idle.
+   */
+  movable(now: number): Call[] {
+    return this.held.filter((call) => this.#advice.avoid || this.#isInTimeFor(now, call));
   }
 
   advise(advice: Advice): void {
@@ -103,7 +107,7 @@ export class Stream {
 
   /** Sends an attempt at the call, or holds it back until the node has room. */
   offer(now: number, call: Call): void {
-    const isInTime = this.isInTimeFor(now, call);
+    const isInTime = this.#isInTimeFor(now, call);
     if (this.hasRoom && isInTime) return this.#send(now, call);
     call.place = "held";
     call.node = this.node;
@@ -118,7 +122,7 @@ export class Stream {
       const deferred = this.#advice.minTimeMs === 0 ? this.#deferred.shift() : undefined;
       const call = deferred ?? this.#held.shift();
       if (!call) return;
-      if (this.isInTimeFor(now, call)) this.#send(now, call);
+      if (this.#isInTimeFor(now, call)) this.#send(now, call);
       else this.#deferred.push(call);
     }
   }
@@ -154,6 +158,10 @@ export class Stream {
   get #stake(): Stake {
     if (this.#awaited.size > this.#watches || this.#holdsCalls) return "calls";
     return this.#watches > 0 || this.#advice.avoid || this.#advice.slow ? "watches" : "nothing";
+  }
+
+  #isInTimeFor(now: number, call: Call): boolean {
+    return this.#advice.minTimeMs === 0 || call.hasTimeLeft(now, this.#advice.minTimeMs);
   }
 
   #findHeld(test: (call: Call) => boolean): Call[] {
