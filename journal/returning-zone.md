@@ -8,12 +8,13 @@ We had put that down to a verdict of excess. A trace showed that most of them ha
 - A partition waited for its turn with the priority that it had when it joined the line. Thousands had joined while the zone was silent, so their moves back ran as critical repairs although they lacked no disk.
 - The number of routine handoffs took no notice of the delay.
 - By reading, the lag was also measured on the Accepts of handoffs. Those wait in the follower's backlog, which clients' Accepts pass.
+- A node that had slowed down, and then served just over four fifths of its usual rate for half a second, was taken to be offered too much. The simulator's slight slowdown showed that on one seed in ten.
 
 **Fix.** A partition whose priority has fallen joins the right line when its turn comes. The limit on routine handoffs [falls with the window](../docs/flow-control.md#handoffs-give-way), and faster than it. The lag is measured only on
-partitions that are settled. The repair of a lost disk is not slowed.
+partitions that are settled. A slowdown lasts until the node is back at 95% of its usual rate. The repair of a lost disk is not slowed.
 
 097da27 had given a slow node 2 s in place of 480 ms to hand off its leaders, on the guess that the busy nodes were being deposed. That was not the cause, and `slow-site` and `slow-node` had failed a few requests since. It is undone.
 
-**Tests.** `a_partition_that_lacks_no_disk_gives_up_an_urgent_turn_and_waits_for_a_routine_one`, and `giving_way::a_drain_gives_way_to_clients` with `the_repair_of_a_lost_disk_does_not`. The change to the lag has no test of its own.
+**Tests.** `a_partition_that_lacks_no_disk_gives_up_an_urgent_turn_and_waits_for_a_routine_one`, and `giving_way::a_drain_gives_way_to_clients` with `the_repair_of_a_lost_disk_does_not`. `nor_is_one_that_then_recovers_only_in_part` is in `flow`. The change to the lag has no test of its own.
 
 **Cost.** Drains, pins and moves back to a zone take longer on a node whose delay is over 10 ms: at 40 ms it has 4 under way, and not 64. A dip again holds some hundreds of elections in about half of its runs.

@@ -20,7 +20,9 @@ const RISING_PERIODS: f32 = 4.0;
 /// A node has slowed down if it serves less than this share of the usual rate. One that serves more
 /// builds a backlog so slowly that its leaders can leave before any call has waited for long.
 const SLOWED_SHARE: f32 = 0.8;
-/// So it has if it serves fewer calls than this in a period, which is a quarter of the least window.
+/// It has recovered only once it serves this share. One that wavers about the other still builds a backlog.
+const RECOVERED_SHARE: f32 = 0.95;
+/// It has also slowed down if it serves fewer calls than this in a period, which is a quarter of the least window.
 const SLOWED_RATE: f32 = 32.0;
 /// Demand of this many times the usual rate is a spike, for which a slowdown is no excuse.
 const SPIKE_FACTOR: f32 = 4.0;
@@ -78,7 +80,9 @@ impl Excess {
 
     fn end_period(&mut self, demand_rate: f32, rate: f32, now_us: u64) {
         let is_behind = demand_rate > rate * BEHIND_FACTOR;
-        let has_slowed = is_behind && rate < SLOWED_RATE.max(self.usual_rate * SLOWED_SHARE);
+        let was_slowed = self.period_start_us <= self.excused_until_us;
+        let share = if was_slowed { RECOVERED_SHARE } else { SLOWED_SHARE };
+        let has_slowed = is_behind && rate < SLOWED_RATE.max(self.usual_rate * share);
         let is_spike =
             self.usual_rate > SLOWED_RATE && demand_rate > self.usual_rate * SPIKE_FACTOR;
         // A waiting client pings, so only a node that stands still makes a period long. Such a node
@@ -133,6 +137,11 @@ mod tests {
     #[test]
     fn nor_is_a_node_that_loses_a_third_of_its_speed() {
         assert_eq!(verdicts(&[(100, 65); 4]), "....");
+    }
+
+    #[test]
+    fn nor_is_one_that_then_recovers_only_in_part() {
+        assert_eq!(verdicts(&[(100, 65), (100, 85), (100, 85), (100, 85), (100, 65)]), ".....");
     }
 
     #[test]
