@@ -22,6 +22,7 @@ use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
 use crate::placement::{SATURATED_US, partners};
 use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
+use crate::scarcity::Scarcity;
 use crate::settings::Settings;
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::STALL;
@@ -44,6 +45,7 @@ pub struct Cluster {
     catalog_sync: CatalogSync,
     founding: Founding,
     failing_disk: FailingDisk,
+    scarcity: Scarcity,
     log_watermarks_at: Instant,
     outputs: Outputs,
     #[cfg(feature = "mistakes")]
@@ -77,6 +79,7 @@ impl Cluster {
             catalog_sync: CatalogSync::new(me != Member::founding(me.node), now.instant),
             founding: Founding::Unproven,
             failing_disk: FailingDisk::default(),
+            scarcity: Scarcity::default(),
             log_watermarks_at: now.instant,
             outputs: Outputs::default(),
             #[cfg(feature = "mistakes")]
@@ -395,7 +398,7 @@ impl Cluster {
             && neighbours_have_waited(STALL / 2, view)
             && !self.makes(Mistake::SteppingAsideTogether);
         let is_spared =
-            self.known.lifecycle().room() == Room::Scarce && !is_any_neighbour_low(view);
+            self.scarcity.is_spared(self.known.lifecycle().room(), self.known.view(now));
         self.known.lifecycle_mut().set_spared(is_spared);
         let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
@@ -589,11 +592,6 @@ fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> 
     }
     nodes.remove(&view.me().node);
     nodes
-}
-
-fn is_any_neighbour_low(view: View) -> bool {
-    let mut neighbours = view.topology().zone(view.zone()).nodes.iter();
-    neighbours.any(|node| *node != view.me().node && view.load(*node).is_low_on_room)
 }
 
 /// Whether more closely monitored neighbours have waited this long for their disks than have finished

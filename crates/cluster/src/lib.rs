@@ -8,6 +8,7 @@
 //! - `cluster` takes the input, and says what must be sent and logged;
 //! - `rollback` checks at each start that the disk is not an old one;
 //! - `failing_disk` says when a damaged disk that still works may be given up;
+//! - `scarcity` says when a node that is short of room steps aside;
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
@@ -33,6 +34,7 @@ mod placement;
 mod report;
 mod rollback;
 mod runs;
+mod scarcity;
 mod settings;
 mod time;
 pub mod timeouts;

@@ -18,8 +18,7 @@ pub enum Room {
     Ample,
     /// The node goes on, but writes that grow the state must find their quorum without it.
     Low,
-    /// The same, if a neighbour is low too. Otherwise the node steps aside, and so keeps the rest of
-    /// its reserve for when the zone needs it to delete.
+    /// The same, but it steps aside while the zone can do without it and has nothing to delete.
     Scarce,
     /// The node steps aside as if it were dead.
     Exhausted,

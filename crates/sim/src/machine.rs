@@ -346,7 +346,7 @@ impl Cluster {
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.plan.step_time;
         let node = &mut self.running(id).node;
-        node.set_room(room);
+        node.set_room(room, if room == Room::Ample { 1 << 30 } else { 1 << 20 });
         if is_leaving {
             node.leave(now);
         }

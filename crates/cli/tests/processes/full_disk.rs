@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use edgeward_client::Client;
 use edgeward_storage::folder;
+use edgeward_topology::NodeId;
 use tempfile::TempDir;
 
 use crate::clients::shell;
@@ -15,6 +16,8 @@ use crate::power_cut::{enter_private_mount_namespace, run};
 use crate::support::{BINARY, TestCluster, grid, until};
 
 const FLAGS: &[&str] = &["--min-free-mb", "24", "--checkpoint-mb", "1"];
+const PARTITIONS: u8 = 48;
+const VALUE_BYTES: usize = 300_000;
 
 /// Runs `test` on three nodes that each have a file system of 96 MiB.
 fn on_small_disks(test: impl AsyncFnOnce(&TestCluster, &Client, &[PathBuf]) + Send + 'static) {
@@ -59,44 +62,63 @@ fn free_bytes(disk: &Path) -> u64 {
     folder::space(disk).unwrap().free_bytes
 }
 
+/// Returns once every disk has saved all the partitions' values.
+async fn write_partitions(client: &Client, disks: &[PathBuf]) {
+    for number in 0..PARTITIONS {
+        let partition = client.partition("local", format!("p{number}"));
+        for key in ["drop/1", "drop/2", "keep"] {
+            partition.put(key, vec![number; VALUE_BYTES]).await.unwrap();
+        }
+    }
+    let saved = |disk: &PathBuf| {
+        let files = fs::read_dir(disk.join("data/disk/engine/blobs")).unwrap().flatten();
+        files.filter_map(|it| it.metadata().ok()).map(|it| it.len() as usize).sum::<usize>()
+    };
+    until("the saves", || {
+        disks.iter().all(|it| saved(it) >= 3 * usize::from(PARTITIONS) * VALUE_BYTES)
+    });
+}
+
+/// Has another program take all but this much of the room that is now free.
+fn leave_free(disk: &Path, bytes: u64) {
+    let other = fs::File::options().create(true).append(true).open(disk.join("other"));
+    other.unwrap().write_all(&vec![1; free_bytes(disk).saturating_sub(bytes) as usize]).unwrap();
+}
+
+async fn check_deletes_free_the_room(cluster: &TestCluster, client: &Client) {
+    let partitions = || (0..PARTITIONS).map(|it| (it, client.partition("local", format!("p{it}"))));
+    for (_, partition) in partitions() {
+        partition.delete("drop/1").await.unwrap();
+        partition.delete("drop/2").await.unwrap();
+    }
+    until_all_are_low(cluster, false);
+    for (number, partition) in partitions() {
+        let kept = partition.get("keep").await.unwrap().item.unwrap();
+        assert_eq!(kept.value, vec![number; VALUE_BYTES]);
+        partition.put("more", "2").await.unwrap();
+    }
+}
+
 #[test]
 fn a_zone_that_has_filled_its_disks_takes_deletes_and_gets_the_room_back() {
     on_small_disks(async |cluster, client, disks| {
-        let partition = |number: usize| client.partition("local", format!("p{number}"));
-        let mut count = 0;
-        // Saves lag behind, so this stops short of the reserve and another program does the rest.
-        while count < 48 {
-            for key in ["drop/1", "drop/2", "keep"] {
-                partition(count).put(key, vec![count as u8; 300_000]).await.unwrap();
-            }
-            count += 1;
-        }
-        let saved = |disk: &PathBuf| {
-            let files = fs::read_dir(disk.join("data/disk/engine/blobs")).unwrap().flatten();
-            files.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum::<u64>()
-        };
-        until("the saves", || disks.iter().all(|disk| saved(disk) >= 48 * 900_000));
+        write_partitions(client, disks).await;
         until("the zone is low", || {
-            for disk in disks {
-                let mut other =
-                    fs::File::options().create(true).append(true).open(disk.join("other")).unwrap();
-                other
-                    .write_all(&vec![1; free_bytes(disk).saturating_sub(18 << 20) as usize])
-                    .unwrap();
-            }
+            disks.iter().for_each(|disk| leave_free(disk, 18 << 20));
             let said = shell(cluster, "edgeward put local/p0 more 1 --timeout 2s").stderr;
             String::from_utf8_lossy(&said).contains("low on disk space")
         });
-        for number in 0..count {
-            partition(number).delete("drop/1").await.unwrap();
-            partition(number).delete("drop/2").await.unwrap();
-        }
-        until_all_are_low(cluster, false);
-        for number in 0..count {
-            let kept = partition(number).get("keep").await.unwrap().item.unwrap();
-            assert_eq!(kept.value, vec![number as u8; 300_000]);
-        }
-        partition(0).put("more", "2").await.unwrap();
+        check_deletes_free_the_room(cluster, client).await;
+    });
+}
+
+#[test]
+fn a_node_that_has_stepped_aside_for_want_of_room_comes_back_for_the_deletes() {
+    on_small_disks(async |cluster, client, disks| {
+        write_partitions(client, disks).await;
+        leave_free(&disks[2], 11 << 20);
+        cluster.until_metric(NodeId(2), "disk_low", |low| low == 1.0);
+        check_deletes_free_the_room(cluster, client).await;
     });
 }
 

@@ -37,6 +37,7 @@ pub struct Disk {
     failure: Option<Error>,
     /// Why the disk is to be given up, as soon as no group needs it.
     condemnation: Option<String>,
+    free_bytes: u64,
 }
 
 /// One partition's part of the disk.
@@ -118,10 +119,19 @@ impl Disk {
         self.condemnation.as_deref()
     }
 
+    /// Says how much room the disk has, for peers to hear.
+    pub fn set_free_bytes(&mut self, bytes: u64) {
+        self.free_bytes = bytes;
+    }
+
+    pub(crate) fn free_mb(&self) -> u32 {
+        (self.free_bytes >> 20).try_into().unwrap_or(u32::MAX)
+    }
+
     pub(crate) fn new() -> Self {
         let wal = WalBuffer::new(Position::default(), 0);
-        let (dead_rows, distrust, failure, condemnation) = Default::default();
-        Self { wal, engine: Engine::new(), dead_rows, distrust, failure, condemnation }
+        let (dead_rows, distrust, failure, condemnation, free_bytes) = Default::default();
+        Self { wal, engine: Engine::new(), dead_rows, distrust, failure, condemnation, free_bytes }
     }
 
     /// The log has been replayed, and is continued from `found`.

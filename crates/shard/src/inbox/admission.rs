@@ -60,7 +60,10 @@ pub(super) fn reload(
         let partition = &partitions.table()[index];
         is_offloaded(partition) && !partition.is_stalled()
     };
-    if is_missing(partitions) && (is_own_vote || partitions.usage().has_room_to_reload(view)) {
+    let has_room = || {
+        partitions.usage().has_room_to_reload(view) && partitions.has_room_for(Work::Reload, view)
+    };
+    if is_missing(partitions) && (is_own_vote || has_room()) {
         partitions.handle(index, Input::Reload, traffic, view);
     }
     !is_missing(partitions)

@@ -165,13 +165,13 @@ impl Partitions {
         view: View,
         call: impl FnOnce(&mut Partition, &mut Env) -> T,
     ) -> T {
-        let has_room_to_load = self.has_room_for(Work::Load, view);
+        let backlog = self.write_backlog(view);
         let (partition, _) = self.table.entry_mut(index);
         let memory =
             |partition: &Partition| [partition.cached_bytes(), partition.unapplied_bytes()];
         let (id, memory_before) = (partition.replica().id(), memory(partition));
         let (requests, rng) = traffic.lend();
-        let shard = Surroundings::new(requests, &self.usage, has_room_to_load, view);
+        let shard = Surroundings::new(requests, &self.usage, backlog, view);
         let (disk, outbox) = (&mut self.disk.of(id), &mut self.outbox);
         let mut env = Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng);
         let result = call(partition, &mut env);

@@ -13,6 +13,8 @@ use crate::disk::Disk;
 pub(crate) enum Work {
     /// Saving a partition, for a checkpoint or to evict it.
     Save,
+    /// Reading a replica's offloaded values back. They are saved again at once, and then applied.
+    Reload,
     /// Reading a partition into the cache for a request.
     Load,
     /// Storing the pages of a snapshot. A repair goes on while requests hold the cache over its size.
@@ -54,6 +56,7 @@ impl WriteBacklog {
             Work::Save => self.queued <= quarter,
             // A batch is one buffer, which for a moment takes three times its size as it grows.
             _ if self.next_batch > quarter / 2 => false,
+            Work::Reload => all <= quarter,
             Work::Load => all <= 2 * quarter,
             Work::Snapshot => self.queued <= 2 * quarter && all <= 4 * quarter,
             Work::Request => all <= 3 * quarter,

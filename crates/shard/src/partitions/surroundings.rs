@@ -7,13 +7,14 @@ use edgeward_partition::{RequestKey, ShardView};
 use edgeward_paxos::Ballot;
 use edgeward_schema::Request;
 
+use super::room::{Work, WriteBacklog};
 use super::usage::Usage;
 use crate::requests::{PendingRequest, Requests};
 
 pub(super) struct Surroundings<'a> {
     requests: &'a Requests,
     usage: &'a Usage,
-    has_room_to_load: bool,
+    backlog: WriteBacklog,
     view: View<'a>,
 }
 
@@ -22,10 +23,10 @@ impl<'a> Surroundings<'a> {
     pub(super) fn new(
         requests: &'a Requests,
         usage: &'a Usage,
-        has_room_to_load: bool,
+        backlog: WriteBacklog,
         view: View<'a>,
     ) -> Self {
-        Self { requests, usage, has_room_to_load, view }
+        Self { requests, usage, backlog, view }
     }
 }
 
@@ -53,11 +54,12 @@ impl ShardView for Surroundings<'_> {
     }
 
     fn has_room_to_load(&self) -> bool {
-        self.has_room_to_load
+        self.backlog.has_room_for(Work::Load, self.view.settings().memory)
     }
 
     fn has_room_to_reload(&self) -> bool {
-        self.usage.has_room_to_reload(self.view)
+        !self.usage.must_offload(self.view)
+            && self.backlog.has_room_for(Work::Reload, self.view.settings().memory)
     }
 
     fn free_result_bytes(&self) -> usize {

@@ -110,7 +110,8 @@ impl Usage {
         self.unapplied_bytes > view.settings().memory.unapplied_slots() / 4 * 5
     }
 
-    /// Offloading ends below this, so there is always room again before long.
+    /// Whether a peer's message may have values read back. This node's own elections stop at
+    /// [`Self::must_offload`], so they cannot keep it from voting in those of its peers.
     pub(crate) fn has_room_to_reload(&self, view: View) -> bool {
         self.unapplied_bytes <= view.settings().memory.unapplied_slots() / 2 * 3
     }

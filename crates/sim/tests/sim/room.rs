@@ -54,6 +54,17 @@ fn one_node_that_is_low_on_room_stops_no_write() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_node_that_was_replaced_for_want_of_room_comes_back_to_drop_its_replicas()
+-> Result<(), Violation> {
+    let (mut cluster, leader) = written([1, 4, 1], Tolerance::LOCAL)?;
+    cluster.inflict(Harm::HalfReserve.on(leader));
+    cluster.wait(90_000)?;
+    assert!(!cluster.holders(0).contains(leader));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn a_partition_that_survives_a_zone_takes_writes_while_one_is_low() -> Result<(), Violation> {
     for zone in (0..3).map(ZoneId) {
         let (mut cluster, _) = written([3, 3, 1], Tolerance::REGIONAL)?;
