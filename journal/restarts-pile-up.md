@@ -8,6 +8,9 @@
 So values beyond the share are *offloaded* to an entry of their own, and the replica takes no Paxos message until it has read them back. A message that finds no room for that is dropped and
 reported as a loss, and an election waits. A start loads large rows one at a time, and offloads as it goes.
 
+That let one node start in 78 MB on 600 MB of such writes. But when all three started so, their elections ran them out of memory: the values crossed the network and the disk several times, in copies that
+no share counts. So values are read back only while the write backlog is short, and the elections that need them are paced, unless a request waits.
+
 Logging commit points would have cost a record for each write, and would not have helped with writes that really were uncommitted.
 
 **Tests.** The stories in `unapplied`.

@@ -39,6 +39,8 @@ pub enum Effect {
     ReadServed,
     /// An answer took about this much of the thread's time.
     LargeAnswer(Duration),
+    /// An election has begun that needs this many bytes of offloaded values.
+    LargeElection(usize),
     /// A proposed transaction's result may take this many bytes once it is applied.
     ResultsReserved(usize),
     /// This many reserved bytes are free again.

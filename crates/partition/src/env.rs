@@ -38,6 +38,9 @@ pub trait ShardView {
     /// Whether it has the memory to read back the values that a replica has offloaded.
     fn has_room_to_reload(&self) -> bool;
 
+    /// Whether it is time for another election that needs offloaded values.
+    fn may_begin_large_election(&self) -> bool;
+
     /// What the shard's leaders may still reserve for the results of writes that are not yet applied.
     fn free_result_bytes(&self) -> usize;
 

@@ -214,6 +214,10 @@ impl ShardView for Requests {
         true
     }
 
+    fn may_begin_large_election(&self) -> bool {
+        true
+    }
+
     fn free_result_bytes(&self) -> usize {
         usize::MAX
     }

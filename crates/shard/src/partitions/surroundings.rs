@@ -62,6 +62,10 @@ impl ShardView for Surroundings<'_> {
             && self.backlog.has_room_for(Work::Reload, self.view.settings().memory)
     }
 
+    fn may_begin_large_election(&self) -> bool {
+        self.usage.may_begin_large_election(self.view.now())
+    }
+
     fn free_result_bytes(&self) -> usize {
         let share = self.view.settings().memory.pending_results();
         share.saturating_sub(self.usage.reserved_result_bytes())

@@ -9,6 +9,9 @@ use crate::intake::Intake;
 use crate::pacer::Pacer;
 
 const LARGE_ANSWER_BURST: Duration = ms(50);
+const LARGE_ELECTION_BURST: Duration = ms(250);
+/// In this time, elections may read back one share of unapplied slots.
+const SHARE_PERIOD: Duration = ms(1500);
 
 /// Sums of the partitions' effects.
 pub(crate) struct Usage {
@@ -25,6 +28,9 @@ pub(crate) struct Usage {
     reserved_result_bytes: usize,
     intake: Intake,
     large_answers: Pacer,
+    /// Paces the elections that need offloaded values. Each sends them to and fro several times, in
+    /// frames and copies that no share counts.
+    large_elections: Pacer,
     /// Whether a snapshot has left pages that the next checkpoint would delete.
     has_spare_pages: bool,
     /// Whether some partition has changed its role since the last sweep began.
@@ -44,6 +50,7 @@ impl Usage {
             reserved_result_bytes: 0,
             intake: Intake::default(),
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
+            large_elections: Pacer::new(LARGE_ELECTION_BURST),
             has_spare_pages: false,
             stats_are_stale: true,
         }
@@ -68,6 +75,11 @@ impl Usage {
             Effect::ResultsReleased(bytes) => self.reserved_result_bytes -= bytes,
             Effect::SparePages => self.has_spare_pages = true,
             Effect::LargeAnswer(cost) => _ = self.large_answers.book(view.now(), cost),
+            Effect::LargeElection(bytes) => {
+                let share = view.settings().memory.unapplied_slots().max(bytes);
+                self.large_elections
+                    .book(view.now(), SHARE_PERIOD.mul_f64(bytes as f64 / share as f64));
+            }
             Effect::SnapshotArrived(bytes) => self.intake.on_arrived(bytes),
             other => return Some(other),
         }
@@ -114,6 +126,10 @@ impl Usage {
     /// [`Self::must_offload`], so they cannot keep it from voting in those of its peers.
     pub(crate) fn has_room_to_reload(&self, view: View) -> bool {
         self.unapplied_bytes <= view.settings().memory.unapplied_slots() / 2 * 3
+    }
+
+    pub(super) fn may_begin_large_election(&self, now: Instant) -> bool {
+        self.large_elections.next_turn() <= now
     }
 
     /// A partition's cached and unapplied bytes have gone from `before` to `after`.
