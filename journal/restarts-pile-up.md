@@ -11,8 +11,10 @@ reported as a loss, and an election waits. A start loads large rows one at a tim
 That let one node start in 78 MB on 600 MB of such writes. But when all three started so, their elections ran them out of memory: the values crossed the network and the disk several times, in copies that
 no share counts. So values are read back only while the write backlog is short, and the elections that need them are paced, unless a request waits.
 
+Our first version saved the row as soon as its values were back. In a seed with little memory that filled the write backlog, which dropped the snapshot that they had been read for, for ever.
+
 Logging commit points would have cost a record for each write, and would not have helped with writes that really were uncommitted.
 
 **Tests.** The stories in `unapplied`.
 
-**Cost.** One round of confirmation for each such partition after a crash. An offloaded value is written twice more. Unapplied slots may take one and a half times their share.
+**Cost.** One round of confirmation for each such partition after a crash. An offloaded value is written once more. Unapplied slots may take one and a half times their share.

@@ -29,6 +29,27 @@ enum Head {
     Lost,
 }
 
+/// Flags that share a byte, since every replica has them.
+#[derive(Clone, Copy, Default)]
+struct Marks(u8);
+
+impl Marks {
+    /// The state was used since eviction last considered it.
+    const USED: u8 = 1;
+    /// The state is in memory only because it is being scrubbed.
+    const BORROWED: u8 = 2;
+    /// The engine has offloaded values that the next row will not need.
+    const SPARE_VALUES: u8 = 4;
+
+    /// Returns what the mark was before.
+    #[inline]
+    fn set(&mut self, mark: u8, is_set: bool) -> bool {
+        let before = self.0;
+        self.0 = if is_set { before | mark } else { before & !mark };
+        before & mark != 0
+    }
+}
+
 /// The state after the applied slots.
 ///
 /// Invariant: a state that differs from the engine's head is in memory.
@@ -43,12 +64,9 @@ pub(crate) struct Content {
     head: Head,
     /// Whether the state differs from that head.
     is_changed: bool,
-    /// Whether the state was used since eviction last considered it.
-    is_used: bool,
+    marks: Marks,
     /// What [`State::is_resident`] last said. A follower seldom touches the state itself.
     is_resident: bool,
-    /// Whether the state is in memory only because it is being scrubbed.
-    is_borrowed: bool,
     /// Whether a committed slot waits for the disk before it can be applied.
     is_stalled: bool,
     /// When the state was last evicted, its snapshot took at most two to this power in bytes.
@@ -237,9 +255,9 @@ impl Content {
         if replica.acceptor().log().applied() == Slot(0) {
             return None;
         }
-        let (was_loaded, was_used) = (self.state.is_some(), self.is_used);
+        let (was_loaded, was_used) = (self.state.is_some(), self.marks.set(Marks::USED, true));
         let result = self.with_state(replica, env, |state, _, pages| action(state, pages));
-        self.is_used = was_used;
+        self.marks.set(Marks::USED, was_used);
         if !was_loaded && self.state.is_some() {
             self.evict();
         }
@@ -282,7 +300,7 @@ impl Content {
 
     /// Keeps the state from being evicted, since slots wait to be applied to it.
     pub(crate) fn mark_used(&mut self) {
-        self.is_used = true;
+        self.marks.set(Marks::USED, true);
     }
 
     /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages, if they
@@ -329,6 +347,9 @@ impl Content {
     /// Writes the changed pages and the head to the engine. Returns the pages that the new head no
     /// longer names, which the caller deletes unless a snapshot may need them.
     pub(crate) fn seal(&mut self, replica: &Replica, env: &mut Env) -> Vec<PageId> {
+        if self.marks.set(Marks::SPARE_VALUES, false) {
+            env.disk().set(Item::Values, None);
+        }
         if replica.acceptor().log().applied() == Slot(0) {
             if self.has_head() {
                 self.head = Head::Absent;
@@ -353,7 +374,7 @@ impl Content {
 
     /// Returns whether the state was used since the last call.
     pub(crate) fn take_used(&mut self) -> bool {
-        std::mem::take(&mut self.is_used)
+        self.marks.set(Marks::USED, false)
     }
 
     /// Drops the state from memory. It must have been saved.
@@ -365,13 +386,22 @@ impl Content {
 
     /// Notes that the state was, or is about to be, loaded only for scrubbing.
     pub(crate) fn borrow(&mut self) {
-        self.is_borrowed = true;
+        self.marks.set(Marks::BORROWED, true);
     }
 
     /// Ends a borrowing, and returns whether there was one.
     pub(crate) fn give_back(&mut self) -> bool {
-        self.is_used &= !self.is_borrowed;
-        std::mem::take(&mut self.is_borrowed)
+        let was_borrowed = self.marks.set(Marks::BORROWED, false);
+        if was_borrowed {
+            self.marks.set(Marks::USED, false);
+        }
+        was_borrowed
+    }
+
+    /// Says whether the next save is to delete [`Item::Values`]. The saved row needs them until then.
+    pub(crate) fn set_values_spare(&mut self, are_spare: bool, env: &mut Env) {
+        self.marks.set(Marks::SPARE_VALUES, are_spare);
+        self.mark_unsaved(env);
     }
 
     /// Brings what it knows of the state's size up to date.
@@ -409,7 +439,7 @@ impl Content {
         } else if self.state.is_none() {
             self.state = Some(load(env)?);
         }
-        self.is_used = true;
+        self.marks.set(Marks::USED, true);
         self.state.as_deref_mut()
     }
 }

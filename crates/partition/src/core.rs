@@ -385,7 +385,7 @@ impl Core {
     fn replace_state(&mut self, head: Option<&Bytes>, env: &mut Env) {
         if self.log().offloaded_bytes() > 0 && self.log().is_empty() {
             self.replica.reload(Vec::new());
-            env.disk().set(Item::Values, None);
+            self.content.set_values_spare(true, env);
         }
         let old_pages = self.content.replace(head, env);
         self.snapshots.add_spare_pages(old_pages);

@@ -26,7 +26,10 @@ pub(crate) fn offload(core: &mut Core, env: &mut Env) {
     core.replica_mut().shrink();
     if core.log().bytes() >= LEAST_BYTES {
         let entries = core.replica_mut().offload();
-        save_with(Some(encode(&entries)), core, env);
+        // The row says whether there is such an item, so the two are saved together.
+        env.disk().set(Item::Values, Some(encode(&entries)));
+        core.content_mut().0.set_values_spare(false, env);
+        core.save(env);
     }
 }
 
@@ -42,7 +45,8 @@ pub(crate) fn reload(core: &mut Core, env: &mut Env) -> bool {
         None => {}
         Some(Ok(Ok(entries))) => {
             core.replica_mut().reload(entries);
-            save_with(None, core, env);
+            // A save now could fill the write backlog, and so cost the very message that waits.
+            core.content_mut().0.set_values_spare(true, env);
             // The next sweep lets the partitions that found no room ask for their commits again.
             env.push(Effect::StatsChanged);
         }
@@ -68,11 +72,4 @@ pub(crate) fn ask_for_commit(core: &Core, env: &mut Env) {
     {
         env.send_pre_vote(leader.member.node, PreVote::CommitWanted);
     }
-}
-
-/// The row says whether there is such an item, so the two are saved together.
-fn save_with(values: Option<bytes::Bytes>, core: &mut Core, env: &mut Env) {
-    env.disk().set(Item::Values, values);
-    core.content_mut().0.mark_unsaved(env);
-    core.save(env);
 }

@@ -13,7 +13,7 @@ use crate::disk::Disk;
 pub(crate) enum Work {
     /// Saving a partition, for a checkpoint or to evict it.
     Save,
-    /// Reading a replica's offloaded values back. They are saved again at once, and then applied.
+    /// Reading a replica's offloaded values back. They are soon logged or saved again.
     Reload,
     /// Reading a partition into the cache for a request.
     Load,
