@@ -158,6 +158,7 @@ Partitions that stopped serving although their disks were there.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Large writes on slow links](elections-on-slow-links.md) started elections without end.
 - [Repeated forwards](repeated-forwards.md) multiplied until memory ran out.
+- [A follower dropped every offer](offers-and-offloaded-values.md) of a snapshot, for want of room.
 - [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)

@@ -13,7 +13,7 @@ was healthy, so nobody was elected.
 brings the next piece. A full follower votes for nothing, which marks all that was sent as lost. As a backstop the shard reminds each
 waiting partition once a second, and a leader resends what has made no progress, at gaps that double up to 16 s.
 
-**Tests.** The story `resent_in_pieces` has one part for each cause, with no backstop, and one for the backstop. The simulator's `resends` has them on whole
+**Tests.** The story `resent_in_pieces` has one part for each cause, with no backstop, and one for the backstop. The simulator's `resends` has all four on whole
 clusters. Every simulated run now also ends by checking that no leader awaits a member that is up.
 
 **Cost.** Eight bytes for each follower, and one visit a second to each partition that has written in that second.

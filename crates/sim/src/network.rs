@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES};
+use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES, PeerMessage};
 use edgeward_topology::NodeId;
 
 use crate::agenda::{Event, MS, Micros, Packet, SECOND};
@@ -31,7 +31,7 @@ impl Cluster {
         from: NodeId,
         to: NodeId,
         lane: Lane,
-        frame: Frame,
+        mut frame: Frame,
     ) -> Result<(), Violation> {
         let weather = self.plan.weather;
         self.meter_frame(from, to, &frame);
@@ -42,6 +42,9 @@ impl Cluster {
         {
             self.transcript.frame(self.agenda.now(), format_args!("{from} -x {to}"), &frame);
             return Ok(());
+        }
+        if blow == Some(Blow::Swallow) {
+            frame.messages.iter_mut().for_each(swallow);
         }
         let Some(queued) = self.queue_frame(from, to, lane, &frame) else {
             self.transcript.frame(self.agenda.now(), format_args!("{from} -| {to}"), &frame);
@@ -136,5 +139,12 @@ impl Cluster {
             return Err(Violation::BadFrame(format!("it has {} bytes", bytes.len())));
         }
         Frame::decode(&bytes).map_err(|error| Violation::BadFrame(error.to_string()))
+    }
+}
+
+/// Leaves a message that means nothing, so that the frame keeps its number.
+fn swallow(message: &mut PeerMessage) {
+    if let PeerMessage::Paxos(id, _) = message {
+        *message = PeerMessage::Noted(*id);
     }
 }

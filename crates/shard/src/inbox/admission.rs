@@ -3,7 +3,7 @@
 use edgeward_cluster::View;
 use edgeward_partition::{Input, Partition};
 use edgeward_schema::issued::is_registry;
-use edgeward_schema::{Failure, Health, Request, SYSTEM_KEYSPACE};
+use edgeward_schema::{Failure, Health, Request, SYSTEM_KEYSPACE, SnapshotStep};
 
 use crate::background::Background;
 use crate::disk::Disk;
@@ -44,6 +44,16 @@ pub(super) fn refusal_for_repairs(
 #[inline]
 pub(crate) fn takes_messages(disk: &Disk, view: View) -> bool {
     view.health() != Health::Unwell && !disk.is_untrusted()
+}
+
+/// Whether a step of a snapshot is dropped if there is no room. An offer is judged only once: reading
+/// back the values that it waits for may itself use up the room, each time that it comes.
+pub(super) fn needs_room(step: &SnapshotStep, was_held: bool) -> bool {
+    match step {
+        SnapshotStep::Want { .. } => false,
+        SnapshotStep::Offer { .. } => !was_held,
+        SnapshotStep::Pages(_) => true,
+    }
 }
 
 /// Has a replica's offloaded values read back, ahead of a message for Paxos. Returns false if the

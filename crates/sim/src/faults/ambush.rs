@@ -43,6 +43,8 @@ pub enum Step {
 pub enum Blow {
     /// The frame is lost.
     Lose,
+    /// Its Paxos messages vanish, and neither end finds a loss. Only a bug could do that.
+    Swallow,
     /// The frame is late by this many milliseconds.
     Delay(u64),
     /// The frame waits for [`Cluster::release_frames`].

@@ -1,7 +1,7 @@
 //! The writes that a crash leaves unapplied do not pile up in memory.
 
 use edgeward_node::MemoryBudget;
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance};
 
 const PARTITIONS: usize = 24;
@@ -82,5 +82,35 @@ fn elections_find_the_writes_that_every_replica_has_offloaded() -> Result<(), Vi
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
     watch(&mut cluster, 30_000)?;
     assert!((0..PARTITIONS).all(|partition| cluster.leader(partition).is_some()));
+    cluster.finish()
+}
+
+/// Reading the values back for the offer takes more than a snapshot's share of the write backlog.
+#[test]
+fn a_follower_takes_a_snapshot_although_its_offloaded_values_use_up_the_room()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.partitions[0].is_large = true;
+    (plan.settings.memory, plan.settings.cache_bytes) = (MemoryBudget::new(8 << 20), 0);
+    (plan.settings.limits.costly_snapshot_bytes, plan.settings.placement.follow) =
+        (usize::MAX, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, LEADER)?;
+    cluster.settle()?;
+    cluster.isolate(FOLLOWER);
+    cluster.put(0)?;
+    cluster.wait(1000)?;
+    cluster.heal();
+    (0..1000).for_each(|_| cluster.lay(Ambush { step: Step::Snapshot, blow: Blow::Lose }));
+    cluster.wait(2000)?;
+    cluster.fill(0, cluster.site_of(LEADER))?;
+    let offloaded =
+        |it: &Cluster| it.replica(FOLLOWER, 0).map(|it| it.acceptor().log().offloaded_bytes());
+    cluster.wait_until(|it| offloaded(it) > Some(0))?;
+    cluster.heal();
+    cluster.wait(3000)?;
+    let matched = |node| cluster.replica(node, 0).map(|it| it.acceptor().log().matched());
+    assert_eq!(matched(FOLLOWER), matched(LEADER));
     cluster.finish()
 }
