@@ -14,3 +14,7 @@ closed.
 
 **Cost.** A byte in each floor, and a registry entry for good for each match that was overwritten by a restore. A pinned
 partition takes one more part.
+
+**And then.** One mark was not enough. If one player was rolled back between two runs of a whole restore, the second run loaded
+that player again. A partition now keeps the marks of its last 16 finished restores
+(`stages::a_restore_that_has_finished_is_known_again_after_another`, and the end of `one_partition_is_rolled_back_and_the_others_are_left_alone`).

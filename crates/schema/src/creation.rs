@@ -209,12 +209,17 @@ impl Update {
     pub fn retire(floor: &Floor, state: &State) -> Option<Self> {
         (state.stage() == Stage::Retired).then(|| {
             let (version, retention) = (state.version(), state.retention().clone());
-            let (restore_mark, lost_with) = (state.restore_mark(), None);
-            let next =
-                Descriptor { version, retention, lost_with, restore_mark, ..Descriptor::of(floor) };
+            let (restore_marks, lost_with) = (state.restore_marks(), None);
+            let next = Descriptor {
+                version,
+                retention,
+                lost_with,
+                restore_marks,
+                ..Descriptor::of(floor)
+            };
             let entry = Entry::tombstone(floor.ballot, &next);
             // The mark must outlast the name, or its restore would bring it back if it were run again.
-            let is_removal = is_issued_generation(floor) && restore_mark.is_none();
+            let is_removal = is_issued_generation(floor) && next.restore_marks.is_empty();
             Self { test: Some(is_below(entry.floor.ballot)), entry, is_removal }
         })
     }
@@ -321,7 +326,8 @@ pub fn is_birth(floor: &Floor) -> bool {
 pub fn is_spent(floor: &Floor) -> bool {
     let descriptor = Descriptor::of(floor);
     is_directory_tombstone(&floor.configuration)
-        && (descriptor.restore_mark, descriptor.lost_with) == (None, None)
+        && descriptor.restore_marks.is_empty()
+        && descriptor.lost_with.is_none()
         && descriptor.issued_name().is_some()
 }
 

@@ -22,8 +22,8 @@ pub struct Descriptor<'a> {
     pub lost_with: Option<&'a str>,
     /// Whether that was an issued name with nothing to restore, which has therefore finished.
     pub is_abandoned: bool,
-    /// The mark of the last restore that an earlier generation took, which must not be loaded again.
-    pub restore_mark: Option<u64>,
+    /// The marks of the last restores that earlier generations took, which must not be loaded again.
+    pub restore_marks: Vec<u64>,
     /// If the name was watched while it was absent, the generation keeps its changes from the start,
     /// until this time at least. Otherwise this is zero.
     pub keep_changes_until_ms: u64,
@@ -41,7 +41,7 @@ impl<'a> Descriptor<'a> {
             retention,
             lost_with: None,
             is_abandoned: false,
-            restore_mark: None,
+            restore_marks: Vec::new(),
             keep_changes_until_ms,
         }
     }
@@ -73,11 +73,9 @@ impl<'a> Descriptor<'a> {
         // Only a restore gives an issued name a second generation.
         let state = match self.lost_with.is_some() || ends_ms.is_some() && version > Version(0) {
             true => State::awaiting_restore(version, retention),
-            false => State::new(version, retention)
-                .keeping_changes(self.keep_changes_until_ms)
-                .restored_by(self.restore_mark),
+            false => State::new(version, retention).keeping_changes(self.keep_changes_until_ms),
         };
-        state.ending_at(ends_ms)
+        state.ending_at(ends_ms).restored_by(&self.restore_marks)
     }
 }
 

@@ -171,7 +171,7 @@ pub(super) fn answer(
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
-            let obstacle = obstacle(&part, descriptor?.restore_mark?)?;
+            let obstacle = obstacle(&part, &descriptor?.restore_marks)?;
             return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
         }
         _ if let Some(zone) =
@@ -213,11 +213,11 @@ pub(super) fn answer(
     Some(Ok(Answer::Found(Found { version, finding })))
 }
 
-/// What keeps a restore from a name that has been restored before, under `mark`, and then deleted.
-fn obstacle(part: &Restore, mark: u64) -> Option<Obstacle> {
+/// What keeps a restore from a name that has been deleted, after the restores with these `marks`.
+fn obstacle(part: &Restore, marks: &[u64]) -> Option<Obstacle> {
     match part.replaces {
-        _ if part.mark == mark => Some(Obstacle::Done),
-        Replaces::Unfinished => Some(Obstacle::Occupied),
-        Replaces::Empty | Replaces::Anything => None,
+        _ if marks.contains(&part.mark) => Some(Obstacle::Done),
+        Replaces::Unfinished if !marks.is_empty() => Some(Obstacle::Occupied),
+        _ => None,
     }
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, Progress, Stage, State};
+use super::{Contents, Restores, Stage, State};
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
 use crate::history::History;
@@ -65,8 +65,13 @@ impl Contents {
         head.number(self.ends_ms.map_or(0, NonZeroU64::get));
         head.push(self.deleted.into());
         head.push(self.stage as u8);
-        head.number(self.progress.mark);
-        head.number(self.progress.parts.into());
+        head.push(self.restores.is_some().into());
+        if let Some(restores) = &self.restores {
+            head.number(restores.mark);
+            head.number(restores.parts.into());
+            head.push(restores.earlier_marks.len() as u8);
+            restores.earlier_marks.iter().for_each(|mark| head.number(*mark));
+        }
         head.string(&self.note);
         self.read_budget.seal(head);
         self.keys.seal(sealer);
@@ -88,7 +93,16 @@ impl Contents {
             deleted: head.byte()? != 0,
             stage: *[Stage::Open, Stage::Restoring, Stage::Retired]
                 .get(usize::from(head.byte()?))?,
-            progress: Progress { mark: head.number()?, parts: head.number()?.try_into().ok()? },
+            restores: match head.byte()? {
+                0 => None,
+                _ => Some(Box::new(Restores {
+                    mark: head.number()?,
+                    parts: head.number()?.try_into().ok()?,
+                    earlier_marks: (0..head.byte()?)
+                        .map(|_| head.number())
+                        .collect::<Option<_>>()?,
+                })),
+            },
             note: Bytes::copy_from_slice(head.string()?),
             read_budget: ReadBudget::open(head)?,
             keys: Keys::open(head, ledger)?,

@@ -17,6 +17,9 @@ use crate::{
     Version, Written,
 };
 
+/// How many finished restores a partition knows again, so that running one again undoes nothing.
+const REMEMBERED_RESTORES: usize = 16;
+
 /// Whether a partition takes requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Stage {
@@ -44,13 +47,15 @@ pub struct Export {
     pub next: Option<Bytes>,
 }
 
-/// The last restore, finished or not.
-#[derive(Clone, Copy, Default)]
-#[repr(Rust, packed(4))] // Every partition has one, and its flags fit in what would be padding.
-pub(super) struct Progress {
+/// The restores that a partition has taken. Few have any, so it is boxed.
+#[derive(Default)]
+pub(super) struct Restores {
+    /// Of the last one, finished or not.
     pub(super) mark: u64,
-    /// How many of its parts have been applied. Zero if there has been no restore.
+    /// How many of its parts have been applied. Zero if it was in an earlier generation.
     pub(super) parts: u32,
+    /// Of those that finished before it, oldest first.
+    pub(super) earlier_marks: Vec<u64>,
 }
 
 impl State {
@@ -61,16 +66,16 @@ impl State {
         state
     }
 
-    /// The same state, as if the restore with this mark had been the last to finish.
-    pub fn restored_by(mut self, mark: Option<u64>) -> Self {
-        self.contents.progress = mark.map(|mark| Progress { mark, parts: 1 }).unwrap_or_default();
+    /// The same state, as if the restores with these marks had finished.
+    pub fn restored_by(mut self, marks: &[u64]) -> Self {
+        let restores = || Box::new(Restores { earlier_marks: marks.into(), ..Restores::default() });
+        self.contents.restores = (!marks.is_empty()).then(restores);
         self
     }
 
-    /// The mark of the last restore, if there has been one.
-    pub fn restore_mark(&self) -> Option<u64> {
-        let Progress { mark, parts } = self.contents.progress;
-        (parts > 0).then_some(mark)
+    /// The marks of the last few restores that have finished, oldest first.
+    pub fn restore_marks(&self) -> Vec<u64> {
+        self.contents.restore_marks()
     }
 
     /// Whether it takes requests.
@@ -130,8 +135,9 @@ impl Contents {
         if let Some(obstacle) = self.obstacle(part) {
             return Ok(Err(Rejection::NotRestored(obstacle)));
         }
-        let is_under_way = self.progress.parts > 0 && self.progress.mark == part.mark;
-        if !is_under_way || part.number == self.progress.parts {
+        let applied = self.parts_applied(part.mark);
+        let is_under_way = applied > 0;
+        if part.number == applied {
             let items = part.items.iter().map(|item| weight(&item.key, item.value.len()));
             let room = if is_under_way { self.keys.room() } else { MAX_PARTITION_BYTES };
             if items.sum::<u64>() > room {
@@ -145,9 +151,20 @@ impl Contents {
         Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
     }
 
+    fn restore_marks(&self) -> Vec<u64> {
+        let Some(Restores { mark, parts, earlier_marks }) = self.restores.as_deref() else {
+            return Vec::new();
+        };
+        let last = (*parts > 0 && self.stage != Stage::Restoring).then_some(mark);
+        let mut marks: Vec<_> = earlier_marks.iter().chain(last).copied().collect();
+        marks.split_off(marks.len().saturating_sub(REMEMBERED_RESTORES))
+    }
+
+    fn parts_applied(&self, mark: u64) -> u32 {
+        self.restores.as_ref().filter(|it| it.mark == mark).map_or(0, |it| it.parts)
+    }
+
     fn obstacle(&self, part: &Restore) -> Option<Obstacle> {
-        let is_ours = self.progress.parts > 0 && self.progress.mark == part.mark;
-        let next = if is_ours { self.progress.parts } else { 0 };
         let is_allowed = match part.replaces {
             Replaces::Unfinished => false,
             Replaces::Empty => self.keys.size() == 0,
@@ -155,21 +172,22 @@ impl Contents {
         };
         match self.stage {
             // Clients may have written since, so not even `Anything` lets it begin again.
-            Stage::Open if is_ours => Some(Obstacle::Done),
-            _ if part.number > next => Some(Obstacle::Overtaken),
+            Stage::Open if self.restore_marks().contains(&part.mark) => Some(Obstacle::Done),
+            _ if part.number > self.parts_applied(part.mark) => Some(Obstacle::Overtaken),
             Stage::Open if !is_allowed => Some(Obstacle::Occupied),
             _ => None,
         }
     }
 
     fn begin_restore(&mut self, part: &Restore, pager: &mut Pager) {
+        let earlier_marks = self.restore_marks();
         self.keys.clear(pager.ledger);
         // Every key gets this version. Keeping their old ones would make those go back.
         self.version = Version(self.version.max(part.source.version).0 + 1);
         // What the requests so far did is being undone, so their results would mislead.
         self.retention.refuse(0..self.now_ms, self.now_ms);
         (self.stage, self.deleted, self.deadline) = (Stage::Restoring, false, None);
-        self.progress = Progress { mark: part.mark, parts: 0 };
+        self.restores = Some(Box::new(Restores { mark: part.mark, parts: 0, earlier_marks }));
     }
 
     fn load(&mut self, part: &Restore, pager: &mut Pager) -> Result<(), Damage> {
@@ -182,7 +200,7 @@ impl Contents {
             let deadline = expires_at_ms.map(|at_ms| Deadline::new(at_ms, ttl_ms));
             self.keys.put(key, Entry { value, version: self.version, deadline }, pager)?;
         }
-        self.progress.parts += 1;
+        self.restores.as_mut().expect("the restore has begun").parts += 1;
         if part.is_last {
             self.stage = Stage::Open;
             let Summary { expires_at_ms, provisional_ttl_ms, .. } = part.source;

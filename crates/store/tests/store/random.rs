@@ -251,7 +251,7 @@ fn check_nothing_is_left(replica: &mut Replica, now_ms: u64) {
     assert_eq!(replica.state.page_ids(), []);
     let successor = State::new(Version(0), replica.state.retention().clone());
     assert_eq!(replica.state.memory(), successor.memory());
-    assert!(successor.memory() <= size_of::<State>() + 96);
+    assert!(successor.memory() <= size_of::<State>() + 8 * 24, "a retention has 8 ranges at most");
 }
 
 proptest! {

@@ -167,3 +167,16 @@ fn a_provisional_deadline_is_backed_up_and_runs_from_the_restore() {
         assert_eq!(copy.value("a"), None);
     }
 }
+
+#[test]
+fn a_restore_that_has_finished_is_known_again_after_another() {
+    let mut replica = Replica::new();
+    replica.write(&part(1, 0, true, Replaces::Anything)).unwrap();
+    replica.write(&part(2, 0, false, Replaces::Anything)).unwrap();
+    replica.write(&part(3, 0, true, Replaces::Anything)).unwrap();
+    replica.reopen();
+    assert_eq!(replica.write(&part(1, 0, true, Replaces::Anything)), obstacle(Obstacle::Done));
+    replica
+        .write(&part(2, 0, true, Replaces::Anything))
+        .expect("it was overtaken, and never finished");
+}

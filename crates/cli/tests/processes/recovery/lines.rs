@@ -82,6 +82,11 @@ async fn one_partition_is_rolled_back_and_the_others_are_left_alone() {
     assert_eq!(cluster.run(&restore)["loaded"], 1);
     assert_eq!([text(&ada, "gold").await.unwrap(), text(&bob, "gold").await.unwrap()], ["1", "2"]);
     assert_eq!(text(&ada, "stolen").await, None);
+
+    // The whole restore is run again, as after an interruption.
+    while ada.put("gold", "3").await.is_err_and(|it| it.reason() == Reason::RequestIdExpired) {}
+    assert_eq!(cluster.run(&format!("restore {backup} --overwrite"))["done_before"], 2);
+    assert_eq!(text(&ada, "gold").await.unwrap(), "3");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
