@@ -63,6 +63,8 @@ pub(crate) struct Nemesis {
     pub(super) sprung: Vec<(Fault, u64)>,
     pub(super) backup: Option<Backup>,
     pub(super) suspect: Option<Suspect>,
+    /// A leader whose follower is about to go back, and the fault that keeps their neighbours away.
+    plot: Option<(NodeId, u32)>,
 }
 
 impl Nemesis {
@@ -81,11 +83,12 @@ impl Nemesis {
             sprung: Vec::new(),
             backup: None,
             suspect: None,
+            plot: None,
         }
     }
 
     pub(super) fn stop(&mut self) {
-        self.is_active = false;
+        (self.is_active, self.plot) = (false, None);
         self.ambushes.clear();
     }
 }
@@ -102,6 +105,9 @@ impl Cluster {
             return;
         }
         self.agenda.after(self.dice.within(0..=2 * self.nemesis.gap), Event::NextFault);
+        if let Some((leader, cut)) = self.nemesis.plot.take() {
+            return self.finish_plot(leader, cut);
+        }
         let (node, milliseconds) = (self.draw_victim(), self.draw_length());
         if self.plan.has_worn_disks {
             self.wear_disks(node, milliseconds);
@@ -196,6 +202,7 @@ impl Cluster {
                 let steps = self.dice.scale(1..=30) as u32;
                 return self.machines[node.index()].drive.crash_after(steps);
             }
+            (Kind::OldDisk, _) if self.dice.percent(40) => return self.begin_plot(),
             (Kind::OldDisk, None) => return self.back_up(node),
             (Kind::OldDisk, Some(node)) => node,
             _ => node,
@@ -224,6 +231,31 @@ impl Cluster {
             }
         }
         self.nemesis.lost = self.nemesis.lost | node;
+    }
+
+    /// Backs a follower up, and leaves it alone in its group with its leader.
+    fn begin_plot(&mut self) {
+        let partition = self.dice.index(self.addresses.len());
+        let Some(leader) = self.leader(partition) else { return };
+        let others = (self.members(partition) & self.zone(self.zone_of(leader))) - leader;
+        let Some(follower) = self.dice.pick_from(others.iter()) else { return };
+        let losses = self.losses(self.zone_of(leader)) | follower;
+        if losses.len() <= self.plan.tolerance().f_d.into() {
+            self.back_up(follower);
+            self.isolate(others - follower);
+            self.nemesis.plot = Some((leader, self.faults.begun));
+        }
+    }
+
+    /// The follower forgets what only those two have, and the leader cannot say so.
+    fn finish_plot(&mut self, leader: NodeId, cut: u32) {
+        let follower = self.backed_up().expect("the plot began with a backup");
+        self.end_fault(cut);
+        let harm = self.dice.pick(&[Harm::PowerCut, Harm::Pause]);
+        self.inflict_for(harm.on(leader), 4000);
+        if self.restore(Restore::BlockRollback) {
+            self.nemesis.lost = self.nemesis.lost | follower;
+        }
     }
 
     /// Often a leader or a member, since most other nodes hold nothing.

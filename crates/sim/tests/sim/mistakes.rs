@@ -53,6 +53,14 @@ fn collecting_at_the_first_accept() {
 }
 
 #[test]
+fn voting_before_the_group_has_reported() {
+    let is_loss = |it: &_| {
+        matches!(it, Violation::TwoValues(_) | Violation::WrongAnswer(_) | Violation::NotDurable(_))
+    };
+    is_caught(Mistake::VotingUnreported, is_loss);
+}
+
+#[test]
 fn proposing_after_a_handoff() {
     is_caught(Mistake::ProposingAfterHandoff, |it| matches!(it, Violation::TwoValues(_)));
 }

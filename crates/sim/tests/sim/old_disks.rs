@@ -1,6 +1,7 @@
 //! A volume that is put back looks like an honest restart, so every start is treated as if it were one.
 
 use edgeward_node::{Failure, Operation, Phase};
+use edgeward_paxos::Mistake;
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
@@ -42,7 +43,7 @@ fn read_and_write(cluster: &mut Cluster, via: NodeId, it: usize) -> Result<bool,
     let read = cluster.ask(
         via,
         it,
-        Operation::Read(Read::Scan { start: "k".into(), end: None, limit: 0 }),
+        Operation::Read(Read::Scan { start: "k00".into(), end: None, limit: 0 }),
     )?;
     Ok(read.is_ok() | cluster.try_put(via, it)?.is_ok())
 }
@@ -87,7 +88,14 @@ fn a_second_restart_does_not_hide_an_old_volume() -> Result<(), Violation> {
 /// No watermark shows the last second, so the disk is not set aside. It serves, and must not be believed.
 #[test]
 fn a_volume_that_lost_its_last_write_in_a_power_cut_does_not_outvote_it() -> Result<(), Violation> {
-    let mut cluster = three()?;
+    assert!(lose_the_last_write(Some(Mistake::IgnoringDebts)).is_err());
+    lose_the_last_write(None)
+}
+
+fn lose_the_last_write(mistake: Option<Mistake>) -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.mistake = mistake;
+    let mut cluster = led_by_a(plan)?;
     cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(C));
     cluster.back_up(B);
     assert!(cluster.try_put(A, 0)?.is_ok());
@@ -101,7 +109,7 @@ fn a_volume_that_lost_its_last_write_in_a_power_cut_does_not_outvote_it() -> Res
     cluster.inflict(Harm::Pause.on(A));
     cluster.wait(5000)?;
     assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
-    assert!(!read_and_write(&mut cluster, C, 0)?);
+    read_and_write(&mut cluster, C, 0)?;
     cluster.heal();
     cluster.finish()
 }
