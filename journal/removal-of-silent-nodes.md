@@ -16,6 +16,8 @@ Two simpler rules were weighed and not built.
   A fence also outlives the zone's return, so it does not show that the zone holds nothing now.
 - *Judge only the directory's entries.* Past members drop their records before the move is published, so a partition that entered the zone just before the cut would be missed.
 
+Our first version took a match that had finished, but not yet retired, for one that could not be found. So no dead zone could be removed while a game ran matches. The audit found that.
+
 **Test.** `membership::nodes_of_a_cut_off_zone_are_not_removed_since_a_partition_may_have_moved_there`, which also removes the same nodes once they are dead and empty.
 
 **Cost.** While a zone that holds `local` partitions is dark, no node anywhere can be removed and no disk pruned. With that many nodes silent, the survey takes one read

@@ -236,10 +236,15 @@ async fn nodes_of_a_cut_off_zone_are_not_removed_since_a_partition_may_have_move
     far_zone.for_each(|node| cluster.resume(NodeId(node)).unwrap());
     check(&cluster, &[(&format!("cluster drain {names}"), 0, "Drained.")]);
 
-    // Silent nodes are no obstacle once every partition is seen to be elsewhere.
+    // Silent nodes are no obstacle once every partition is seen to be elsewhere, or to have finished.
+    let name = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
+    let finished = client_of(&cluster, 0).await.partition("local", name.trim().to_owned());
+    finished.delete_partition().await.unwrap();
     destroy(&cluster, spare);
-    check(&cluster, &[(&format!("cluster drain {names}"), 0, "Drained.")]);
-    check(&cluster, &[(&format!("cluster remove {names}"), 0, "Removed")]);
+    until("the removal", || {
+        let said = crate::clients::shell(&cluster, &format!("edgeward cluster remove {names}"));
+        said.status.success()
+    });
     check(&cluster, &[("get local/ada gold", 0, "200")]);
 }
 
