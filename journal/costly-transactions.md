@@ -19,10 +19,11 @@ every value that the transaction named into memory at once, for up to 64 slots. 
 - While 16 MiB of pages have arrived and are not used, the node reads one page at a time.
 - A player pays in advance for steps, range deletes, gets and ordered comparisons. To charge by the reply would miss a transaction that is
   refused after its loads, or whose sender hangs up.
+- It pays for an issued name's lifetime too, so that at the default rate it keeps 30,000 names in a registry through one node, and not all that fit.
 
 ## The tests
 
-`loads` in `crates/store/tests/store`, `reads_go_one_at_a_time_while_much_has_arrived_and_is_not_used`, and `a_player_pays_for_what_its_transactions_may_make_replicas_read`.
+`loads` in `crates/store/tests/store`, `reads_go_one_at_a_time_while_much_has_arrived_and_is_not_used`, and the two `a_player_pays_for` tests of transactions and issued names in `crates/server/tests/frontend`.
 
 ## The cost
 

@@ -163,6 +163,20 @@ async fn a_player_pays_for_what_its_transactions_may_make_replicas_read() {
 }
 
 #[tokio::test]
+async fn a_player_pays_for_how_long_an_issued_name_stays_in_the_registry() {
+    let server = Server::start().await;
+    let rule = json!({ "access": "write", "keyspaces": ["*"], "partition_prefixes": ["m"], "key_prefixes": [""] });
+    let token = sign(&KEY, "eve", &json!({ "rules": [rule], "rate": 1 }));
+    let body =
+        json!({ "keyspace": "local", "prefix": "m", "zone": "z0", "lifetime_ms": 86_400_000 });
+    let issue = async || {
+        error_of(server.send("POST", "/v1/issue-partition", &token, body.to_string()).await).await
+    };
+    assert_eq!(issue().await, None);
+    assert!(issue().await.is_some_and(|error| error.retry_after_ms > 60_000));
+}
+
+#[tokio::test]
 async fn a_connection_is_closed_once_all_its_server_tokens_have_ended() {
     let server = Server::start().await;
     let [stolen, good] = [(); 2].map(|()| token(Access::Read, &[]));
