@@ -56,6 +56,13 @@ impl Cluster {
         assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
     }
 
+    /// Damages the saved row of one replica, which holds its promise.
+    pub fn rot_row(&mut self, node: NodeId, partition: usize) {
+        say!(self, "FAULT rotten row on {node}");
+        self.checks.disks.damaged(self.machines[node.index()].member);
+        self.machines[node.index()].drive.corrupt_row(&self.addresses[partition].id().to_bytes());
+    }
+
     /// Tells a running node that its engine has damage which no snapshot repairs.
     pub fn condemn(&mut self, node: NodeId) {
         say!(self, "FAULT failing disk on {node}");

@@ -165,3 +165,18 @@ fn seeds_with_worn_disks_keep_every_promise() {
         assert_eq!(run(plan, None).violation, None, "seed {seed}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "one bad row cost the whole disk")]
+    fn a_row_that_is_found_damaged_at_a_start_costs_only_its_replica() {
+        let mut cluster = saved().unwrap();
+        cluster.rot_row(NODES[0], 0);
+        cluster.wipe(NODES[1]);
+        cluster.inflict_for(Harm::Kill.on(NODES[0]), 100);
+        cluster.wait(10_000).unwrap();
+        assert!(is_founding(&cluster, NODES[0]), "one bad row cost the whole disk");
+    }
+}

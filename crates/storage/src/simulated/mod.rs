@@ -214,6 +214,16 @@ impl Drive {
         })
     }
 
+    /// Changes a byte of one row, which must exist.
+    pub fn corrupt_row(&self, key: &[u8]) {
+        let State { contents, random, .. } = &mut *self.state();
+        let row = contents.engine.entries.get_mut(&[&[Table::Rows as u8], key].concat());
+        let row = row.expect("the row has been saved");
+        let mut bytes = row.to_vec();
+        flip(&mut bytes, random);
+        *row = bytes.into();
+    }
+
     /// Kills the process, and makes the engine silently lose one entry that is not a page.
     pub fn mutilate_engine(&self) {
         self.kill();
