@@ -244,3 +244,38 @@ fn a_moved_disk_does_not_wait_for_a_match_that_the_others_have_forgotten() -> Re
     assert!(cluster.replica(B, it).is_some());
     cluster.finish()
 }
+
+/// The leader is in another zone, so only the neighbour that votes next can tell it of the restart.
+#[test]
+fn a_vote_that_its_voter_has_forgotten_does_not_complete_a_quorum() -> Result<(), Violation> {
+    let commits = |mistake| {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+        plan.mistake = mistake;
+        let mut cluster = led_by_a(plan)?;
+        let leader = cluster.replica(A, 0).and_then(|it| it.leader()).expect("it was moved there");
+        let group = leader.configuration().groups().nth(1).expect("there are three");
+        let [old, late, dead] = [0, 1, 2].map(|at| group[at].node);
+        let (home, away) = (cluster.zone(ZoneId(0)), cluster.zone(cluster.zone_of(old)));
+        let commit = |it: &Cluster| it.replica(A, 0).map(|it| it.acceptor().log().commit());
+        let (before, put) = (commit(&cluster), cluster.draw_put(0));
+
+        cluster.inflict(Harm::Kill.on((cluster.all() - home - away) | dead));
+        cluster.inflict_for(Harm::Cut(home, Way::Both).on(late), 400);
+        cluster.back_up(old);
+        cluster.start_asking(A, 0, put);
+        cluster.wait(70)?;
+        cluster.inflict(Harm::Cut(home, Way::Both).on(old));
+        cluster.put_back(Restore::BlockRollback);
+        cluster.wait(300)?;
+        cluster.inflict(Harm::Kill.on(old));
+        cluster.wait(600)?;
+        let holds = |node| cluster.replica(node, 0).map(|it| it.acceptor().log().last());
+        assert_eq!(holds(late), holds(A), "the neighbour has voted");
+        let has_committed = commit(&cluster) > before;
+        cluster.heal();
+        cluster.finish().map(|()| has_committed)
+    };
+    assert!(!commits(None)?);
+    assert_ne!(commits(Some(Mistake::CountingEarlierRuns)), Ok(false));
+    Ok(())
+}
