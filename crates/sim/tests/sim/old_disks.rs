@@ -229,19 +229,25 @@ fn a_group_of_five_restarts_one_by_one_while_a_member_is_dead() -> Result<(), Vi
 #[test]
 fn a_moved_disk_does_not_wait_for_a_match_that_the_others_have_forgotten() -> Result<(), Violation>
 {
-    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL]);
     (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 8000);
     let mut cluster = Cluster::start(plan)?;
     let it = cluster.issue(Tolerance::LOCAL, A, 5000)?;
     cluster.wait(1000)?;
-    cluster.inflict(Harm::Kill.on(B));
+    let [moved, wiped] = Vec::from_iter((cluster.members(it) - A).iter())[..] else {
+        panic!("it has two followers")
+    };
+    cluster.inflict(Harm::Kill.on(moved));
     cluster.wait(45_000)?;
-    assert!(cluster.replica(A, it).is_none() && cluster.replica(C, it).is_none());
-    cluster.back_up(B);
+    assert!(cluster.replica(A, it).is_none());
+    // By its old record, the match now has no majority without it.
+    cluster.wipe(wiped);
+    cluster.wait(10_000)?;
+    cluster.back_up(moved);
     cluster.put_back(Restore::CopiedFolder);
     cluster.heal();
     cluster.wait(1000)?;
-    assert!(cluster.replica(B, it).is_some());
+    assert!(cluster.replica(moved, it).is_some());
     cluster.finish()
 }
 
