@@ -238,7 +238,8 @@ async fn nodes_of_a_cut_off_zone_are_not_removed_since_a_partition_may_have_move
 
     // Silent nodes are no obstacle once every partition is seen to be elsewhere, or to have finished.
     let name = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
-    let finished = client_of(&cluster, 0).await.partition("local", name.trim().to_owned());
+    let name = name.trim().strip_prefix("local/").unwrap().to_owned();
+    let finished = client_of(&cluster, 0).await.partition("local", name);
     finished.delete_partition().await.unwrap();
     destroy(&cluster, spare);
     until("the removal", || {
