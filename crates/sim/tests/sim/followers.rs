@@ -63,3 +63,27 @@ fn a_follower_that_takes_over_has_every_write() -> Result<(), Violation> {
     assert_eq!(put_off(&cluster, follower), 0);
     cluster.finish()
 }
+
+mod known_issues {
+    use edgeward_sim::Harm;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an acknowledged write on the last disk cannot be salvaged")]
+    fn a_last_replicas_copy_has_every_write_that_it_holds() {
+        let (mut cluster, _) = behind().unwrap();
+        let leader = cluster.leader(0).unwrap();
+        let version = version_of_copy(&mut cluster, leader).unwrap() + 1;
+        cluster.put(0).unwrap();
+        let end = |node| cluster.replica(node, 0).unwrap().acceptor().log().matched();
+        let mut nodes = (0..3).map(NodeId);
+        let last = nodes.find(|node| *node != leader && end(*node) == end(leader)).unwrap();
+        (0..3)
+            .map(NodeId)
+            .filter(|it| *it != last)
+            .for_each(|it| cluster.inflict(Harm::Kill.on(it)));
+        let salvaged = version_of_copy(&mut cluster, last).unwrap();
+        assert_eq!(salvaged, version, "an acknowledged write on the last disk cannot be salvaged");
+    }
+}
