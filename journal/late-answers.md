@@ -15,12 +15,13 @@ unless the node recovers first. [Flow control](../docs/flow-control.md#starved-n
    That probe also stamped each call with the time of its sending. We did not keep that, since it would charge the time on [a slow link](slow-links.md) to the call as well.
 2. With a node starved from a turn 100 ms late, and well after 150 ms, a real dip still left 66 calls unanswered, and longer, milder dips in the simulator left up to 1,085. A node seems well whenever its clients hold back. And when it went silent,
    its oldest calls moved to an idle peer on the same crowded core. They now stay.
-3. A node that then said that it was well got all of its oldest calls at once, and was starved again: 174 unanswered in a real dip. It now takes an old backlog 256 calls at a time, and is well only once no turn has been 15 ms late.
+3. A node that then said that it was well got all of its oldest calls at once, and was starved again: 174 unanswered in a real dip. It now takes an old backlog 128 calls at a time, and is well only once no turn has been 15 ms late.
 4. With 8 ms in place of those 15, the simulator's dip failed 10,686 requests, since a node that was only busy with the backlog still counted as starved.
+5. At first we cut such a stream's whole window to 256. The dips passed, but that would also have starved a stream whose calls wait for another zone, just when its node is busy with repairs. Now only each grant is limited.
 
 **Tests.** `overload::a_long_dip_leaves_no_request_unanswered`, its counterpart with the mistake `SendingLate`, and `nor_does_a_milder_dip_that_lasts_longer`; the cases `starved: …` in `sdk/cases.json`; and
 `a_starved_node_asks_for_time_and_allows_for_the_wait_in_its_socket`.
 
-**Cost.** `ReplyBatch` has a new field. More calls fail retryably in a dip: about 6,700 against 4,800 in the simulator's. While a node is starved, a call that has waited for credit until it has under 2 s left is not sent.
+**Cost.** `ReplyBatch` has a new field. More calls fail retryably in a dip: about 7,000 against 4,800 in the simulator's. Real dips on a crowded machine failed 29,000 to 56,000, where a quiet one had failed 19,000 to 25,000 before. While a node is starved, a call that has waited for credit until it has under 2 s left is not sent.
 
 **What no fix can do.** A process that is not scheduled cannot answer. A call that reaches a node just before the node stops running for longer than the call has left still ends by its SDK's own deadline, with the fate `unknown`.

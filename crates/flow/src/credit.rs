@@ -14,8 +14,8 @@ const EPOCH_US: u64 = 1_000_000;
 /// How long a client holds a call back while its load is in excess. A spike of three times the
 /// node's capacity therefore leaves 0.6 s of work behind.
 const MAX_WAIT_MS: u32 = 200;
-/// A starved node answers this much within the half second that the oldest held calls have left.
-const CAUTIOUS_WINDOW: u32 = 256;
+/// A starved node reads this much within the half second that the oldest held calls have left.
+const CAUTIOUS_STEP: u32 = 128;
 /// The mean cost is taken over about this many calls.
 const MEAN_OF_CALLS: f32 = 32.0;
 
@@ -95,10 +95,11 @@ impl Credit {
     }
 
     /// This stream's window, given the node's. A node that may be starved takes old calls a few at a
-    /// time. All at once they would starve it again, and get no answer by their deadlines.
+    /// time. All at once they would starve it again, and get no answer by their deadlines. Those
+    /// that it has read are not limited, since they may only be waiting for another zone.
     pub fn window(&self, window: u32, lateness: impl FnOnce() -> Lateness) -> u32 {
         let is_cautious = self.excess.has_old_backlog() && lateness().may_be_starved();
-        if is_cautious { window.min(CAUTIOUS_WINDOW) } else { window }
+        if is_cautious { window.min(self.held[0] + self.held[1] + CAUTIOUS_STEP) } else { window }
     }
 
     /// Whether the client is running out of calls and could be given more, which is worth a batch
@@ -170,6 +171,22 @@ mod tests {
         assert!(credit.is_grant_due(100));
         assert_eq!(credit.grant(100, 0).call_limit, 160);
         assert!(!credit.is_grant_due(100));
+    }
+
+    #[test]
+    fn a_starved_node_takes_an_old_backlog_in_steps_up_to_its_window() {
+        let (mut credit, mut lateness) = (Credit::new(0), Lateness::default());
+        for period in 1..=12 {
+            credit.on_batch(1, period * 1000, period * 250_000);
+            credit.grant(500, period * 250_000);
+        }
+        assert_eq!(credit.window(500, || lateness), 500);
+        lateness.on_turn(0, 3_000_000);
+        let windows = [0, 200, 200].map(|calls| {
+            send(&mut credit, calls, 0, 3_000_000);
+            credit.window(500, || lateness)
+        });
+        assert_eq!(windows, [128, 328, 500]);
     }
 
     #[test]
