@@ -172,6 +172,8 @@ Writes that applied twice, and answers that were false.
 - [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.
 - [A retry after the match](retry-after-the-match.md): a write that had applied was told `finished`.
 - [Exit codes that lied](exit-codes.md): "changed nothing" after 93,208 keys.
+- [Refused for another call's batch](refused-for-another-batch.md): a call that was never sent was told `malformed`.
+- [A range that was a getter](options-with-getters.md): a spread lost the prefix, and every key went.
 - [The fate of a pin](fates-of-pins.md): told `retry`, and then applied.
 - [An erased pin](erased-pin.md): a dead leader's note, committed a minute later.
 - [A deposed leader's answers](deposed-leaders-answers.md): a move that was done, a pin that was lifted, and a watch that began too early.

@@ -9,6 +9,10 @@ had written 93,208. A failed condition exited with 0 if its output was closed.
 is empty, and otherwise with 4. No command has to remember that, except to mark its calls to the cluster service as changes. A closed output is no longer an error, so each command
 comes to its own code, and a closed standard error no longer panics. `init`, `certs` and `disk prune` have no client, and mark the errors that come after their first change.
 
-**Test.** `an_exit_code_says_whether_anything_was_changed`, in `crates/cli/tests/processes/answers.rs`.
+A review found more. `init`, `cluster invite`, `disk inspect` and `disk prune` panicked on a full or closed output, and `disk adopt` exited with 1 after it had marked the disk.
+Those now follow the same rule. `edgeward node` is a service, and keeps [its own codes](../docs/running.md).
+
+**Tests.** `an_exit_code_says_whether_anything_was_changed` and `the_commands_that_change_files_exit_with_4_once_they_have_begun`, in `crates/cli/tests/processes/answers.rs`,
+and `an_invitation_that_fails_exits_with_4_only_if_it_has_added_the_node`.
 
 **Cost.** Scripts see 4 for work that is partly done, where they saw 1.

@@ -7,6 +7,6 @@
 **Fix.** Creations, moves and pins count them too. An attempt is a forward, a note that is proposed, a place in a handoff, or a creation's put to the directory. A handoff that is called off before
 it is declared takes its attempt back, so the loser of two racing moves is still refused outright. Otherwise the failure keeps its reason, and has the fate `unknown`.
 
-**Tests.** `a_pin_or_an_unpin_whose_leader_hears_no_vote_has_an_unknown_fate` and `a_pin_or_a_move_whose_reply_is_lost_has_an_unknown_fate`, in `crates/sim/tests/sim/pins.rs`.
+**Tests.** `a_pin_or_an_unpin_whose_leader_hears_no_vote_has_an_unknown_fate`, `a_creation_whose_reply_is_lost_has_an_unknown_fate` and `a_pin_or_a_move_whose_reply_is_lost_has_an_unknown_fate`, in `crates/sim/tests/sim/pins.rs`.
 
 **Cost.** More placements end as `unknown`. The wire format changes.

@@ -11,7 +11,10 @@ mend that, but then a server's retry of another server's write would pay twice. 
 the result, and the ID that it would have had with the other kind of token. A result under that other ID counts if it has the same subject.
 A birth passes its sender on to the registry, which therefore refuses a second name, and the frontend then asks under the first.
 
-**Test.** `a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then`, in `crates/cli/tests/processes/answers.rs`.
+A player whose `sub` is a server's now shares that server's results, since nothing tells it from a server whose token has changed. Going by the signing key would pay twice
+when key and kind change together. A `sub` always had to be unique, but a review found that the guide's login service used the player's bare name. It now adds `player/`.
+
+**Tests.** `a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then` and `attempts_that_race_under_different_tokens_take_effect_once`, in `crates/cli/tests/processes/answers.rs`.
 
 **Cost.** 24 bytes in each log entry, 1 to 9 in each stored result and 16 in each one in memory, and a second lookup for each write. The disk and wire formats change.
 Two players with `write` access can no longer retry each other's writes.

@@ -41,7 +41,7 @@ func sign(key any, player string) (string, error) {
 		}
 	}
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-		"sub": player,
+		"sub": "player/" + player,
 		"exp": time.Now().Add(15 * time.Minute).Unix(),
 		"edgeward": map[string]any{
 			"rules": []any{rule("read", ""), rule("edit", "settings/")},

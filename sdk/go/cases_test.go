@@ -18,6 +18,7 @@ import (
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -164,7 +165,7 @@ func (w *world) do(ctx context.Context, s step) error {
 		}
 	case "close":
 		for _, id := range s.Nodes {
-			close(w.nodes[id].stream.broken)
+			w.nodes[id].stream.broken <- s.Error
 			w.nodes[id].stream = nil
 		}
 	case "outcome":
@@ -301,13 +302,13 @@ type scriptedNode struct {
 type scriptedStream struct {
 	// Sending never blocks, since the virtual clock would stand still while others wait for the lock.
 	out       chan *pb.ReplyBatch
-	broken    chan struct{}
+	broken    chan *scriptedError
 	hasOpened bool
 	received  uint64
 }
 
 func (n *scriptedNode) Stream(rpc pb.Data_StreamServer) error {
-	s := &scriptedStream{out: make(chan *pb.ReplyBatch, 1<<14), broken: make(chan struct{})}
+	s := &scriptedStream{out: make(chan *pb.ReplyBatch, 1<<14), broken: make(chan *scriptedError, 1)}
 	n.world.mu.Lock()
 	n.stream = s
 	n.say(false)
@@ -326,8 +327,13 @@ func (n *scriptedNode) Stream(rpc pb.Data_StreamServer) error {
 		select {
 		case batch := <-s.out:
 			rpc.Send(batch)
-		case <-s.broken:
-			return nil
+		case why := <-s.broken:
+			if why == nil {
+				return nil
+			}
+			encoded, _ := proto.Marshal(&why.Error)
+			rpc.SetTrailer(metadata.Pairs("edgeward-error-bin", string(encoded)))
+			return errors.New("scripted")
 		case <-rpc.Context().Done():
 			return nil
 		}

@@ -188,10 +188,11 @@ func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why 
 		// The link was stopped. If that was for a new token, a refusal of the old one means nothing.
 		return
 	}
-	l.failed, d.trouble = true, why
 	if s != nil && (why.Reason == ErrMalformed || why.Reason == ErrRequestTooLarge) {
-		return // A batch that a node could not read says nothing about the calls that wait.
+		// A batch that a node could not read says nothing about the calls that wait.
+		why = newError(ErrUnreachable, ErrRetry, "%s", why.Message)
 	}
+	l.failed, d.trouble = true, why
 	if why.Fate == ErrRefused && d.routes.bestStanding() > slow {
 		// Such as an expired token, which no amount of waiting mends.
 		for c := range d.parked {

@@ -7,14 +7,14 @@ unreachable:6,too_many_connections:7,not_placed:8,bad_token:10,token_expired:11,
 no_such_partition:21,no_such_site:22,no_such_route:23,keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,
 unsafe_change:29,malformed:30,bad_name:31,empty_key:32,key_too_large:33,value_too_large:34,too_many_steps:35,transaction_too_large:36,
 request_too_large:37,partition_full:38,not_an_integer:39,overflow:40,results_full:41,bad_request_id:50,request_id_reused:51,
-request_id_from_future:52,request_id_expired:53,changes_gone:54,finished:55},l=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({
+request_id_from_future:52,request_id_expired:53,changes_gone:54,finished:55},p=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({
 reason:t,fate:e,message:s,requestId:n,birthZone:r,retryAfterMs:o,cause:a}){super(s,a===void 0?void 0:{cause:a}),this.reason=
 t,this.fate=e,this.requestId=n,this.birthZone=r,this.retryAfterMs=o}},g=(i,t)=>({reason:i,fate:"retry",message:t}),S=(i,t)=>({
 reason:i,fate:"refused",message:t}),q=i=>({...g("aborted","the call was aborted"),cause:i.reason});function z(i,t,e){if(!(i instanceof
-l))throw i;let{reason:s,fate:n,retryAfterMs:r,cause:o}=i,{message:a,requestId:h}=i;if(n!=="unknown"){if(!t||Ve(s))throw i;
+p))throw i;let{reason:s,fate:n,retryAfterMs:r,cause:o}=i,{message:a,requestId:h}=i;if(n!=="unknown"){if(!t||Ve(s))throw i;
 a+="; an earlier call with this request ID may have applied",h=t}let c={reason:s,message:a,requestId:h,birthZone:e,retryAfterMs:r,
-cause:o};throw new l({...c,fate:"unknown"})}function Ve(i){let t=O[i];return t>=O.unsafe_change&&t<=O.request_id_reused||
-i==="no_such_keyspace"}var j=(i,t)=>i instanceof l&&i.reason===t;var N=class{key;value;version;expiresAt;constructor(t,e,s,n){this.key=t,this.value=e,this.version=s,this.expiresAt=n}get text(){
+cause:o};throw new p({...c,fate:"unknown"})}function Ve(i){let t=O[i];return t>=O.unsafe_change&&t<=O.request_id_reused||
+i==="no_such_keyspace"}var j=(i,t)=>i instanceof p&&i.reason===t;var N=class{key;value;version;expiresAt;constructor(t,e,s,n){this.key=t,this.value=e,this.version=s,this.expiresAt=n}get text(){
 return M(this.value)}get integer(){let{text:t}=this;if(!/^[-+]?\d+$/.test(t))throw new SyntaxError(`${this.key} does not\
  hold an integer`);return BigInt(t)}},Y=["unknown","retry","link","admission","turn","lookup","creation","redirect","for\
 ward","handoff","election","sync","replication","reply"];var G=class{#t;#e=new Map;#s;#n={};constructor(t){this.#t=t}onSent(t,e){this.#e.set(e,t)}onReply(t,e,s,n){let r=this.#e.
@@ -37,7 +37,7 @@ timeoutMs:h,request:n,isTraced:this.#e!==void 0}}onReply(t,e,{tag:s,stages:n}){r
 "sent"&&s===this.#o}onError(t){t.fate!=="unknown"&&this.#i--,this.#r=t}succeed(t){this.#a(),this.#t.resolve(t)}fail(t){this.
 abandon(this.#r??t)}abandon(t){if(this.#i>0&&(this.kind==="write"||this.kind==="placement")){let e=t.fate==="unknown"?"":
 "; an attempt may yet apply",{requestId:s}=this.#t;t={...t,fate:"unknown",message:t.message+e,requestId:s}}else t.fate===
-"unknown"&&t.reason!=="request_id_expired"&&(t={...t,fate:"retry"});this.#a(),this.#t.reject(new l(t))}get#o(){return this.
+"unknown"&&t.reason!=="request_id_expired"&&(t={...t,fate:"retry"});this.#a(),this.#t.reject(new p(t))}get#o(){return this.
 serial*xt+this.#n%xt}#a(){this.place="ended";let t=this.#e?.trace;t&&queueMicrotask(()=>this.#t.onTrace?.(t))}};var _t=i=>({test:"exists",key:i,exists:!0}),Et=i=>({test:"exists",key:i,exists:!1});function Jt(i,t,e){return{test:"vers\
 ion",key:i,is:t,operand:e}}function X(i,t,e){return{kind:"put",key:i,value:t,ttlMs:e?.ttlMs}}var bt=i=>({kind:"remove",key:i}),Qt=(i,t)=>({kind:"ad\
 d",key:i,delta:t});var K=0,ss=1,V=2,is=5,ns=10,te=4096,rs=1<<18,v=class{#t=new Uint8Array(te);#e=0;get length(){return this.#e}uint(t,e){if(e===
@@ -80,26 +80,26 @@ pted"));if(a?.applied===!1&&a.failedCondition===1)throw new E("blocked");if(awai
 Q("interrupted")),!a)throw new E("destination_finished")}};async function se(i,t,e,s){let n=await i.get(t,s).catch(Q("no\
 t_begun"));if(!n)throw new E("missing");await(await At(i,n,e,s)).finish(s)}async function At(i,t,e,s){let[n,r,o]=[i.newRequestId(),
 M(s.as??t.key),et(s)],a=Uint8Array.from(t.value),h=vt({...i,key:t.key,version:t.version});if(!(await e.transact([X($+n,h)],
-{...o,when:[Et(r)]}).catch(Q("not_begun"))).applied)throw new E("occupied");let d=vt({...e,key:r,value:a}),p=[_t(t.key),
-Jt(t.key,"==",t.version)],u=new E("missing");try{if((await i.transact([bt(t.key),X(tt+n,d)],{...o,when:p})).applied)return new Z(
-n,i,e,r,a)}catch(f){if(!(f instanceof l))throw f;if(f.fate==="unknown")throw new E("interrupted",f);u=new E("not_begun",
-f)}throw await e.delete($+n,o).catch(()=>{}),u}async function ie(i,t){let e=[];for await(let{id:s,record:n}of re(i,tt,t))
+{...o,when:[Et(r)]}).catch(Q("not_begun"))).applied)throw new E("occupied");let d=vt({...e,key:r,value:a}),l=[_t(t.key),
+Jt(t.key,"==",t.version)],f=new E("missing");try{if((await i.transact([bt(t.key),X(tt+n,d)],{...o,when:l})).applied)return new Z(
+n,i,e,r,a)}catch(u){if(!(u instanceof p))throw u;if(u.fate==="unknown")throw new E("interrupted",u);f=new E("not_begun",
+u)}throw await e.delete($+n,o).catch(()=>{}),f}async function ie(i,t){let e=[];for await(let{id:s,record:n}of re(i,tt,t))
 e.push(new Z(s,i,i.sibling(n),n.key,n.value));return e}async function ne(i,t){let e=et(t),s=0;for await(let{id:n,record:r}of re(
 i,$,e)){let o=i.sibling(r);(await J(o.get(r.key,e)))?.version!==r.version&&(await J(o.get(tt+n,e))||(await i.delete($+n,
 e),s++))}return s}async function*re(i,t,e){for await(let{key:s,value:n}of i.scan({...et(e),prefix:t})){let r;try{r=ee(n)}catch{
-throw new l(S("malformed",`${s} in ${i} is not a transfer's record`))}yield{id:s.slice(t.length),record:r}}}var et=({signal:i,
+throw new p(S("malformed",`${s} in ${i} is not a transfer's record`))}yield{id:s.slice(t.length),record:r}}}var et=({signal:i,
 timeoutMs:t,onTrace:e})=>({signal:i,timeoutMs:t,onTrace:e});function J(i){return i.catch(t=>j(t,"finished")?void 0:Promise.
-reject(t))}function Q(i){return t=>{throw t instanceof l?new E(i,t):t}}var hs=8e3,cs=200,ds=1e3,us=3;async function*Tt(i,t){let{prefix:e,signal:s}=t,{after:n}=t,r=()=>i.step(e,n,{signal:s,timeoutMs:hs});
+reject(t))}function Q(i){return t=>{throw t instanceof p?new E(i,t):t}}var hs=8e3,cs=200,ds=1e3,us=3;async function*Tt(i,t){let{prefix:e,signal:s}=t,{after:n}=t,r=()=>i.step(e,n,{signal:s,timeoutMs:hs});
 for(;;){let{through:o,changes:a}=await he(i,s,r);(n===void 0||o>n)&&(n=o),yield{through:n,changes:a}}}async function Rt(i,t,e=s=>s()){
 let{prefix:s,signal:n}=t,r=new Map,o=c=>e(()=>i.step(s,c,{signal:n})),a,h;do{await o();let c=await e(()=>i.page({prefix:s,
-start:h},ds,n));for(let d of c.items)r.set(d.key,d);for(a??=c.version;a<c.version;){let{through:d,changes:p}=await o(a);
-ae(r,p),d>a&&(a=d)}h=c.next}while(h!==void 0);return{version:a,items:r}}async function*oe(i,t){let{signal:e}=t;for(let s=1;;s++)
+start:h},ds,n));for(let d of c.items)r.set(d.key,d);for(a??=c.version;a<c.version;){let{through:d,changes:l}=await o(a);
+ae(r,l),d>a&&(a=d)}h=c.next}while(h!==void 0);return{version:a,items:r}}async function*oe(i,t){let{signal:e}=t;for(let s=1;;s++)
 try{let n=await Rt(i,t,r=>he(i,e,r));s=0,yield n;for await(let{through:r,changes:o}of Tt(i,{...t,after:n.version}))o.length!==
 0&&(n={version:r,items:ae(new Map(n.items),o)},yield n)}catch(n){if(!j(n,"changes_gone")||s===us)throw n}}function ae(i,t){
 for(let e of t.flatMap(s=>s.edits))e.kind==="put"?i.set(e.key,e.item):e.kind==="deleted"?i.delete(e.key):i.clear();return i}
-async function he(i,t,e){for(;;){try{return await e()}catch(s){if(!(s instanceof l&&s.fate!=="refused")||s.reason==="abo\
+async function he(i,t,e){for(;;){try{return await e()}catch(s){if(!(s instanceof p&&s.fate!=="refused")||s.reason==="abo\
 rted")throw s}await i.pause(cs,t)}}var ls=(8<<20)-128,ps=65472,gs=/[\ud800-\udfff]/u,ms=["==","!=","<","<=",">",">="];function m(i,{keyspace:t,name:e},s){let n=U(
-r=>r.message(i,o=>{o.bytes(1,B(t)).bytes(2,e),s?.(o)}));if(n.length>ls)throw new l(S("request_too_large",`${n.length} by\
+r=>r.message(i,o=>{o.bytes(1,B(t)).bytes(2,e),s?.(o)}));if(n.length>ls)throw new p(S("request_too_large",`${n.length} by\
 tes are too many`));return n}var ce=(i,t)=>m(3,i,e=>e.bytes(3,t)),It=(i,t,e,s)=>m(6,i,n=>Ct(n,3,t).uint(6,Ot(e)).bool(7,
 s)),de=(i,t)=>m(20,i,e=>Ct(e,3,t)),ue=(i,t)=>m(8,i,e=>e.bytes(3,t)),fe=(i,t,e)=>m(9,i,s=>s.optionalBytes(3,t).uint64(4,e)),
 le=(i,t,e,s,n)=>m(4,i,r=>r.bytes(3,t).bytes(4,e).bytes(5,s).uint(6,st(n))),pe=(i,t,e)=>m(5,i,s=>s.bytes(3,t).bytes(4,e));
@@ -117,7 +117,7 @@ bytes(5,t.operand);case"integer":return i.sint64(6,t.operand)}}function Ae(i,t){
 add":return i.message(3,()=>i.bytes(1,t.key).sint64(2,t.delta));case"get":return i.message(4,()=>i.bytes(1,t.key));case"\
 max":return i.message(5,()=>i.bytes(1,t.key).sint64(2,t.value));case"removeRange":return i.message(6,()=>Ct(i,1,t).uint(
 4,ys(t.limit)))}}function B(i){if(typeof i!="string")throw new TypeError(`expected a string, and got ${typeof i}`);if(!gs.
-test(i))return i;throw new l(S("malformed",`${JSON.stringify(i)} is not valid Unicode`))}function Te(i){if(!(i<=ps))throw new l(
+test(i))return i;throw new p(S("malformed",`${JSON.stringify(i)} is not valid Unicode`))}function Te(i){if(!(i<=ps))throw new p(
 S("too_many_steps",`${i} steps are too many`))}function st(i){if(i!==void 0){if(typeof i!="number"||i<0)throw new RangeError(
 `${i} is not a time in milliseconds`);return Math.ceil(i)}}function ys(i){if(i===void 0||typeof i=="number"&&i>=1)return Ot(
 i);throw new RangeError(`${i} is not a limit: it must be at least 1`)}var Ot=i=>i===void 0?void 0:Math.min(i,4294967295);var Ss=1e3,it=class i{keyspace;name;#t;#e;constructor(t,e,s){this.keyspace=e,this.name=s,this.#t=t,this.#e=P(e,s)}toString(){
@@ -128,7 +128,7 @@ let e=It(this,t,t.limit,t.reverse);return this.#i("read",e,t)}async count(t={}){
 count}async put(t,e,s){return this.#r(s,n=>le(this,n,t,e,s?.ttlMs))}async delete(t,e){let s=await this.#r(e,n=>pe(this,n,
 t));return s.applied&&s.results[0]===!0}async add(t,e,s){return(await this.transact([Qt(t,e)],s)).results[0]}async transact(t,e){
 return this.#r(e,s=>ge(this,s,e?.when??[],t))}async outcome(t,e){let s=ue(this,t),{written:n,rejected:r}=await this.#i("\
-read",s,e);return r?{applied:!1,rejection:new l(r)}:n}async destroy(t){return this.#r(t,e=>we(this,e))}async expireIn(t,e){
+read",s,e);return r?{applied:!1,rejection:new p(r)}:n}async destroy(t){return this.#r(t,e=>we(this,e))}async expireIn(t,e){
 return this.#r(e,s=>ye(this,s,t??void 0))}watch(t){return xs(this.updates(t))}updates(t={}){return Tt(this.#n,D(t))}snapshot(t={}){
 return Rt(this.#n,D(t))}mirror(t={}){return oe(this.#n,D(t))}async create(t=this.#t.dispatcher.identity.site,e){return this.#i(
 "placement",Se(this,t),e)}async locate(t){return this.#i("read",xe(this),t)}async moveTo(t,e){return this.#i("placement",
@@ -137,15 +137,16 @@ t)}transfer(t,e,s={}){return se(this,t,e,D(s))}beginTransfer(t,e,s={}){return At
 this,t)}sweepTickets(t={}){return ne(this,t)}sibling({keyspace:t,name:e}){return new i(this.#t,t,e)}newRequestId(){return this.#t.
 newRequestId()}get#n(){return{page:(t,e,s)=>this.#i("read",It(this,t,e),{signal:s,isPatient:!0}),step:(t,e,s)=>this.#i("\
 watch",fe(this,t,e),s),pause:(t,e)=>this.#t.pause(t,e)}}#i(t,e,s){return this.#t.call(t,this.#e,e,s)}#r(t,e){let s=t?.requestId,
-n=s||this.#t.newRequestId(),r=this.#t.call("write",this.#e,e(n),t,n);return s?r.catch(o=>z(o,s)):r}};function D(i){let t=([
-e,s])=>[e,s instanceof Uint8Array?M(s):s];return Object.fromEntries(Object.entries(i).map(t))}async function*xs(i){for await(let{
+n=s||this.#t.newRequestId(),r=this.#t.call("write",this.#e,e(n),t,n);return s?r.catch(o=>z(o,s)):r}};function D(i){let t=u=>u instanceof
+Uint8Array?M(u):u,{prefix:e,start:s,end:n,as:r,reverse:o,limit:a,after:h,signal:c,timeoutMs:d,onTrace:l}=i;return{...{prefix:t(
+e),start:t(s),end:t(n),as:t(r)},reverse:o,limit:a,after:h,signal:c,timeoutMs:d,onTrace:l}}async function*xs(i){for await(let{
 changes:t}of i)yield*t}var nt=class{#t;constructor(t){this.#t=t}get site(){return this.#t.dispatcher.identity.site}get zone(){return this.topology.
 zones.find(t=>t.sites.includes(this.site)).name}get topology(){return this.#t.topology}get stats(){return{...this.#t.dispatcher.
 stats}}partition(t,e){return new it(this.#t,t,M(e))}async issue(t,e,s){let{lifetimeMs:n,prefix:r="",requestId:o}=s;if(o&&
-!s.birthZone){let C="with a requestId, give the birthZone of its first attempt";throw new l(S("malformed",C))}let a=s.birthZone||
-this.zone,h=o||this.newRequestId(),c={keyspace:t,name:M(r)},d=me(c,h,a,n,e),p=P(t,h),{name:u,...f}=await this.#t.call("w\
-rite",p,d,s,h).catch(C=>z(C,o,a));f.leader!==void 0&&this.#t.dispatcher.noteLeader(P(t,u),f.leader);let y=f.results;return{
-...f,results:y,partition:this.partition(t,u)}}newRequestId(){return this.#t.newRequestId()}setToken(t){this.#t.dispatcher.
+!s.birthZone){let C="with a requestId, give the birthZone of its first attempt";throw new p(S("malformed",C))}let a=s.birthZone||
+this.zone,h=o||this.newRequestId(),c={keyspace:t,name:M(r)},d=me(c,h,a,n,e),l=P(t,h),{name:f,...u}=await this.#t.call("w\
+rite",l,d,s,h).catch(C=>z(C,o,a));u.leader!==void 0&&this.#t.dispatcher.noteLeader(P(t,f),u.leader);let y=u.results;return{
+...u,results:y,partition:this.partition(t,f)}}newRequestId(){return this.#t.newRequestId()}setToken(t){this.#t.dispatcher.
 setIdentity({token:t,site:this.site},this.topology)}setSite(t){let{dispatcher:e}=this.#t;t!==this.site&&e.setIdentity({...e.
 identity,site:t},this.topology)}close(){this.#t.close()}[Symbol.dispose](){this.close()}};var Ie={now:()=>performance.now(),random:Math.random,setTimer(i,t){let e=setTimeout(t,i);return()=>clearTimeout(e)}},k=(i,t)=>t*
 (1+i.random())/2;function R(i,t,e){return new Promise(s=>{if(e?.aborted)return s();let n=()=>{r(),e?.removeEventListener(
@@ -221,8 +222,8 @@ be(this.#y(s.request.length),s),this.#h++,this.#r.add(e),e.kind==="watch"&&this.
 this.#M),this.#e.set(e,e.overdueAt(t+this.keepalive.uploadMs))}#y(t){return this.#s.length+t>Ds&&this.#S(),this.#s.length===
 0&&queueMicrotask(()=>this.#S()),this.#s}#S(){this.#s.length>0&&this.#t.send(ve(this.#s,this.#c).take())}};var I=2,zs=3,js=3e3,Ys=20,Gs=500,Ws=100,Ne=3,$t=i=>i.stream?.standing??w.Unreachable,Ut=i=>$t(i)<=w.Slow,ut=class{#t;#e;#s=new Map;#n=[];#i=I;#r=[];#o=0;#a;constructor(t,e){
 this.#t=t,this.#e=e}setTopology(t,e,s){let n=this.#s,r=h=>n.get(h.id)?.node.url===h.url,o=Xs(e,s,h=>r(h)?-1:this.#t.random());
-this.#s=new Map,this.#n=o.map(({nodes:h,roundTripMs:c},d)=>({links:h.map(u=>{let f=r(u)?n.get(u.id):{node:u,tier:d,since:t,
-failures:0};return f.tier=d,this.#s.set(u.id,f),f}),roundTripMs:c})),this.#h(Math.min(this.#i,o.length)),this.#o=t;let a=new Set(
+this.#s=new Map,this.#n=o.map(({nodes:h,roundTripMs:c},d)=>({links:h.map(f=>{let u=r(f)?n.get(f.id):{node:f,tier:d,since:t,
+failures:0};return u.tier=d,this.#s.set(f.id,u),u}),roundTripMs:c})),this.#h(Math.min(this.#i,o.length)),this.#o=t;let a=new Set(
 this.#r);return[...n.values()].flatMap(h=>a.has(h)?[]:this.#d(t,h))}closeAll(t){return this.#h(I),this.#o=t,this.#a=void 0,
 [...this.#s.values()].flatMap(e=>this.#d(t,e))}close(t,e,s){let n=this.#s.get(e),{failures:r}=n,[o]=this.#d(t,n),a=Math.
 min(Ys*2**r,Gs);n.since=t+k(this.#t,a),n.failures=r+1,this.#e.onClosed(o,s)}stream(t){return this.#s.get(t)?.stream}get streams(){
@@ -230,24 +231,24 @@ return this.#r.map(t=>t.stream).filter(t=>t!==void 0)}get bestStanding(){return 
 let t=this.#r;return t.some(Ut)&&!t.some(e=>e.socket&&!e.stream)}get siteLeader(){return this.#a}noteLeader(t){this.#s.get(
 t)?.tier===0&&(this.#a=t)}isZoneStarved(t){let e=this.#r.filter(s=>s.tier<I);return 2*e.filter(s=>s.stream?.keepalive.isStarved(
 t)).length>e.length}choose(t,e,s,n){let r=s===void 0?void 0:this.#s.get(s)?.node.site,o,a=1/0,h=d=>{if(!Ut(d)||n?.(d.stream)===
-!1)return!1;let p=(d.node.id===s?8:0)+(d.tier>=I?4:0)+($t(d)===w.Slow?2:0)+(d.node.site===r?1:0);return p<a&&(o=d.stream,
-a=p),p===0},c=e===void 0?void 0:this.#s.get(e);if(c&&c.tier<I&&h(c))return o;for(let{links:d}of this.#n.slice(0,this.#i))
-if(d.some((p,u)=>h(d[(t+u)%d.length])))break;return o}maintain(t,e){this.#c(t);for(let s of this.#r)if(!s.socket)t>=s.since&&
+!1)return!1;let l=(d.node.id===s?8:0)+(d.tier>=I?4:0)+($t(d)===w.Slow?2:0)+(d.node.site===r?1:0);return l<a&&(o=d.stream,
+a=l),l===0},c=e===void 0?void 0:this.#s.get(e);if(c&&c.tier<I&&h(c))return o;for(let{links:d}of this.#n.slice(0,this.#i))
+if(d.some((l,f)=>h(d[(t+f)%d.length])))break;return o}maintain(t,e){this.#c(t);for(let s of this.#r)if(!s.socket)t>=s.since&&
 this.#u(t,s);else if(!s.stream){if(s.since=Math.min(t,s.since+e),t-s.since<js)continue;this.close(t,s.node.id,g("unreach\
 able",`${s.node.url} did not answer`))}}#h(t){this.#i=t,this.#r=this.#n.slice(0,t).flatMap(e=>e.links)}#c(t){let e=this.#n[this.#i-
 1],s=this.#n.findIndex(n=>n.links.some(Ut));if(s<0){let n=Ws+Ne*e.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#i<this.#n.
 length&&(r||t-this.#o>=n)&&(this.#h(this.#i+1),this.#o=t)}else if(this.#i>Math.max(I,s+1)&&e.links.every(n=>n.stream?.isIdle??
-!0)){for(let n of e.links)this.#d(t,n);this.#h(this.#i-1)}}#u(t,e){let{id:s,url:n}=e.node,r=u=>this.close(this.#t.now(),
-s,u),o=u=>r(g("unreachable",`${n}: ${u}`)),a=u=>(...f)=>{e.socket===p&&u(...f)},h=new at,c=()=>e.stream&&this.#e.onHeard(
-e.stream),d=u=>{let f;try{f=h.read(u)}catch(y){return o(y)}if(!f)return c();if(f.error)return r(f.error);this.#e.onHeard(
-e.stream??=this.#f(e,p),f)},p;try{p=this.#t.open(`${n.replace(/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>p.send(
-this.#e.hello())),onBytes:a(c),onMessage:a(d),onClose:a(o)})}catch(u){return o(u)}e.socket=p,e.since=t}#f(t,e){let s=this.#t.
+!0)){for(let n of e.links)this.#d(t,n);this.#h(this.#i-1)}}#u(t,e){let{id:s,url:n}=e.node,r=f=>this.close(this.#t.now(),
+s,f),o=f=>r(g("unreachable",`${n}: ${f}`)),a=f=>(...u)=>{e.socket===l&&f(...u)},h=new at,c=()=>e.stream&&this.#e.onHeard(
+e.stream),d=f=>{let u;try{u=h.read(f)}catch(y){return o(y)}if(!u)return c();if(u.error)return r(u.error);this.#e.onHeard(
+e.stream??=this.#f(e,l),u)},l;try{l=this.#t.open(`${n.replace(/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>l.send(
+this.#e.hello())),onBytes:a(c),onMessage:a(d),onClose:a(o)})}catch(f){return o(f)}e.socket=l,e.since=t}#f(t,e){let s=this.#t.
 now(),n=(s-t.since)/(2*Ne),r=new ot(s,Math.max(this.#n[t.tier].roundTripMs,n));return t.failures=0,new dt(t.node.id,e,r,
 this.#e.timers)}#d(t,e){let{socket:s,stream:n}=e;return Object.assign(e,{socket:void 0,stream:void 0,since:t,failures:0}),
-n?.close(),s?.close(),n?[n]:[]}};function Xs(i,t,e){let s=i.zones.find(a=>a.sites.includes(t));if(!s)throw new l(S("no_s\
+n?.close(),s?.close(),n?[n]:[]}};function Xs(i,t,e){let s=i.zones.find(a=>a.sites.includes(t));if(!s)throw new p(S("no_s\
 uch_site",`there is no site named "${t}"`));let n=i.zones.map(({name:a},h)=>({nodes:[...i.nodes.values()].filter(c=>c.zone===
 a),roundTripMs:s.roundTripsMs[h]??0})),[r]=n.splice(i.zones.indexOf(s),1),o=n.map(({nodes:a,roundTripMs:h})=>({nodes:a.map(
-d=>({node:d,lot:e(d)})).sort((d,p)=>d.lot-p.lot).slice(0,zs).map(({node:d})=>d),roundTripMs:h}));return[{...r,nodes:r.nodes.
+d=>({node:d,lot:e(d)})).sort((d,l)=>d.lot-l.lot).slice(0,zs).map(({node:d})=>d),roundTripMs:h}));return[{...r,nodes:r.nodes.
 filter(a=>a.site===t)},{...r,nodes:r.nodes.filter(a=>a.site!==t)},...o.sort((a,h)=>a.roundTripMs-h.roundTripMs)]}var ft=class{#t;#e;#s;#n=0;#i=0;#r;constructor(t,e){this.#t=t,this.#e=e,this.#o(t.now(),2)}get isStopped(){return!this.#s}hold(t){
 this.#i++,this.#n>t+2&&this.#o(t,2)}release(){this.#i--}stop(){this.#s?.(),this.#s=void 0}#o(t,e){this.#s?.(),this.#n=t+
 e,this.#s=this.#t.setTimer(e,this.#a)}#a=()=>{let t=this.#t.now(),e=Math.max(0,t-this.#n-3);this.#r??=t+Math.min(e,250);
@@ -290,40 +291,40 @@ t,n,e,a)}#A(t,e,s,n){this.#g(e);let r=n.reason==="overloaded",o=n.fate==="refuse
 keepalive:o,node:a}=e;for(let c of e.findExcess(t))this.#x(c);if(e.pingIfDue(t))return;let h=o.judge(t,s,n);if(h===x.Stalled){
 let c=r?e.awaited.filter(d=>d.mayHedgeStall):[];for(let d of c)this.#y(t,d,"stallHedge")}else if(h!==void 0){if(this.#u=
 g("unreachable",`n${a} went silent`),h===x.Dead)return this.#s.close(t,a,this.#u);this.stats.silences++,this.#E(t,e.awaited)}}#R(t,e){
-if(this.#u=e,this.#_(this.#t.now(),t?[t]:[]),!(t&&(e.reason==="malformed"||e.reason==="request_too_large"))&&e.fate==="r\
-efused"&&this.#s.bestStanding>w.Slow)for(let s of this.#a)this.#p(s).fail(e)}#_(t,e){if(e.length!==0){for(let s of e.flatMap(
-n=>n.held))s.place="parked",this.#a.add(s);this.#E(t,e.flatMap(s=>s.awaited))}}#E(t,e){for(let s of e)this.#g(s);for(let s of e)
-this.#S(t,s);this.#m(t)}#g(t){t.place==="parked"?this.#a.delete(t):t.place!=="resting"&&this.#s.stream(t.node)?.forget(t),
-t.place==="sent"&&(t.leaving=t.node),t.place="resting"}#p(t){return this.#g(t),this.#n.clear(t),this.#o.delete(t.serial),
-t.kind!=="watch"&&this.#i.release(),t}};var L=Array.from({length:256},(i,t)=>t.toString(16).padStart(2,"0")),Zs=10,pt=new Uint8Array(256*Zs),Bt=pt.length;function $e(i){
+if(t&&(e.reason==="malformed"||e.reason==="request_too_large")&&(e=g("unreachable",e.message)),this.#u=e,this.#_(this.#t.
+now(),t?[t]:[]),e.fate==="refused"&&this.#s.bestStanding>w.Slow)for(let s of this.#a)this.#p(s).fail(e)}#_(t,e){if(e.length!==
+0){for(let s of e.flatMap(n=>n.held))s.place="parked",this.#a.add(s);this.#E(t,e.flatMap(s=>s.awaited))}}#E(t,e){for(let s of e)
+this.#g(s);for(let s of e)this.#S(t,s);this.#m(t)}#g(t){t.place==="parked"?this.#a.delete(t):t.place!=="resting"&&this.#s.
+stream(t.node)?.forget(t),t.place==="sent"&&(t.leaving=t.node),t.place="resting"}#p(t){return this.#g(t),this.#n.clear(t),
+this.#o.delete(t.serial),t.kind!=="watch"&&this.#i.release(),t}};var L=Array.from({length:256},(i,t)=>t.toString(16).padStart(2,"0")),Zs=10,pt=new Uint8Array(256*Zs),Bt=pt.length;function $e(i){
 Bt===pt.length&&(crypto.getRandomValues(pt),Bt=0);let t=()=>pt[Bt++],e=()=>L[t()]+L[t()],s=Math.floor(i).toString(16).padStart(
 12,"0"),n=L[112|t()&15]+L[t()],r=L[128|t()&63]+L[t()];return`${s.slice(0,8)}-${s.slice(8)}-${n}-${r}-${e()}${e()}${e()}`}var Js=200;async function Dt(i,t){let{urls:e,signal:s,timeoutMs:n}=t,r=new AbortController,o=g("unreachable",`none of th\
 ese answered: ${e.join(", ")}`),a,h=()=>r.abort(),c=i.setTimer(n,h);s?.addEventListener("abort",h),s?.aborted&&h();let d=new Set,
-p=async u=>{d.add(u);try{let f=await i.get(`${u}/v1/get-topology`,t.token,r.signal);a??=Qs(JSON.parse(f),t),h()}catch(f){
-if(r.signal.aborted)return;o=f instanceof l?f:{...g("unreachable",`${u}: ${f}`),cause:f},o.fate==="refused"&&h()}d.delete(
-u)};for(let u=0;!r.signal.aborted;u++){let f=e[u%e.length],y=R(i,Js,r.signal),C=d.has(f)?y:p(f);await(u+1<e.length?Promise.
-race([C,y]):y)}if(c(),s?.removeEventListener("abort",h),a)return a;throw new l(s?.aborted?q(s):o)}function Qs(i,{urlOf:t}){
-if(i.error){let{reason:a="unspecified",fate:h,message:c=""}=i.error;throw new l({reason:a,message:c,fate:h==="refused"?h:
-"retry"})}let e=new Map;for(let a of i.zones)for(let h of a.sites)for(let{id:c=0,client_address:d,public_url:p}of h.nodes??
-[]){let u=t(d,p||void 0);e.set(c,{id:c,url:u,site:h.name,zone:a.name})}let s=i.zones.map(({name:a,sites:h,round_trips_ms:c=[]})=>({
+l=async f=>{d.add(f);try{let u=await i.get(`${f}/v1/get-topology`,t.token,r.signal);a??=Qs(JSON.parse(u),t),h()}catch(u){
+if(r.signal.aborted)return;o=u instanceof p?u:{...g("unreachable",`${f}: ${u}`),cause:u},o.fate==="refused"&&h()}d.delete(
+f)};for(let f=0;!r.signal.aborted;f++){let u=e[f%e.length],y=R(i,Js,r.signal),C=d.has(u)?y:l(u);await(f+1<e.length?Promise.
+race([C,y]):y)}if(c(),s?.removeEventListener("abort",h),a)return a;throw new p(s?.aborted?q(s):o)}function Qs(i,{urlOf:t}){
+if(i.error){let{reason:a="unspecified",fate:h,message:c=""}=i.error;throw new p({reason:a,message:c,fate:h==="refused"?h:
+"retry"})}let e=new Map;for(let a of i.zones)for(let h of a.sites)for(let{id:c=0,client_address:d,public_url:l}of h.nodes??
+[]){let f=t(d,l||void 0);e.set(c,{id:c,url:f,site:h.name,zone:a.name})}let s=i.zones.map(({name:a,sites:h,round_trips_ms:c=[]})=>({
 name:a,sites:h.map(d=>d.name),roundTripsMs:c})),{cluster:n="",catalog_version:r=0,node:o=0}=i;return{topology:{cluster:n,
 catalogVersion:r,zones:s,nodes:e},site:e.get(o)?.site??""}}var ti=5e3,ei=2e5,si=250,ii=500,Be=10,gt=class i{dispatcher;timeoutMs;#t;#e;#s;#n=new AbortController;#i=new WeakMap;#r;static async open(t,e,s){
 let{addresses:n,token:r,signal:o,timeoutMs:a=ti}=e;if(n.length===0)throw new TypeError("give the address of at least one\
  node");let c={urls:n.map(y=>new URL(y.includes("://")?y:`https://${y}`).origin),token:r,timeoutMs:a,signal:o,urlOf:s},{
-topology:d,site:p}=await Dt(t,c),u=new i(t,c,d,{...e,site:e.site??p}),f=t.now()+si;for(;!u.dispatcher.isSettled&&t.now()<
-f;)await R(t,1);return u}constructor(t,e,s,{token:n,site:r,maxCalls:o=ei,now:a=Date.now}){this.dispatcher=new lt(t,s,{token:n,
+topology:d,site:l}=await Dt(t,c),f=new i(t,c,d,{...e,site:e.site??l}),u=t.now()+si;for(;!f.dispatcher.isSettled&&t.now()<
+u;)await R(t,1);return f}constructor(t,e,s,{token:n,site:r,maxCalls:o=ei,now:a=Date.now}){this.dispatcher=new lt(t,s,{token:n,
 site:r},o),this.timeoutMs=e.timeoutMs,this.#t=t,this.#e={...e,signal:this.#n.signal},this.#s=a,this.#r=s,this.#h()}get topology(){
 return this.#r}newRequestId(){return $e(this.#s())}call(t,e,s,{signal:n,timeoutMs:r=this.timeoutMs,onTrace:o,isPatient:a=t===
 "watch"}={},h){return new Promise((c,d)=>{if(!(r>0&&r<1/0))throw new RangeError("timeoutMs is not a time");if(n?.aborted)
-throw new l(q(n));let p={kind:t,route:e,request:s,requestId:h,timeoutMs:r,isPatient:a,onTrace:o,resolve:c,reject:d};n?this.#o(
-p,n):this.dispatcher.start(p)})}pause(t,e){return R(this.#t,k(this.#t,t),e)}close(){this.#n.abort(),this.dispatcher.close()}#o(t,e){
+throw new p(q(n));let l={kind:t,route:e,request:s,requestId:h,timeoutMs:r,isPatient:a,onTrace:o,resolve:c,reject:d};n?this.#o(
+l,n):this.dispatcher.start(l)})}pause(t,e){return R(this.#t,k(this.#t,t),e)}close(){this.#n.abort(),this.dispatcher.close()}#o(t,e){
 let s=this.#i.get(e)??this.#a(e),n=()=>this.dispatcher.abandon(r,q(e));s.add(n);let r=this.dispatcher.start({...t,resolve(o){
 s.delete(n),t.resolve(o)},reject(o){s.delete(n),t.reject(o)}})}#a(t){let e=new Set;return t.addEventListener("abort",()=>e.
 forEach(s=>s()),{once:!0}),this.#i.set(t,e),e}async#h(){let{signal:t}=this.#n;for(let e=0;!t.aborted;){await R(this.#t,ii,
 t);let{newestCatalog:s,nearestNode:n,identity:r}=this.dispatcher;e=n===void 0?e+1:0;let o=e%Be===Be-1;if(s.version<=this.#r.
 catalogVersion&&!o)continue;let h=[...[s.node,n??-1].map(c=>this.#r.nodes.get(c)).flatMap(c=>c?.url??[]),...this.#e.urls];
 try{let c={...this.#e,urls:h,token:r.token},{topology:d}=await Dt(this.#t,c);if(t.aborted||d.catalogVersion<=this.#r.catalogVersion)
-continue;this.dispatcher.setTopology(d),this.#r=d}catch(c){if(!(c instanceof l))throw c}}}};var ni={...Ie,hearsBytes:!1,async get(i,t,e){let s={authorization:`Bearer ${t}`};return(await fetch(i,{headers:s,signal:e,
+continue;this.dispatcher.setTopology(d),this.#r=d}catch(c){if(!(c instanceof p))throw c}}}};var ni={...Ie,hearsBytes:!1,async get(i,t,e){let s={authorization:`Bearer ${t}`};return(await fetch(i,{headers:s,signal:e,
 cache:"no-store"})).text()},open(i,t,{onOpen:e,onMessage:s,onClose:n}){let r=new WebSocket(i,t),o=". Is the node up, and\
  this page's origin in its --allow-origin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",e()},r.onmessage=({data:a})=>s(
 new Uint8Array(a)),r.onclose=({code:a})=>n(`the socket closed with code ${a}${o}`),r}};async function De(i){let t=(e,s)=>s??

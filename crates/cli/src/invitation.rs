@@ -1,9 +1,10 @@
 //! What `edgeward init` and `edgeward cluster invite` share: the token, and the command that uses it.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use edgeward_join::Listener;
 
 #[derive(clap::Args)]
@@ -36,7 +37,9 @@ impl InvitationArgs {
             address => address.to_string(),
         };
         eprintln!("Within {}, run this on {hosts}:\n", humantime::format_duration(self.ttl));
-        println!("  edgeward node --join {address} --token {} --site SITE", listener.token());
+        let token = listener.token();
+        writeln!(std::io::stdout(), "  edgeward node --join {address} --token {token} --site SITE")
+            .context("cannot print the join token")?;
         eprintln!("\nWaiting. The token ends when this command does.");
         Ok(())
     }

@@ -58,7 +58,7 @@ namespace Edgeward.Tests
                     break;
                 case "reply": world.Reply(call, Optional(step["leader"]), step["error"], (int)step["attempt"].Integer); break;
                 case "set": nodes.ForEach(node => node.Set(step)); break;
-                case "close": nodes.ForEach(node => node.Break()); break;
+                case "close": nodes.ForEach(node => node.Close(step["error"])); break;
                 case "outcome":
                     world.Run(1);
                     foreach (Task task in world.Calls(call)) CheckOutcome(task, step["state"].Text, step["error"]);

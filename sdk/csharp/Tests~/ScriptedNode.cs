@@ -95,6 +95,19 @@ namespace Edgeward.Tests
 
         public void Break() => _listener.OnClosed("it was reset");
 
+        /// <summary>Does the table's step <c>close</c>.</summary>
+        public void Close(Json error)
+        {
+            if (error.IsNull)
+            {
+                Break();
+                return;
+            }
+            ProtoWriter why = new ProtoWriter().Integer(1, (int)ParseEnum<ErrorReason>(error["reason"])).Integer(2, (int)ParseEnum<Fate>(error["fate"]));
+            ProtoWriter batch = new ProtoWriter().Blob(15, (Bytes)why.ToArray());
+            _listener.OnMessage(new ProtoReader(batch.Buffer, 0, batch.Length));
+        }
+
         /// <summary>Does the table's step <c>set</c>.</summary>
         public void Set(Json step)
         {

@@ -37,6 +37,16 @@ namespace Edgeward.Tests
                 Assert.True(new Reply(new ProtoReader(reply.Buffer, 0, reply.Length)).Error?.Reason == ErrorReason.PartitionFull);
             });
 
+            suite.Test("wire: an action's result is found behind an unknown field", () =>
+            {
+                Bytes sum = new ProtoWriter().Integer(16, 1).Text(6, "later").Integer(2, 14).ToArray();
+                Bytes put = new ProtoWriter().Integer(16, 1).ToArray();
+                ProtoWriter written = new ProtoWriter().Blob(4, sum).Blob(4, put).Integer(5, 1);
+                IReadOnlyList<ActionResult> results = Responses.Write(new ProtoReader(written.Buffer, 0, written.Length)).Results;
+                Assert.Equal(7L, results[0].Integer);
+                Assert.True(results[1].Kind == ActionKind.Put);
+            });
+
             suite.Test("wire: JSON may have escapes, and must be whole", () =>
             {
                 Assert.Equal("é\n\"", Json.Parse("{\"a\": [1.5e3, {}, \"\\u00e9\\n\\\"\"]}")["a"].Items[2].Text);

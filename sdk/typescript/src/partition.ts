@@ -260,13 +260,17 @@ export class Partition {
   }
 }
 
-/** For a call of several steps, whose caller may change the object or its arrays meanwhile. */
-function copied<Options extends object>(options: Options): Options {
-  const copy = ([name, value]: [string, unknown]) => [
-    name,
-    value instanceof Uint8Array ? toText(value) : value,
-  ];
-  return Object.fromEntries(Object.entries(options).map(copy));
+type StepOptions = ScanOptions & watches.WatchOptions & transfers.TransferOptions;
+
+/**
+ * For a call of several steps, whose caller may change the object or its arrays meanwhile. Each option
+ * is read by name, since a spread would miss a getter of its class.
+ */
+function copied(options: StepOptions): Record<keyof StepOptions, unknown> & StepOptions {
+  const copy = (bytes?: Bytes) => (bytes instanceof Uint8Array ? toText(bytes) : bytes);
+  const { prefix, start, end, as, reverse, limit, after, signal, timeoutMs, onTrace } = options;
+  const keys = { prefix: copy(prefix), start: copy(start), end: copy(end), as: copy(as) };
+  return { ...keys, reverse, limit, after, signal, timeoutMs, onTrace };
 }
 
 async function* changesOf(updates: AsyncGenerator<Update, void>): AsyncGenerator<Change, void> {

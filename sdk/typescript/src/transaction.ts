@@ -84,5 +84,10 @@ export const max = (key: Bytes, value: Integer): Action<"max"> => ({ kind: "max"
  * transaction with a limit below 1 throws a `RangeError`.
  */
 export function removeRange(range: Range & { limit?: number }): Action<"removeRange"> {
-  return { ...range, kind: "removeRange" };
+  // Anything else has no bounds, and would pass for all keys.
+  if (typeof range !== "object" || range === null || Symbol.iterator in range) {
+    throw new TypeError("expected a range, such as { prefix }");
+  }
+  const { prefix, start, end, limit } = range;
+  return { kind: "removeRange", prefix, start, end, limit };
 }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { plainName } from "./proto.js";
+import { encode } from "./proto.js";
 import { TABLE, World } from "./world.js";
 
 /** Pauses are drawn at random, so each case runs with each of these. */
@@ -18,7 +19,7 @@ interface Steps {
   expect: { ms: number; call: string; attempts: Bounds; at?: number[]; timeout_ms?: Bounds };
   reply: { call: string; attempt?: number; leader?: number; error?: Failure };
   set: { nodes: number[]; silent?: boolean; room?: number; refuse?: Partial<Failure> };
-  close: { nodes: number[] };
+  close: { nodes: number[]; error?: Failure };
   outcome: { call: string; state: string; error?: Failure };
   streams: { nodes: number[] };
   demand: { nodes: number[]; calls: number };
@@ -54,8 +55,12 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
       node.say({ pong });
     }
   },
-  close(world, { nodes }) {
-    for (const id of nodes) world.node(id).connection!.listeners.onClose("it was reset");
+  close(world, { nodes, error }) {
+    for (const id of nodes) {
+      const { listeners } = world.node(id).connection!;
+      if (error) listeners.onMessage(encode("ReplyBatch", { error }));
+      else listeners.onClose("it was reset");
+    }
   },
   async outcome(world, { call, state, error: expected }) {
     await world.run(1);

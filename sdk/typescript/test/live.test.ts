@@ -224,6 +224,28 @@ test("a limit of zero, or a time to live of null, is refused and removes nothing
   assert.equal((await partition.get("rank/1"))?.text, "ada");
 });
 
+test("a range or an option is not lost for being a getter, and a prefix alone is no range", async () => {
+  class Bag {
+    get prefix() {
+      return "bag/";
+    }
+    get as() {
+      return "gift";
+    }
+  }
+  const [ada, bob] = [local("classy"), local("gifted")];
+  await ada.transact([put("bag/hat", "red"), put("gold", "5"), put("sword", "+2")]);
+  assert.deepEqual([...(await ada.snapshot(new Bag())).items.keys()], ["bag/hat"]);
+  assert.deepEqual(await keysOf(ada.scan(new Bag())), ["bag/hat"]);
+  await ada.transfer("sword", bob, new Bag());
+  assert.deepEqual(await keysOf(bob.scan()), ["gift"]);
+  await ada.transact([removeRange(new Bag())]);
+  for (const range of ["bag/", edgeward.toBytes("bag/"), ["bag/", "bag0"], null, undefined]) {
+    assert.throws(() => removeRange(range as never), TypeError);
+  }
+  assert.deepEqual(await keysOf(ada.scan()), ["gold"]);
+});
+
 test("a call of several steps has copied its arrays by the time that it returns", async () => {
   const [ada, bob] = [local("careless"), local("careful")];
   await ada.transact([put("a/sword", "+2"), put("b/secret", "x")]);

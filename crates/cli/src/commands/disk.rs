@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, Topology};
 
-use super::remote::{reliance, topology_file};
+use super::remote::{Output, reliance, topology_file};
 use crate::connection::Options;
 
 #[derive(clap::Args)]
@@ -74,29 +74,27 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 
 fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
     let summary = folder::inspect(data)?;
-    if json {
-        println!("{}", serde_json::to_string_pretty(&summary)?);
-    } else {
-        println!("{summary}\nEvery checksum holds.");
-    }
-    Ok(())
+    Output::new(json).line(match json {
+        true => serde_json::to_string_pretty(&summary)?,
+        false => format!("{summary}\nEvery checksum holds."),
+    })
 }
 
 fn adopt(data: &Path) -> anyhow::Result<()> {
-    folder::adopt(data)?;
+    let adopt = folder::prepare_adoption(data)?;
+    adopt().context(super::PartlyDone)?;
     announce!("The files in {} now count as the latest. Start the node.", data.display());
     Ok(())
 }
 
 fn prune(args: &Prune) -> anyhow::Result<()> {
-    let data = &args.data.path;
+    let (data, mut output) = (&args.data.path, Output::new(false));
     let remains = folder::remains(data)?;
     for disk in &remains {
-        println!("{}  {} bytes", disk.path.display(), disk.bytes);
+        output.line(format!("{}  {} bytes", disk.path.display(), disk.bytes))?;
     }
     if remains.is_empty() {
-        println!("No disk has been set aside.");
-        return Ok(());
+        return output.line("No disk has been set aside.");
     }
     if !args.force {
         let label = folder::label(data)?;
@@ -111,11 +109,10 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
         if let Some(why) = runtime.block_on(ask)?.obstacle {
             bail!("they are kept, since not every partition has replaced them: {why}");
         }
-        println!("No partition relies on them any more.");
+        output.line("No partition relies on them any more.")?;
     }
     if !args.yes {
-        println!("Add --yes to delete them.");
-        return Ok(());
+        return output.line("Add --yes to delete them.");
     }
     ensure!(folder::remains(data)? == remains, "another disk has just been set aside: try again");
     folder::delete_remains(data).context(super::PartlyDone)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use edgeward_client::api::PutRequest;
 use edgeward_client::api::call::Request;
 use edgeward_client::{Client, Fate, Issued, Reason, RequestId, Transaction};
+use futures_util::future::join_all;
 
 use crate::clients::{run, shell};
 use crate::support::{PATIENCE, TestCluster};
@@ -121,6 +122,50 @@ fn an_exit_code_says_whether_anything_was_changed() {
     run(&cluster, 4, &format!("{certs} --id 0 --id 99"));
     run(&cluster, 1, &import("echo oops"));
     run(&cluster, 4, &import(&format!("{good}; echo oops")));
+}
+
+#[test]
+fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
+    let cluster = TestCluster::running(1, &[]);
+    let init =
+        "edgeward init --topology $OUT/topology.toml --listen 127.0.0.1:0 --secrets $OUT/new";
+    run(&cluster, 4, &format!("{init} > /dev/full"));
+    run(&cluster, 1, init);
+    run(&cluster, 4, &format!("{init}er --ttl 1ms"));
+    let here =
+        "edgeward init --topology $OUT/topology.toml --here $OUT/there/{node} --secrets $OUT/keys";
+    run(&cluster, 0, here);
+
+    // The disk is marked before the note of its adoption is written.
+    run(&cluster, 1, "edgeward disk adopt --data $OUT/nowhere");
+    run(&cluster, 4, "mkdir $OUT/there/n0/adopted; edgeward disk adopt --data $OUT/there/n0");
+    let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3");
+    run(&cluster, 0, &closed("disk inspect --data $OUT/there/n1"));
+    run(&cluster, 1, "edgeward disk inspect --data $OUT/there/n1 > /dev/full");
+    let prune = "disk prune --force --yes --data $OUT/there/n1";
+    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1");
+    run(&cluster, 0, &closed(prune));
+    run(&cluster, 0, "test ! -e $OUT/there/n1/remains-1");
+    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1; touch $OUT/there/n1/remains-2");
+    run(&cluster, 4, &format!("edgeward {prune}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempts_that_race_under_different_tokens_take_effect_once() {
+    let cluster = TestCluster::running(1, &[]);
+    let mut clients = Vec::new();
+    for grant in &GRANTS[2..] {
+        clients.push(holder(&cluster, "ada", grant).await);
+    }
+    for round in 1..=20 {
+        let id = RequestId::generate();
+        let pay = |client: &Client| client.partition("local", "p/bank").transact(prize());
+        let paid = join_all(clients.iter().map(|it| pay(it).request_id(id).into_future())).await;
+        assert!(paid.into_iter().all(|it| it.unwrap().version == round));
+        let issued = join_all(clients.iter().map(|it| issue(it, id))).await;
+        assert_eq!(issued[0].partition.name(), issued[1].partition.name());
+        assert!(issued.iter().all(|it| it.written.version == 1));
+    }
 }
 
 #[test]

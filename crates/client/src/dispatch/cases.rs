@@ -67,6 +67,7 @@ enum Step {
     Set(Settings),
     Close {
         nodes: Vec<u32>,
+        error: Option<Failure>,
     },
     Outcome {
         call: String,
@@ -177,14 +178,12 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
             world.reply(call, *attempt, &error.unwrap_or(success(*leader)));
         }
         Step::Set(settings) => set(world, settings),
-        Step::Close { nodes } => {
+        Step::Close { nodes, error } => {
+            let why = error.as_ref().and_then(Failure::error);
+            let why = why.unwrap_or_else(|| Error::new(Reason::Unreachable, "reset"));
             for node in nodes {
                 let id = world.node(*node).stream.take().context("it has no stream")?;
-                world.dispatcher.handle_closed(
-                    world.now,
-                    id,
-                    Error::new(Reason::Unreachable, "reset"),
-                );
+                world.dispatcher.handle_closed(world.now, id, why.clone());
             }
         }
         Step::Outcome { call, state, error } => {

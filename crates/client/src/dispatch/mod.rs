@@ -172,11 +172,9 @@ impl Dispatcher {
         // A batch that a node could not read says nothing about the calls that wait.
         let is_bad_batch = ended.is_some()
             && matches!(error.reason(), Reason::Malformed | Reason::RequestTooLarge);
+        let error = if is_bad_batch { Error::new(Reason::Unreachable, error) } else { error };
         self.on_streams_ended(now, ended);
-        if error.fate() == Fate::Refused
-            && !is_bad_batch
-            && self.links.best_standing() > Standing::Slow
-        {
+        if error.fate() == Fate::Refused && self.links.best_standing() > Standing::Slow {
             // Such as an expired token, which no amount of waiting mends.
             let parked = std::mem::take(&mut self.parked);
             parked.into_iter().for_each(|(_, id)| self.fail(id, &error));

@@ -88,6 +88,19 @@ fn a_watch_that_outlasts_its_first_marker_misses_nothing() -> Result<(), Violati
     cluster.finish()
 }
 
+#[test]
+fn a_watcher_that_is_away_for_almost_five_minutes_is_given_the_first_writes()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    step(&mut cluster, 0, Operation::FROM_NOW)?;
+    // It is last seen just before its marker would be renewed.
+    cluster.wait(58_000)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.wait(298_000)?;
+    write_and_follow(&mut cluster, after)?;
+    cluster.finish()
+}
+
 /// The creation begins before the watch, after it, or between its lookup and its marker.
 #[test]
 fn a_watch_that_races_a_creation_misses_nothing() -> Result<(), Violation> {

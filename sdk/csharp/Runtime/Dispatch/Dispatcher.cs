@@ -157,11 +157,13 @@ namespace Edgeward.Dispatch
 
         public void OnClosed(NodeStream stream, Failure why)
         {
+            // A batch that a node could not read says nothing about the calls that wait.
+            if (stream != null && (why.Reason == ErrorReason.Malformed || why.Reason == ErrorReason.RequestTooLarge))
+            {
+                why = Failure.Retryable(ErrorReason.Unreachable, why.Message);
+            }
             _connectionError = why;
             if (stream != null) OnStreamsEnded(new List<NodeStream> { stream });
-
-            // A batch that a node could not read says nothing about the calls that wait.
-            if (stream != null && (why.Reason == ErrorReason.Malformed || why.Reason == ErrorReason.RequestTooLarge)) return;
 
             // No amount of waiting mends an expired token, for example.
             if (why.Fate != Fate.Refused || _links.BestStanding <= Standing.Slow) return;

@@ -328,10 +328,12 @@ export class Dispatcher {
   }
 
   #onClosed(stream: Stream | undefined, why: Failure): void {
+    // A batch that a node could not read says nothing about the calls that wait.
+    if (stream && (why.reason === "malformed" || why.reason === "request_too_large")) {
+      why = retryable("unreachable", why.message);
+    }
     this.#connectionError = why;
     this.#onStreamsEnded(this.#platform.now(), stream ? [stream] : []);
-    // A batch that a node could not read says nothing about the calls that wait.
-    if (stream && (why.reason === "malformed" || why.reason === "request_too_large")) return;
     // No amount of waiting mends an expired token, for example.
     if (why.fate === "refused" && this.#links.bestStanding > Standing.Slow) {
       for (const call of this.#parked) this.#remove(call).fail(why);

@@ -29,7 +29,7 @@ use edgeward_client::{Error, Fate, Partition};
 use serde_json::json;
 
 pub(crate) use self::cluster::reliance;
-use self::output::Output;
+pub(super) use self::output::Output;
 pub(crate) use self::topology::topology_file;
 use super::EXIT_UNKNOWN;
 use crate::connection::{Options, advice};

@@ -13,14 +13,14 @@ use tabwriter::TabWriter;
 #[error("standard output is closed")]
 pub(super) struct Closed;
 
-pub(super) struct Output {
+pub(crate) struct Output {
     pub(super) is_json: bool,
     stdout: io::Stdout,
     is_closed: bool,
 }
 
 impl Output {
-    pub(super) fn new(is_json: bool) -> Self {
+    pub(crate) fn new(is_json: bool) -> Self {
         Self { is_json, stdout: io::stdout(), is_closed: false }
     }
 
@@ -39,7 +39,7 @@ impl Output {
         self.raw(&table.into_inner()?)
     }
 
-    pub(super) fn line(&mut self, line: impl Display) -> Result<()> {
+    pub(crate) fn line(&mut self, line: impl Display) -> Result<()> {
         self.raw(format!("{line}\n").as_bytes())
     }
 

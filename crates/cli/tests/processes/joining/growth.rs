@@ -29,6 +29,17 @@ fn private_keys(folder: &Path) -> Vec<String> {
 }
 
 #[test]
+fn an_invitation_that_fails_exits_with_4_only_if_it_has_added_the_node() {
+    let (operator, _founders) = founded();
+    operator.run(1, "cluster invite --listen 127.0.0.1:0 --ttl 1ms");
+    // The authority cannot record the new node's certificate.
+    fs::create_dir(operator.secrets().join("n3.pem")).unwrap();
+    let (mut invitation, mut host) = (operator.invite(""), Host::new("z0-s1"));
+    host.join(&invitation, None);
+    assert_eq!(invitation.exit_code(), Some(4));
+}
+
+#[test]
 fn a_token_adds_one_node_which_keeps_its_key_to_itself() {
     let (operator, founders) = founded();
     operator.run(0, "put local/mara gold 100");

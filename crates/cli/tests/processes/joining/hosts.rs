@@ -124,8 +124,12 @@ impl Operator {
 impl Invitation {
     /// Waits for the command to end, and returns whether it succeeded.
     pub(super) fn succeeds(&mut self) -> bool {
+        self.exit_code() == Some(0)
+    }
+
+    pub(super) fn exit_code(&mut self) -> Option<i32> {
         until("the invitation to end", || self.process.try_wait().unwrap().is_some());
-        self.process.wait().unwrap().success()
+        self.process.wait().unwrap().code()
     }
 }
 
