@@ -14,6 +14,8 @@ other nodes queue on the same link. Those signs need some 20 ms to appear, so a 
 
 We did not excuse pings by a lower fixed rate. Any rate is too high for some phone, and a low one would keep a busy server's calls on a dead node for minutes.
 
+At first Go too waited 100 ms after part of a batch. But a burst of calls draws enough of HTTP/2's own frames to look like one, which put off a stall, and a case failed one time in seven. It now waits 30 ms.
+
 **Tests.** `slow::calls_and_watches_cross_a_slow_link_and_end_in_time_on_a_blocked_one` in the conformance suite, the cases `slow link: …` in `sdk/cases.json`, and
 `a_large_batch_comes_in_parts_to_a_client_that_asks` with its counterpart in the TypeScript SDK.
 

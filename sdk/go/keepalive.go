@@ -23,7 +23,6 @@ const (
 
 	// How long a stream may be quiet once the node has shown that it is only waiting for others.
 	quietWithSlowCalls = 30 * time.Millisecond
-	quietInMessage     = 100 * time.Millisecond
 	quietWithWatches   = 200 * time.Millisecond
 	quietWhenIdle      = 2 * time.Second
 
@@ -155,9 +154,8 @@ func (p *keepalive) grace(degree suspicion, isLenient bool) time.Duration {
 
 func (p *keepalive) quiet(stake stake, after heard) time.Duration {
 	switch {
-	case after == heardPart:
-		return quietInMessage
-	case stake == stakeCalls && after == heardPong:
+	// What seemed part of a batch may have been only HTTP/2's own frames, so it earns no longer.
+	case after == heardPart, stake == stakeCalls && after == heardPong:
 		return quietWithSlowCalls
 	case stake == stakeCalls:
 		// A write in the zone takes two round trips and a sync.
