@@ -71,15 +71,39 @@ impl Extent {
 
 impl FormerMates {
     pub(crate) fn may_include(self, member: Member) -> bool {
-        self.0 & bit(member) != 0
+        self.0 & bits(member) == bits(member)
     }
 
     pub(crate) fn with(self, members: impl Iterator<Item = Member>) -> Self {
-        Self(members.fold(self.0, |bits, member| bits | bit(member)))
+        Self(members.fold(self.0, |set, member| set | bits(member)))
     }
 }
 
-/// The nodes of a zone mostly have consecutive numbers, and so bits of their own.
-fn bit(member: Member) -> u64 {
-    1 << (u32::from(member.node.0).wrapping_add(member.incarnation.0) % 64)
+/// One bit for the node and one for its disk. The nodes of a zone mostly have consecutive numbers, so a
+/// new disk is seldom taken for any but its own node's earlier ones.
+fn bits(member: Member) -> u64 {
+    1 << (member.node.0 % 48) | 1 << (48 + member.incarnation.0 % 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::NodeId;
+
+    use super::*;
+    use crate::Incarnation;
+
+    /// Each member that is taken in by mistake is sent a record that it keeps for good.
+    #[test]
+    fn former_mates_take_in_no_other_node_of_a_zone_whatever_its_disk() {
+        let disk = |node, number| Member { node: NodeId(node), incarnation: Incarnation(number) };
+        let mates = [disk(41, 0), disk(57, 0x9e37_79b9)];
+        let set = FormerMates::default().with(mates.into_iter());
+        assert!(mates.iter().all(|it| set.may_include(*it)));
+        let others = (40..80).filter(|node| ![41, 57].contains(node));
+        assert!(
+            !others
+                .flat_map(|node| (0..64).map(move |it| disk(node, it)))
+                .any(|it| set.may_include(it))
+        );
+    }
 }
