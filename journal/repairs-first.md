@@ -10,9 +10,25 @@ In each, a zone had lost two disks about 60 s apart, and the floor still named t
 - The repair of a disk in doubt waited for every snapshot, for up to 20 s, and then began again. Only a disk that was gone was replaced by an empty member after a second.
 
 **Fix.** A partition is *endangered* if it names a disk that is gone or in doubt, and still has the disks to elect. A node that has such replicas, and has lately stood still again and again,
-refuses all requests but those for the directory and the registries, and starts no routine move. An endangered partition that has its voters tries again after two round trips, and never backs off.
+refuses all requests but those for the directory and the registries, and starts no routine move. Its elections and their messages go ahead of all others, and its collection no longer comes last.
+An endangered partition that has its voters tries again after the shortest timeout, and never backs off.
 A campaign keeps its usual time, since giving it up would only throw its promises away. A disk in doubt is replaced as quickly as one that is gone.
 
-**Tests.** In the simulator's `starvation` and `repair`, one story for each cause.
+**Tests.** In the simulator's `starvation` and `repair`, one story for each cause. The order of messages has a test in `shard/inbox/backlog`.
 
-**Cost.** A node that is short of CPU refuses requests as `overloaded` for as long as a repair takes. In `chaos` on a shared core, a node did so for about a quarter of the time.
+**Cost.** A node that is short of CPU refuses requests as `overloaded` for as long as a repair takes. In `chaos` on a shared core, a node did so for a quarter to two fifths of the time.
+
+## Runs
+
+All are of seed 7005 for 900 s, with extra logging, on a machine whose other cores were overloaded. That made the one core slower from run to run.
+
+| code | core | CPU for each write | unavailable afterwards |
+|---|---|---|---|
+| refusals and timeouts, before the [Restart rule](../docs/protocol.md#restart) | a sixth taken by a loop | 4.9 ms | 0 |
+| with that rule (`120af81`) | whole | 13.4 ms; 11.4 ms | 0; **11** |
+
+In the run that failed, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
+in its backlog, 20,000 of them collections, and both survivors of a group often campaigned at once. So we put the endangered partitions' messages first, and
+gave the first successor its usual head start again.
+
+**Not tried.** Election timeouts still make no allowance for the time that a message waits in its receiver's backlog, and neither does a leader's backstop.
