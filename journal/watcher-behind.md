@@ -9,4 +9,4 @@
 **Test.** `a_watcher_that_is_away_for_almost_five_minutes_misses_nothing`, in `crates/sim/tests/sim/pins.rs`, and its like in `absent_watches.rs`.
 
 **Cost.** A partition keeps changes for about 4 minutes longer after its last watcher has left, and if it is deleted it retires that much later.
-Two stories waited for the old 120 s to pass before they looked for leftovers. Each now waits the 250 s longer.
+Two stories waited for the old 120 s to pass before they looked for leftovers. Each now waits the 250 s longer. So does the one that must outlast its first marker, which had gone on passing without a renewal.

@@ -27,7 +27,9 @@ fn step(cluster: &mut Cluster, partition: usize, after: Version) -> Result<Chang
 
 /// Makes three writes, and checks that a watch which had reached `after` is given each of them.
 fn write_and_follow(cluster: &mut Cluster, after: Version) -> Result<(), Violation> {
-    (0..3).try_for_each(|_| cluster.put(0))?;
+    // The watcher's own node would remember its marker, even if the directory had none.
+    cluster.try_put(NodeId(0), 0)?.expect("nothing is amiss");
+    (0..2).try_for_each(|_| cluster.put(0))?;
     let versions: Vec<_> = step(cluster, 0, after)?.changes.iter().map(|it| it.version.0).collect();
     assert_eq!(versions, [after.0 + 1, after.0 + 2, after.0 + 3]);
     Ok(())
@@ -80,7 +82,7 @@ fn a_watch_is_given_the_first_writes_although_every_node_has_restarted() -> Resu
 fn a_watch_that_outlasts_its_first_marker_misses_nothing() -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
     let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
-    for _ in 0..10 {
+    for _ in 0..23 {
         cluster.wait(20_000)?;
         assert_eq!(step(&mut cluster, 0, after)?.through, after);
     }
