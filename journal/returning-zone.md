@@ -20,5 +20,5 @@ partitions that are settled. A slowdown lasts until the node is back at 95% of i
 **Cost.** Drains, pins and moves back to a zone take longer on a node whose delay is over 10 ms: at 40 ms it has 4 under way, and not 64. A dip again holds some hundreds of elections in some of its runs.
 
 **Not confirmed at scale.** We had three cores of a crowded machine, on which 16 nodes and the load did not fit. With the first two fixes, one run of a smaller `zone-loss` failed 33,079 requests after the return, where runs of the old code
-failed 0, 1,355 and 14,019 at 7,500, 9,000 and 10,000 writes a second. Later both collapsed before any fault. A trace showed the busiest nodes still replacing a node of their own zone, which the scenario kills at its start. That repair becomes urgent after 40 s,
+failed 0, 1,355 and 14,019 at 7,500, 9,000 and 10,000 writes a second. Later both were overloaded from the outage on: at 8,500, the final code failed 40,499 after the return and the old code 36,933. A trace showed the busiest nodes still replacing a node of their own zone, which the scenario kills at its start. That repair becomes urgent after 40 s,
 just as the zone returns in a run of 45 s, and it gives way to nothing. A run of the city must show what is left. One run of `slow-site` at 3,000 writes a second failed no request. We did not run `slow-node`.
