@@ -1,4 +1,6 @@
-# On one core, repairs lost the race against the next lost disk
+# On one core, repairs lose the race against the next lost disk
+
+**This is still open.** Three causes are fixed, and one of the three full runs since then lost partitions.
 
 **How it showed.** `chaos` on one core [sometimes lost partitions](one-core-with-matches.md), and more readily beside a loop that took a sixth of that core: 20 were stuck after 680 s.
 In each, a zone had lost two disks about 60 s apart, and the floor still named the first.
@@ -10,11 +12,10 @@ In each, a zone had lost two disks about 60 s apart, and the floor still named t
 - The repair of a disk in doubt waited for every snapshot, for up to 20 s, and then began again. Only a disk that was gone was replaced by an empty member after a second.
 
 **Fix.** A partition is *endangered* if it names a disk that is gone or in doubt, and still has the disks to elect. A node that has such replicas, and has lately stood still again and again,
-refuses all requests but those for the directory and the registries, and starts no routine move. Its elections and their messages go ahead of all others, and its collection no longer comes last.
-An endangered partition that has its voters tries again after the shortest timeout, and never backs off.
+refuses all requests but those for the directory and the registries, and starts no routine move. An endangered partition that has its voters tries again after two round trips, and never backs off.
 A campaign keeps its usual time, since giving it up would only throw its promises away. A disk in doubt is replaced as quickly as one that is gone.
 
-**Tests.** In the simulator's `starvation` and `repair`, one story for each cause. The order of messages has a test in `shard/inbox/backlog`.
+**Tests.** In the simulator's `starvation` and `repair`, one story for each cause.
 
 **Cost.** A node that is short of CPU refuses requests as `overloaded` for as long as a repair takes. In `chaos` on a shared core, a node did so for a quarter to two fifths of the time.
 
@@ -28,7 +29,16 @@ All are of seed 7005 for 900 s, with extra logging, on a machine whose other cor
 | with that rule (`120af81`) | whole | 13.4 ms; 11.4 ms | 0; **11** |
 
 In the run that failed, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
-in its backlog, 20,000 of them collections, and both survivors of a group often campaigned at once. So we put the endangered partitions' messages first, and
-gave the first successor its usual head start again.
+in its backlog, 20,000 of them collections, and both survivors of a group often campaigned at once.
 
-**Not tried.** Election timeouts still make no allowance for the time that a message waits in its receiver's backlog, and neither does a leader's backstop.
+## What did not help
+
+`efc9cae` put the endangered partitions' elections and messages ahead of all others, and gave the first successor its usual head start again. We stopped both of its runs at about 600 s.
+In both, repairs took over 70 s where they had taken 20 to 40, and one had lost dozens of partitions. The machine was at its busiest then, so that proves little. But the logs show a flaw:
+a node whose backlog is long begins one election in a turn, and the messages that now waited kept it long. With two turns a second, 900 endangered partitions stayed in the queue. We reverted it.
+
+## What is left to try
+
+- That order, with a long backlog holding back only the elections that can wait.
+- The backlog gets at most 20 ms of a turn, although a starved node's turns are 600 ms apart.
+- Neither an election's timeout nor a leader's backstop allows for the time that a message waits in its receiver's backlog.

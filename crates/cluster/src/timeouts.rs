@@ -99,6 +99,12 @@ pub fn election(is_waiting: bool, round_trip: Duration, failures: u32) -> Durati
     (least + round_trip * 3) * (1 << failures.min(2))
 }
 
+/// The same for a partition that has lost a disk, and must be repaired before it loses the next. It
+/// never backs off, and allows only for the two round trips that an attempt takes at the least.
+pub fn urgent_election(round_trip: Duration) -> Duration {
+    HANDOFF + round_trip * 2
+}
+
 /// How long a cohort's pre-vote may take, after which each of its partitions asks for itself.
 pub fn cohort_pre_vote(margin: Duration) -> Duration {
     DETECTION + margin
