@@ -102,11 +102,11 @@ fn lose_the_last_write(mistake: Option<Mistake>) -> Result<(), Violation> {
     cluster.inflict(Harm::PowerCut.on(cluster.all()));
     cluster.put_back(Restore::BlockRollback);
     cluster.heal();
-    // The only node that has the write says so, and is gone before it can pass the write on.
+    // The only node that has the write says so, but cannot pass it on.
+    cluster.inflict(Harm::StalledLog.on(A));
     cluster.wait_until(|it| {
         [B, C].iter().all(|node| it.node(*node).is_some() && is_serving(it, *node))
     })?;
-    cluster.inflict(Harm::Pause.on(A));
     cluster.wait(5000)?;
     assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
     read_and_write(&mut cluster, C, 0)?;
