@@ -23,7 +23,8 @@ they do catch. They now count answers, and ask the neighbours of each newer cata
 **What the design had to add.** Votes that are still on their way when their voter restarts (the crash vectors of Michael and others, 2017). Ballots
 that a disk forgets having used. And the [Withdraw rule](unused-intents.md), which believes a member that says that it never led. In the simulator, a
 group of five then stopped at the second restart beside a dead member: a later report took back what an earlier one had proved. And leaders
-went on counting on a node that abstained, or renewed its group so that it had to, until each node told its peers whom it awaits.
+went on counting on a node that abstained, or renewed its group so that it had to, until each node told its peers whom it awaits. A repair that
+had been declared with a silent node's new disk also held it up, until a candidate could withdraw that and campaign with the floor's members.
 
 **Tests.** Three models and 13,000 walks with disks that go back. Nine planted mistakes, each with a story in `paxos`'s `old_disks`. The simulator's
 `old_disks`, and its seeds, which now roll a volume back at any moment. About one seed in a hundred catches a node that votes unreported. The scripts `runs` and `reporting`, and two tests of processes in `faults`.

@@ -126,18 +126,24 @@ fn the_wait_ends_when_the_silent_member_has_a_new_disk() -> Result<(), Violation
     cluster.finish()
 }
 
+/// With some seeds the leader has declared a repair with that disk, which must not hold the node up.
 #[test]
 fn the_wait_ends_even_if_that_new_disk_is_silent_too() -> Result<(), Violation> {
-    let mut cluster = three()?;
-    cluster.inflict(Harm::Kill.on(B));
-    cluster.wipe(C);
-    cluster.wait(3000)?;
-    cluster.heal();
-    cluster.inflict(Harm::Kill.on(C));
-    cluster.wait(30_000)?;
-    cluster.put(0)?;
-    cluster.heal();
-    cluster.finish()
+    for seed in 0..8 {
+        let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+        plan.seed = seed;
+        let mut cluster = led_by_a(plan)?;
+        cluster.inflict(Harm::Kill.on(B));
+        cluster.wipe(C);
+        cluster.wait(3000)?;
+        cluster.heal();
+        cluster.inflict(Harm::Kill.on(C));
+        cluster.wait(30_000)?;
+        cluster.put(0)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
