@@ -18,3 +18,7 @@ it can commit on two followers and crash before its own sync. The walks miss tha
 `MergingIntoHighestBallot` now merges across leaders itself, as it did before, and the walks still catch it.
 
 **Cost.** Ten bytes more for each intent above the floor, on the wire and on disk, and one more record in an election that withdraws one.
+
+**A bug that this caused.** In one seed of 2,500, two members granted each other's pre-votes for ever. They had promised a candidate whose intent they did not have: presumably it had
+forgotten that in a restart, and its promise had spread in its report. A pre-vote waits for the last candidate's answer, but asks only the members of live intents. A candidate that is in none
+no longer counts. That fix is by reading the seed's transcript, and has no story yet.
