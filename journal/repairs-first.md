@@ -1,6 +1,6 @@
 # On one core, repairs lose the race against the next lost disk
 
-**This is still open.** Three causes are fixed, and one of the three full runs since then lost partitions.
+**This is still open.** Three causes are fixed, and three of the five full runs since then lost partitions.
 
 **How it showed.** `chaos` on one core [sometimes lost partitions](one-core-with-matches.md), and more readily beside a loop that took a sixth of that core: 20 were stuck after 680 s.
 In each, a zone had lost two disks about 60 s apart, and the floor still named the first.
@@ -26,9 +26,9 @@ All are of seed 7005 for 900 s, with extra logging, on a machine whose other cor
 | code | core | CPU for each write | unavailable afterwards |
 |---|---|---|---|
 | refusals and timeouts, before the [Restart rule](../docs/protocol.md#restart) | a sixth taken by a loop | 4.9 ms | 0 |
-| with that rule (`120af81`) | whole | 13.4 ms; 11.4 ms | 0; **11** |
+| with that rule (`120af81`) | whole | 13.4 ms; 11.4 ms; 5.4 ms; 70 ms | 0; **11**; **2**; **218** |
 
-In the run that failed, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
+We traced only the run that lost 11. There, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
 in its backlog, 20,000 of them collections, and both survivors of a group often campaigned at once.
 
 ## What did not help

@@ -21,4 +21,4 @@ it can commit on two followers and crash before its own sync. The walks miss tha
 
 **A bug that this caused.** In one seed of 2,500, two members granted each other's pre-votes for ever. They had promised a candidate whose intent they did not have: presumably it had
 forgotten that in a restart, and its promise had spread in its report. A pre-vote waits for the last candidate's answer, but asks only the members of live intents. A candidate that is in none
-no longer counts. That fix is by reading the seed's transcript, and has no story yet.
+no longer counts. The test is `a_candidate_that_is_in_no_live_intent_blocks_no_pre_vote`, in the partition's scripts.

@@ -168,7 +168,7 @@ fn clock(instant: Instant) -> Now {
 fn serving(me: Member) -> Cluster {
     let addresses = |id: NodeId| (format!("n{}:1", id.0), format!("n{}:2", id.0));
     let topology =
-        Topology::new(TopologyFile::grid([1, 3, 1], |_, _| 1, addresses)).expect("a grid is valid");
+        Topology::new(TopologyFile::grid([1, 4, 1], |_, _| 1, addresses)).expect("a grid is valid");
     let mut settings = Settings::new(me.node);
     settings.placement.follow = false;
     let past = (Past::default(), Lsn(0));

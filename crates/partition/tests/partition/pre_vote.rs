@@ -1,7 +1,7 @@
 //! Host 1 has been told that its leader has stopped, and asks the others.
 
 use edgeward_partition::Input;
-use edgeward_paxos::Ballot;
+use edgeward_paxos::{Ballot, Message, Slot};
 use edgeward_schema::{KnownLeader, PeerMessage, PreVote, PreVoteReply};
 
 use crate::group::{Group, start_pre_vote};
@@ -71,4 +71,21 @@ fn a_candidate_is_let_finish() {
     let (mut asker, grant, _) = asking();
     assert!(!reply(&mut asker, 2, PreVoteReply { is_candidate: true, ..grant.clone() }));
     assert!(!reply(&mut asker, 0, grant));
+}
+
+/// The candidate has restarted and forgotten its intent, and only its ballot has spread.
+#[test]
+fn a_candidate_that_is_in_no_live_intent_blocks_no_pre_vote() {
+    let [_, mut asker, _] = Group::new().hosts;
+    let ballot = Ballot { round: 9, candidate: member(3), ..promised(&asker) };
+    let intents = Box::new(asker.partition.replica().acceptor().intents().clone());
+    let prepare = Message::Prepare { ballot, intents, commit: Slot(0) };
+    asker.handle(Input::Message(member(3), prepare));
+    start_pre_vote(&mut asker);
+    let Some((_, PeerMessage::Failover(_, question))) = asker.take_sent(|to, _| to == 2).pop()
+    else {
+        panic!("it asked nothing");
+    };
+    let PreVote::Question { number, .. } = *question else { panic!("{question:?}") };
+    assert!(reply(&mut asker, 2, PreVoteReply { number, promised: ballot, ..Default::default() }));
 }
