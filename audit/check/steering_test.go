@@ -79,6 +79,7 @@ func TestTimeoutsSyncsAndPrefixes(t *testing.T) {
 	}
 	plant(t, newStory, judge, []spoiled[story]{
 		{"an answer is late", Punctual, late},
+		{"its connection took that long to make", sound, func(s *story) { late(s); s.lastRead.Connected = time.Second }},
 		{"its node was frozen", sound, func(s *story) { late(s); s.pauses = []record.Pause{{Start: 90, End: time.Second}} }},
 		{"a write waits until the disks are back", sound, withheld(8, 12)},
 		{"a retry is answered meanwhile", sound, withheld(18, 28)},

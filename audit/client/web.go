@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"regexp"
 	"strings"
 	"time"
@@ -65,7 +66,8 @@ func (n *Node) exchange(call *pb.Call, method, path string, header http.Header, 
 	request.Header, request.GetBody = header, nil
 	header.Set("Authorization", "Bearer "+n.token)
 	attempt := &record.Attempt{Node: n.ID, Via: record.HTTP, Call: call, Start: record.Now()}
-	answer, err := n.web.Do(request)
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { attempt.Connected = record.Now() }}
+	answer, err := n.web.Do(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err == nil {
 		defer answer.Body.Close()
 		body, err = io.ReadAll(answer.Body)
