@@ -92,6 +92,7 @@ var scenes = []scene{
 var namedOnly = []scene{
 	// With -volumes.
 	{"power-cut", (*Director).powerCut},
+	{"volume-tumult", (*Director).volumeTumult},
 	{"no-space", (*Director).noSpace},
 	{"io-errors", (*Director).ioErrors},
 	{"slow-links", (*Director).slowLinks},

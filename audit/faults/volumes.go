@@ -62,6 +62,34 @@ func (d *Director) hotVolume() {
 	time.Sleep(8 * time.Second)
 }
 
+// volumeTumult puts one node's volume back again and again, while its neighbours are cut off, frozen and restarted,
+// so that its lost votes are needed in elections and moves. Only that one disk ever forgets.
+func (d *Director) volumeTumult() {
+	nodes := d.Cluster.Zones[d.zone()]
+	id := load.Pick(d.RNG, nodes)
+	rest := without(nodes, id)
+	d.say("node %d", id)
+	for range 12 {
+		order := d.RNG.Perm(len(rest))
+		keeper, behind := rest[order[0]], rest[order[1]]
+		// Peers in other zones that hear from it would give it away.
+		load.Pick(d.RNG, []func(){func() { d.isolate(behind) }, func() { d.isolate(keeper, id) }, func() { d.isolate(nodes...); d.isolate(behind) }})()
+		d.nap(1200)
+		d.snapshot(id)
+		d.nap(1500)
+		d.kill(load.Pick(d.RNG, [][]int{{id}, {id, keeper}, {id, behind}, nodes, d.Cluster.All()})...)
+		d.revert(id)
+		d.setCuts(nil)
+		load.Pick(d.RNG, []func(...int){d.kill, d.freeze, d.isolate, func(ids ...int) { d.cut(ids, d.Cluster.All()) }, func(...int) {}})(keeper)
+		for _, other := range d.others(keeper) {
+			d.Cluster.Start(other)
+		}
+		d.nap(4000)
+		d.calm()
+		d.nap(3000)
+	}
+}
+
 func (d *Director) snapshot(id int) {
 	if !d.Cluster.Volumes {
 		d.keepCopy(id)
