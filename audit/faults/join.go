@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
-	"syscall"
 
 	"edgeward.dev/audit/check"
 	"edgeward.dev/audit/client"
@@ -22,27 +22,9 @@ var joinToken = regexp.MustCompile(`ewjoin1-\S+`)
 func (d *Director) join() {
 	zone := d.zone()
 	guest := d.Cluster.Invite(zone, d.RNG.IntN(3))[0]
-	host, _, _ := strings.Cut(guest.ClientAddress, ":")
-	listen := fmt.Sprintf("%s:%d", host, 7000+guest.ID)
-	invite := d.Cluster.AsAdmin(context.Background(), d.Cluster.Binary, "cluster", "invite", "--secrets", d.Cluster.Path("secrets"), "--listen", listen, "--timeout", "60s")
-	reader, writer, err := os.Pipe()
-	cluster.Must(err)
-	invite.Stdout, invite.Stderr = writer, writer
-	cluster.Must(invite.Start())
-	writer.Close()
-	defer func() { invite.Process.Signal(syscall.SIGKILL); invite.Wait() }()
-	token := make(chan string, 8)
-	go func() {
-		for lines := bufio.NewScanner(reader); lines.Scan(); {
-			if found := joinToken.FindString(lines.Text()); found != "" {
-				token <- found
-			} else if lines.Text() != "" {
-				d.say("invite: %s", lines.Text())
-			}
-		}
-		close(token)
-	}()
-	d.Cluster.Joining(guest.ID, "--join", listen, "--token", <-token, "--site", guest.Site, "--advertise", guest.ClientAddress)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	invitation := d.invite(ctx, guest)
 	victims := load.Pick(d.RNG, [][]int{nil, {d.leader(zone)}, d.Cluster.Zones[d.zone()], d.Cluster.All()})
 	d.say("node %d joins, and %v crash", guest.ID, victims)
 	d.Cluster.Start(guest.ID)
@@ -55,7 +37,17 @@ func (d *Director) join() {
 	defer node.Conn.Close()
 	status := &pb.NodeStatus{}
 	if !d.insist(check.Membership, func() error {
-		// It is refused while the cluster has no quorum, and its token must be good for another try.
+		// It is refused while the cluster has no quorum. If that ends the invitation, the command says what to do.
+		if _, err := os.Stat(d.Cluster.Path(fmt.Sprintf("n%d.secrets/n%[1]d.pem", guest.ID))); err != nil && invitation.Err() != nil {
+			topology, err := d.Cluster.Operate(load.Patience, "cluster", "topology")
+			if err != nil {
+				return err
+			} else if strings.Contains(topology, guest.ClientAddress) {
+				invitation = d.invite(ctx, guest, "--replace", strconv.Itoa(guest.ID))
+			} else {
+				invitation = d.invite(ctx, guest)
+			}
+		}
 		d.Cluster.Start(guest.ID)
 		if err := node.Ask(client.Cluster+"GetStatus", &pb.GetStatusRequest{}, status); err != nil || status.Phase != pb.NodeStatus_PHASE_SERVING {
 			return fmt.Errorf("n%d is %v: %v", guest.ID, status.Phase, err)
@@ -71,4 +63,35 @@ func (d *Director) join() {
 		d.remove([]int{guest.ID}, []int{guest.ID})
 		d.loseOneMore(zone)
 	}
+}
+
+// invite runs the command, and gives a node its token. What it returns ends when the command does.
+func (d *Director) invite(ctx context.Context, guest cluster.Node, flags ...string) context.Context {
+	host, _, _ := strings.Cut(guest.ClientAddress, ":")
+	listen := fmt.Sprintf("%s:%d", host, 7000+guest.ID)
+	flags = append([]string{"cluster", "invite", "--secrets", d.Cluster.Path("secrets"), "--listen", listen, "--timeout", "60s"}, flags...)
+	command := d.Cluster.AsAdmin(ctx, d.Cluster.Binary, flags...)
+	output, err := command.StdoutPipe()
+	cluster.Must(err)
+	command.Stderr = command.Stdout
+	cluster.Must(command.Start())
+	invitation, end := context.WithCancel(ctx)
+	token := make(chan string, 1)
+	go func() {
+		defer end()
+		defer close(token)
+		defer command.Wait()
+		for lines, found := bufio.NewScanner(output), false; lines.Scan(); {
+			if secret := joinToken.FindString(lines.Text()); secret != "" && !found {
+				found = true
+				token <- secret
+			} else if secret == "" && lines.Text() != "" {
+				d.say("invite: %s", lines.Text())
+			}
+		}
+	}()
+	if secret, printed := <-token; printed {
+		d.Cluster.Joining(guest.ID, "--join", listen, "--token", secret, "--site", guest.Site, "--advertise", guest.ClientAddress)
+	}
+	return invitation
 }
