@@ -190,6 +190,7 @@ Tokens that had ended, and clients that could stop a node.
 
 - [Tokens that had ended were served](ended-tokens.md): late bodies, a node that was starting, and slow clocks.
 - [A stranger ran a node out of memory](hostile-connections.md): what connections held that no budget counted.
+- [Strangers delayed those who had a token](strangers-delayed-others.md): pages of metrics, bursts of requests, and one line for all.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.

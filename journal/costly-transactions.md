@@ -19,7 +19,9 @@ every value that the transaction named into memory at once, for up to 64 slots. 
 - While 16 MiB of pages have arrived and are not used, the node reads one page at a time.
 - A player pays in advance for steps, range deletes, gets and ordered comparisons. To charge by the reply would miss a transaction that is
   refused after its loads, or whose sender hangs up.
-- It pays for an issued name's lifetime too, so that at the default rate it keeps 30,000 names in a registry through one node, and not all that fit.
+- It pays for an issued name's lifetime too, so that at the default rate it keeps about 30,000 names in a registry through one node, 50,000 after a burst, and not all that fit.
+  That is counted apart. At first it was not, and one name for 30 days had everything refused for 86 s, its own retry included
+  (`a_name_with_a_long_lifetime_holds_up_neither_its_retry_nor_other_requests`).
 
 ## The tests
 
@@ -29,3 +31,9 @@ every value that the transaction named into memory at once, for up to 64 slots. 
 
 Replicas compute something new, so it is part of disk format 7. A transaction over the limit is refused, even if one of its conditions would
 have failed. A row of transactions on cold large values waits for the disk once for each. Players get fewer large transactions for their rate.
+
+## What is left
+
+A player whose token has `write` for a prefix may create partitions under names that it chooses, and the directory keeps those for good. No price
+bounds that, since nothing is ever given back. It needs a count for each subject that is kept with the directory, or else such a rule must stop allowing what
+it is documented to allow. We did neither. `hostile::known_issues` in `crates/server/tests/frontend` shows that no such count refuses a player. It does not fill a real directory.

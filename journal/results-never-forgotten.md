@@ -24,3 +24,9 @@ The story `small_results_whose_ids_all_have_one_time_are_forgotten_once_they_are
 ## The cost
 
 One more command when a busy partition goes idle. A client whose clock is behind by more than the result time may be told `request_id_expired`, once it has written that much.
+
+## Without an agreed time
+
+A leader whose zone restarted while cut off forgets nothing, so its results grow with every write, honest or not, until the links return. We left that. To forget
+by a clock that may be ahead would deny a retry its result, and to refuse writes would stop a zone that must go on committing. The results are on disk, where a
+full disk refuses writes and harms nothing, and the timer frees them once there is an agreed time.

@@ -1,15 +1,23 @@
 //! The routes that monitoring reads. They need no token, and name no partition.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use bytes::Bytes;
 use edgeward_node::Phase;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::NodeHandle;
 use crate::listener::accept;
@@ -17,6 +25,32 @@ use crate::unauthenticated::Pool;
 
 pub(crate) const METRICS_PATH: &str = "/metrics";
 const MAX_HEAD_BYTES: usize = 16 << 10;
+/// Anybody may ask for a page, and it is rendered on the node's thread.
+const REST_BETWEEN_PAGES: Duration = Duration::from_millis(20);
+
+/// Shares a page of metrics among all the scrapes that were waiting when it was begun.
+#[derive(Default)]
+struct Pages {
+    begun: AtomicU64,
+    /// With the time at which it was finished.
+    last: Mutex<Option<(Bytes, Instant)>>,
+}
+
+impl Pages {
+    async fn next(&self, render: impl FnOnce() -> String) -> Bytes {
+        let begun = self.begun.load(SeqCst);
+        let mut last = self.last.lock().await;
+        match &*last {
+            Some((page, _)) if self.begun.load(SeqCst) > begun => return page.clone(),
+            Some((_, at)) if at.elapsed() < REST_BETWEEN_PAGES => {
+                sleep_until(*at + REST_BETWEEN_PAGES).await;
+            }
+            _ => {}
+        }
+        self.begun.fetch_add(1, SeqCst);
+        last.insert((render().into(), Instant::now())).0.clone()
+    }
+}
 
 /// Serves the routes in plain HTTP for ever. No connection here authenticates, so each carries one
 /// request, and a scraper never reuses one that is about to be closed.
@@ -38,17 +72,18 @@ pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener, pool: Pool
 
 /// `/metrics`, `/livez` and `/readyz`.
 pub fn routes(handle: NodeHandle) -> Router {
+    let pages = Arc::new(Pages::default());
     Router::new()
-        .route(METRICS_PATH, get(metrics))
+        .route(METRICS_PATH, get(move |handle| metrics(handle, pages.clone())))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(readiness))
         .with_state(handle)
 }
 
-async fn metrics(State(handle): State<NodeHandle>) -> impl IntoResponse {
+async fn metrics(State(handle): State<NodeHandle>, pages: Arc<Pages>) -> impl IntoResponse {
     let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    let text = handle.metrics().render(handle.status().as_deref(), handle.is_ready());
-    ([(header::CONTENT_TYPE, format)], text)
+    let render = || handle.metrics().render(handle.status().as_deref(), handle.is_ready());
+    ([(header::CONTENT_TYPE, format)], pages.next(render).await)
 }
 
 async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static str) {
@@ -69,4 +104,24 @@ async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static st
         },
     };
     (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_scrapes_shares_a_few_pages_and_none_gets_an_old_one() {
+        let (pages, rendered, started) = (Pages::default(), Cell::new(0), Instant::now());
+        let render = || {
+            rendered.set(rendered.get() + 1);
+            rendered.get().to_string()
+        };
+        futures_util::future::join_all((0..1000).map(|_| pages.next(render))).await;
+        assert_eq!(rendered.get(), 2);
+        assert_eq!(pages.next(render).await, "3");
+        assert!(started.elapsed() >= 2 * REST_BETWEEN_PAGES);
+    }
 }

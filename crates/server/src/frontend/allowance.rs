@@ -19,6 +19,11 @@ pub(super) const UNIT_BYTES: usize = 1024;
 const INTAKE_FACTOR: u64 = 10;
 /// How much of the node's pools for uploads and replies one player may fill. The largest request fits.
 const MAX_BUFFERED_BYTES: usize = 12 << 20;
+/// An issued name takes room in a registry that all share, so this much of its lifetime costs as
+/// much as a request. It is counted apart, so that a long lifetime holds up nothing but other names.
+const LIFETIME_MS_PER_UNIT: u64 = 300_000;
+/// At the default rate, the longest lifetime can be asked for three times at once, retries included.
+const NAMES_BURST_US: u64 = 200_000_000;
 const MIN_SWEEP: usize = 1024;
 
 /// What a player can hold open.
@@ -57,6 +62,7 @@ struct Table {
 struct Account {
     served: Bucket,
     intake: Bucket,
+    names: Bucket,
     open: [Arc<Semaphore>; 3],
     buffered_bytes: AtomicUsize,
 }
@@ -91,14 +97,15 @@ impl Allowances {
         let mut table = self.0.lock().expect("no holder panics");
         if table.accounts.len() >= table.sweep_at {
             table.accounts.retain(|_, it| {
-                Arc::strong_count(it) > 1 || it.served.owes(now_us) || it.intake.owes(now_us)
+                let buckets = [&it.served, &it.intake, &it.names];
+                Arc::strong_count(it) > 1 || buckets.iter().any(|bucket| bucket.owes(now_us))
             });
             table.sweep_at = MIN_SWEEP.max(2 * table.accounts.len());
         }
         let account = table.accounts.entry((key_id.into(), subject.into())).or_insert_with(|| {
             let open = Resource::ALL.map(|it| Arc::new(Semaphore::new(it.limit().0)));
-            let (served, intake, buffered_bytes) = Default::default();
-            Arc::new(Account { served, intake, open, buffered_bytes })
+            let (served, intake, names, buffered_bytes) = Default::default();
+            Arc::new(Account { served, intake, names, open, buffered_bytes })
         });
         Allowance { account: account.clone(), rate: rate.into() }
     }
@@ -107,12 +114,22 @@ impl Allowances {
 impl Allowance {
     /// Charges for a request of this size, or refuses it at no charge.
     pub(super) fn take(&self, bytes: usize, now_us: u64) -> Result<(), Error> {
-        if let wait_us @ 1.. = self.account.served.wait_us(now_us) {
-            let retry_after_ms = wait_us.div_ceil(1000).try_into().unwrap_or(u32::MAX);
-            return Err(Error { retry_after_ms, ..self.refusal() });
-        }
+        self.refuse_for(self.account.served.wait_us(now_us))?;
         self.charge_bytes(UNIT_BYTES + bytes, now_us);
         Ok(())
+    }
+
+    /// Charges for the lifetime of a name that is to be issued, or refuses it at no charge.
+    pub(super) fn take_name(&self, lifetime_ms: u64, now_us: u64) -> Result<(), Error> {
+        self.refuse_for(self.account.names.wait_us(now_us).saturating_sub(NAMES_BURST_US))?;
+        let units = (lifetime_ms / LIFETIME_MS_PER_UNIT) as usize;
+        self.account.names.charge(units * UNIT_BYTES, self.rate, now_us);
+        Ok(())
+    }
+
+    fn refuse_for(&self, wait_us: u64) -> Result<(), Error> {
+        let retry_after_ms = wait_us.div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        if wait_us == 0 { Ok(()) } else { Err(Error { retry_after_ms, ..self.refusal() }) }
     }
 
     /// Charges for a reply, whose size is known only once the work is done.

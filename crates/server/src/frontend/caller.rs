@@ -13,7 +13,7 @@ use super::allowance::Allowance;
 use super::answers::{self, Asked};
 use super::connection::Connection;
 use super::issuing::{self, Terms};
-use super::player::{self, Player};
+use super::player::{Cost, Player};
 use super::quota::{Pool, Room};
 use super::token::Token;
 use super::{request_ids, requests};
@@ -183,7 +183,7 @@ impl Caller {
         let (keyspace, partition) = request.address();
         self.check_keyspace(request.access(), Some(keyspace))?;
         let role = self.player().map(|player| player.check(&request)).transpose()?;
-        let role = role.map(|role| (role, player::work(&request)));
+        let role = role.map(|role| (role, Cost::of(&request)));
         let (name, terms) = match &request {
             call::Request::IssuePartition(call) => {
                 (partition.clone(), Some(Terms::of(call, &self.handle.catalog().topology)?))

@@ -7,23 +7,25 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use edgeward_link::now_us;
 use edgeward_node::MemoryBudget;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 use hyper::body::{Frame, Incoming, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep};
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use super::backlog::{Backlog, Backlogs, Charge};
-use super::frame_count::FrameCount;
+use super::splitter::{Split, Splitter};
 
 /// Input that has waited this long counts in full, and newer input for less. A client that sends
 /// much and quickly is then not closed for those that have stalled.
@@ -32,11 +34,14 @@ const STALE_AFTER_MS: u64 = 1000;
 /// are counted only then.
 const BYTES_PER_TURN: usize = 64 << 10;
 const PLAYERS_BYTES_PER_TURN: usize = 16 << 10;
-const STRANGERS_BYTES_PER_TURN: usize = 4 << 10;
+const STRANGERS_BYTES_PER_TURN: usize = 1 << 10;
 /// A connection whose turn brought more headers than this waits in line before it reads on.
 const HEADERS_PER_TURN: usize = 1024;
+const STRANGERS_HEADERS_PER_TURN: usize = 256;
 /// How long the line takes for each header, which is more than decoding it does.
 const LINE_US_PER_HEADER: u64 = 2;
+/// A stranger's request counts as this many headers more. It has cost a task before it can be refused.
+const HEADERS_PER_STRANGERS_REQUEST: usize = 64;
 /// HTTP/2 takes less for a request, or for a frame that waits. Its tables grow by doubling.
 const TABLE_ENTRY_BYTES: usize = 512;
 /// These are part of every connection's own buffers.
@@ -48,8 +53,15 @@ const PAUSE: Duration = Duration::from_millis(2);
 pub(super) struct Intakes {
     tokenless: Arc<Backlogs>,
     arriving: Arc<Backlogs>,
-    /// When the last of the connections that wait in line may read on.
-    line_ends_us: Arc<AtomicU64>,
+    lines: Arc<Lines>,
+}
+
+/// Where connections wait that have sent many headers. Nobody waits behind those who are trusted less.
+#[derive(Default)]
+struct Lines {
+    strangers: tokio::sync::Mutex<()>,
+    players: tokio::sync::Mutex<()>,
+    servers: tokio::sync::Mutex<()>,
 }
 
 /// What one connection holds.
@@ -60,11 +72,12 @@ pub(super) struct Intake {
     pub(super) arriving: Arc<Backlog>,
     /// Once the connection has authenticated, whether it is a server's or a node's.
     is_trusted: OnceLock<bool>,
+    authenticated: Notify,
     /// Of the requests that have begun since the socket was last read.
     new_headers: AtomicUsize,
     /// The requests that are open, and the parts of responses that wait for the socket.
     entries: AtomicUsize,
-    line_ends_us: Arc<AtomicU64>,
+    lines: Arc<Lines>,
     unread: Mutex<Unread>,
 }
 
@@ -77,6 +90,8 @@ struct Unread {
     frames: usize,
     /// Its tables never shrink, so this is for the most entries and frames that they ever had.
     tables: Option<Charge>,
+    /// Nor does its buffer, so this is for the largest frame that could not be cut.
+    buffer: Option<Charge>,
 }
 
 /// See [`Intake::enter`].
@@ -92,31 +107,32 @@ impl Intakes {
     pub(super) fn new(memory: MemoryBudget) -> Self {
         let backlogs = |bytes| Arc::new(Backlogs::weighing_age(bytes, STALE_AFTER_MS));
         let (tokenless, arriving) = (backlogs(memory.tokenless()), backlogs(memory.unread_input()));
-        Self { tokenless, arriving, line_ends_us: Arc::default() }
+        Self { tokenless, arriving, lines: Arc::default() }
     }
 }
 
 impl Intake {
     pub(super) fn new(all: &Intakes) -> Arc<Self> {
         let (tokenless, arriving) = (Backlog::new(&all.tokenless), Backlog::new(&all.arriving));
-        let ((is_trusted, new_headers, entries, unread), line_ends_us) =
-            (Default::default(), all.line_ends_us.clone());
+        let (is_trusted, authenticated, new_headers, entries, unread) = Default::default();
         Arc::new(Self {
             tokenless,
             arriving,
             is_trusted,
+            authenticated,
             new_headers,
             entries,
-            line_ends_us,
+            lines: all.lines.clone(),
             unread,
         })
     }
 
     pub(super) fn authenticate(&self, is_trusted: bool) {
         self.is_trusted.get_or_init(|| is_trusted);
+        self.authenticated.notify_one();
         // What it holds so far must no longer expose it to a flood of strangers.
         let unread = &mut *self.unread();
-        for charge in unread.charge.iter_mut().chain(&mut unread.tables) {
+        for charge in unread.charge.iter_mut().chain(&mut unread.tables).chain(&mut unread.buffer) {
             *charge = self.arriving.charge(charge.bytes());
         }
     }
@@ -126,7 +142,8 @@ impl Intake {
     }
 
     pub(super) fn on_request(&self, headers: usize) {
-        self.new_headers.fetch_add(headers, Relaxed);
+        let more = self.is_trusted.get().map_or(HEADERS_PER_STRANGERS_REQUEST, |_| 0);
+        self.new_headers.fetch_add(headers + more, Relaxed);
     }
 
     /// Counts a request, or a part of a response, until the result is dropped.
@@ -180,27 +197,44 @@ impl Intake {
         self.unread.lock().expect("no holder panics")
     }
 
-    /// How long to leave the socket alone, if at all.
-    fn take_pause(&self) -> Option<Duration> {
+    /// What to wait for before the socket is read again, if anything.
+    fn take_pause(self: &Arc<Self>) -> Option<BoxFuture<'static, ()>> {
         let headers = self.new_headers.swap(0, Relaxed);
-        if headers <= HEADERS_PER_TURN {
+        if headers <= self.is_trusted.get().map_or(STRANGERS_HEADERS_PER_TURN, |_| HEADERS_PER_TURN)
+        {
             let is_overfull = self.own().is_pool_overfull() || self.unjudged().is_pool_overfull();
-            return (self.is_evicted() || is_overfull).then_some(PAUSE);
+            return (self.is_evicted() || is_overfull).then(|| sleep(PAUSE).boxed());
         }
-        let (now_us, own_us) = (now_us(), headers as u64 * LINE_US_PER_HEADER);
-        self.line_ends_us.fetch_max(now_us, Relaxed);
-        Some(Duration::from_micros(self.line_ends_us.fetch_add(own_us, Relaxed) + own_us - now_us))
+        let (this, is_trusted) = (self.clone(), self.is_trusted.get().copied());
+        let pause = async move {
+            let Lines { strangers, players, servers } = &*this.lines;
+            let line = is_trusted.map_or(strangers, |it| if it { servers } else { players });
+            let wait = async {
+                let _front = line.lock().await;
+                sleep(Duration::from_micros(headers as u64 * LINE_US_PER_HEADER)).await;
+            };
+            tokio::select! {
+                () = wait => {}
+                () = this.authenticated.notified(), if is_trusted.is_none() => {}
+            }
+        };
+        Some(pause.boxed())
     }
 
     /// Within a turn, frames pile up even for bodies that no handler has seen yet.
-    fn on_read(&self, bytes: usize, frames: usize, begins_turn: bool) {
+    fn on_read(&self, bytes: usize, split: &Split, begins_turn: bool) {
         let mut unread = self.unread();
         if unread.bodies_with_input > 0 {
             unread.charge.get_or_insert_with(|| self.own().charge(0)).add(bytes);
         } else if begins_turn {
             unread.frames = 0;
         }
-        unread.frames += frames;
+        unread.frames += split.frames;
+        if split.uncut_bytes > 0 {
+            // A buffer grows by doubling.
+            let buffer = unread.buffer.get_or_insert_with(|| self.own().charge(0));
+            buffer.add((2 * split.uncut_bytes).saturating_sub(buffer.bytes()));
+        }
         self.grow_tables(&mut unread);
     }
 
@@ -218,13 +252,16 @@ pub(super) struct Socket<S> {
     stream: S,
     intake: Arc<Intake>,
     bytes_this_turn: usize,
-    frames: FrameCount,
-    pause: Option<Pin<Box<Sleep>>>,
+    splitter: Splitter,
+    /// Input that has passed the splitter, and did not fit the reader's buffer.
+    split: Vec<u8>,
+    pause: Option<BoxFuture<'static, ()>>,
 }
 
 impl<S> Socket<S> {
     pub(super) fn new(stream: S, intake: Arc<Intake>) -> Self {
-        Self { stream, intake, bytes_this_turn: 0, frames: FrameCount::default(), pause: None }
+        let (splitter, split) = Default::default();
+        Self { stream, intake, bytes_this_turn: 0, splitter, split, pause: None }
     }
 
     fn poll_may_read(&mut self, cx: &mut Context<'_>) -> Poll<()> {
@@ -234,7 +271,7 @@ impl<S> Socket<S> {
                 self.pause = None;
             }
             let Some(pause) = self.intake.take_pause() else { break };
-            self.pause = Some(Box::pin(sleep(pause)));
+            self.pause = Some(pause);
         }
         let most = match self.intake.is_trusted.get() {
             Some(true) => BYTES_PER_TURN,
@@ -250,14 +287,13 @@ impl<S> Socket<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
+impl<S: AsyncRead + Unpin> Socket<S> {
+    fn poll_read_in_turn(
+        &mut self,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_may_read(cx));
-        let before = buffer.filled().len();
         let read = if self.intake.is_trusted.get().is_some() {
             Pin::new(&mut self.stream).poll_read(cx, buffer)
         } else {
@@ -268,13 +304,37 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             buffer.advance(bytes);
             read
         };
-        let bytes = &buffer.filled()[before..];
-        if !bytes.is_empty() {
-            let frames = self.frames.count(bytes);
-            self.intake.on_read(bytes.len(), frames, self.bytes_this_turn == 0);
+        if read.is_pending() {
+            self.bytes_this_turn = 0;
         }
-        self.bytes_this_turn = if read.is_ready() { self.bytes_this_turn + bytes.len() } else { 0 };
         read
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (this, before) = (self.get_mut(), buffer.filled().len());
+        while this.split.is_empty() {
+            ready!(this.poll_read_in_turn(cx, buffer))?;
+            let (bytes, begins_turn) = (&buffer.filled()[before..], this.bytes_this_turn == 0);
+            this.bytes_this_turn += bytes.len();
+            if bytes.is_empty() || this.splitter.is_unused() {
+                this.intake.on_read(bytes.len(), &Split::default(), begins_turn);
+                return Poll::Ready(Ok(()));
+            }
+            let split = this.splitter.split(bytes)?;
+            this.intake.on_read(bytes.len(), &split, begins_turn);
+            this.split = split.bytes;
+            buffer.set_filled(before);
+        }
+        let count = this.split.len().min(buffer.remaining());
+        buffer.put_slice(&this.split[..count]);
+        this.split = this.split[count..].to_vec();
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -380,5 +440,40 @@ impl hyper::body::Body for Watched {
 impl Drop for Watched {
     fn drop(&mut self) {
         self.state.set_has_input(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_wait_for_their_requests_and_hold_up_nobody_who_has_a_token() {
+        let all = Intakes::new(MemoryBudget::USUAL);
+        let burst = |intake: &Arc<Intake>, headers| {
+            (0..300).for_each(|_| intake.on_request(headers));
+            intake.take_pause().expect("it has sent enough to wait")
+        };
+        let started = Instant::now();
+        let strangers: Vec<_> =
+            (0..1000).map(|_| tokio::spawn(burst(&Intake::new(&all), 4))).collect();
+        tokio::task::yield_now().await;
+        for is_trusted in [false, true] {
+            let intake = Intake::new(&all);
+            let early = burst(&intake, 10);
+            intake.authenticate(is_trusted);
+            early.await;
+            burst(&intake, 10).await;
+        }
+        assert!(started.elapsed() < Duration::from_millis(50));
+        sleep(Duration::from_secs(1)).await;
+        assert!(strangers.iter().filter(|it| it.is_finished()).count() < 50);
+
+        // Connections that have closed leave no debt behind.
+        strangers.iter().for_each(tokio::task::JoinHandle::abort);
+        burst(&Intake::new(&all), 4).await;
+        assert!(started.elapsed() < Duration::from_secs(2));
     }
 }

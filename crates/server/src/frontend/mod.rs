@@ -18,7 +18,6 @@ mod cluster;
 mod connection;
 mod cors;
 mod data;
-mod frame_count;
 mod framing;
 mod gate;
 mod head;
@@ -37,6 +36,7 @@ mod quota;
 mod refusal;
 mod request_ids;
 mod requests;
+mod splitter;
 mod stream;
 mod token;
 mod upload;
@@ -89,8 +89,8 @@ const MAX_STREAMS: u32 = 1024;
 /// What a client may send that the node has not looked at. Nothing can overtake it, so it is small.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// HTTP/2 sets a frame's room aside as soon as it is announced.
-const MAX_FRAME_BYTES: u32 = 16 << 10;
+/// HTTP/2 itself sees only the pieces that the `splitter` makes.
+const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// It bounds the head of a request in HTTP/1.1.
 const MAX_HTTP1_BUFFER_BYTES: usize = 32 << 10;
 

@@ -26,6 +26,12 @@ fn player_token(name: &str, rate: u32) -> String {
     sign(&KEY, name, &json!({ "rules": [rule], "rate": rate }))
 }
 
+/// A player who may create partitions whose names begin with `m`.
+fn creator_token(rate: u32) -> String {
+    let rule = json!({ "access": "write", "keyspaces": ["*"], "partition_prefixes": ["m"], "key_prefixes": [""] });
+    sign(&KEY, "eve", &json!({ "rules": [rule], "rate": rate }))
+}
+
 async fn ask(sender: &SendRequest<Empty<Bytes>>, path: &str, token: &str) -> Option<Reason> {
     let request = hyper::Request::get(format!("http://node{path}"))
         .header("authorization", format!("Bearer {token}"));
@@ -165,8 +171,7 @@ async fn a_player_pays_for_what_its_transactions_may_make_replicas_read() {
 #[tokio::test]
 async fn a_player_pays_for_how_long_an_issued_name_stays_in_the_registry() {
     let server = Server::start().await;
-    let rule = json!({ "access": "write", "keyspaces": ["*"], "partition_prefixes": ["m"], "key_prefixes": [""] });
-    let token = sign(&KEY, "eve", &json!({ "rules": [rule], "rate": 1 }));
+    let token = creator_token(1);
     let body =
         json!({ "keyspace": "local", "prefix": "m", "zone": "z0", "lifetime_ms": 86_400_000 });
     let issue = async || {
@@ -174,6 +179,58 @@ async fn a_player_pays_for_how_long_an_issued_name_stays_in_the_registry() {
     };
     assert_eq!(issue().await, None);
     assert!(issue().await.is_some_and(|error| error.retry_after_ms > 60_000));
+}
+
+#[tokio::test]
+async fn a_name_with_a_long_lifetime_holds_up_neither_its_retry_nor_other_requests() {
+    let server = Server::start().await;
+    let token = creator_token(100);
+    let lifetime_ms = 30 * 86_400_000_u64;
+    let body =
+        json!({ "keyspace": "local", "prefix": "m", "zone": "z0", "lifetime_ms": lifetime_ms });
+    for _ in 0..2 {
+        let issued = server.send("POST", "/v1/issue-partition", &token, body.to_string()).await;
+        assert_eq!(error_of(issued).await, None);
+    }
+    assert_eq!(error_of(server.send("PUT", "/v1/kv/local/m/k", &token, "").await).await, None);
+}
+
+#[tokio::test]
+async fn a_body_in_one_large_frame_is_served() {
+    let server = Server::start().await;
+    let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
+        let size = (payload.len() as u32).to_be_bytes();
+        [&size[1..], &[kind, flags, 0, 0, 0, stream], payload].concat()
+    };
+    let string = |text: &str| match text.len().checked_sub(127) {
+        None => [&[text.len() as u8], text.as_bytes()].concat(),
+        Some(rest) => [&[127, rest as u8 | 128, (rest >> 7) as u8], text.as_bytes()].concat(),
+    };
+    let bearer = format!("Bearer {}", server.token);
+    let headers = [
+        (":method", "PUT"),
+        (":scheme", "http"),
+        (":path", "/v1/kv/local/p/k"),
+        ("authorization", &bearer),
+    ];
+    let headers = headers.map(|(name, value)| [vec![0], string(name), string(value)].concat());
+    let value: Vec<_> = (0..900_000).map(|it| (it % 251) as u8).collect();
+    let mut socket = TcpStream::connect(&server.address).await.unwrap();
+    let start = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, 0, 0, &[])];
+    socket.write_all(&start.concat()).await.unwrap();
+    // The frames' kinds: the node's window, then the response's headers.
+    let request = [frame(4, 1, 0, &[]), frame(1, 4, 1, &headers.concat()), frame(0, 1, 1, &value)];
+    for (awaited, then) in [(8, request.concat()), (1, Vec::new())] {
+        let mut header = [0; 9];
+        while header[3] != awaited {
+            timeout(PATIENCE, socket.read_exact(&mut header)).await.unwrap().unwrap();
+            let size = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+            socket.read_exact(&mut vec![0; size as usize]).await.unwrap();
+        }
+        socket.write_all(&then).await.unwrap();
+    }
+    let read = server.client().await.partition("local", "p").get("k").await.unwrap();
+    assert!(read.item.is_some_and(|item| item.value == value));
 }
 
 #[tokio::test]
@@ -258,4 +315,26 @@ async fn a_flood_of_forged_tokens_takes_turns_with_other_connections() {
     assert_eq!(ask(&honest, "/v1", &server.token).await, None);
     let waiting = flood.iter().filter(|request| !request.is_finished()).count();
     assert!(waiting > 700, "{} forged tokens were checked first", 1000 - waiting);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The directory keeps every chosen name for good, so no rate bounds what a player takes of it.
+    #[tokio::test]
+    #[should_panic(expected = "one player was given every name that it asked for")]
+    async fn a_player_who_may_write_a_prefix_gets_only_a_share_of_the_directory() {
+        let server = Server::start().await;
+        let (sender, token) = (server.connect().await, creator_token(1_000_000));
+        for number in 0..2000 {
+            let request = hyper::Request::put(format!("http://node/v1/kv/local/m{number}/k"))
+                .header("authorization", format!("Bearer {token}"));
+            let response =
+                sender.clone().send_request(request.body(Empty::<Bytes>::new()).unwrap());
+            if error_of(response.await.unwrap()).await.is_some() {
+                return;
+            }
+        }
+        panic!("one player was given every name that it asked for");
+    }
 }
