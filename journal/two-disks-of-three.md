@@ -16,7 +16,4 @@ nothing is restored until all have dropped it.
 **Cost.** `lost list` on a healthy zone now asks for every partition. The last replica may lack acknowledged writes, so
 this is never automatic.
 
-**Left.** A salvage reads what the last replica has applied, and not the slots that it has accepted above its commit point. After a restart of
-that node, a partition that had taken two writes gave one, and those that had taken one gave none. The command printed those losses truly.
-Applying the tail to a scratch copy of the state would save more. We have not tried it. Such slots may never have been committed, so the report would have to tell the two versions apart.
-The simulator's `followers::known_issues` shows it, and is expected to fail.
+At first a salvage [left out the last writes](salvage-of-the-tail.md).

@@ -70,7 +70,7 @@ impl Ruins {
                 Some(it) if is_lost(&name) => {
                     _ = ruins.lost.insert(name, it.generation());
                 }
-                Some(it) if it.generation() > 0 && it.remnant(0).is_none() => {
+                Some(it) if it.generation() > 0 && !it.has_opened() => {
                     _ = ruins.closed.insert(name, it.generation());
                 }
                 Some(_) => {}

@@ -68,8 +68,10 @@ pub(crate) struct Evidence {
     pub(crate) is_led: bool,
     /// The generations of which some node has a floor with members.
     pub(crate) held: BTreeSet<u32>,
-    /// The best copy of the highest generation that has any.
-    remnant: Option<(u32, Remnant)>,
+    /// The highest generation of which some node has applied a state that takes requests.
+    opened: Option<u32>,
+    /// Each with its generation, and the ballot in which its last writes were accepted.
+    remnants: Vec<(u32, Remnant, Rank)>,
     /// The record with the highest floor.
     pub(crate) newest: Option<Record>,
     intents: BTreeMap<Rank, Vec<Member>>,
@@ -78,7 +80,9 @@ pub(crate) struct Evidence {
 /// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Remnant {
-    /// How far it has come.
+    /// The last version that is known to be committed.
+    pub committed: u64,
+    /// How far it has come, with the writes that it has only accepted.
     pub version: u64,
     /// Who has it.
     pub node: u32,
@@ -254,11 +258,17 @@ impl Node {
 impl Findings {
     fn add(&mut self, node: u32, record: Record) {
         let evidence = self.partitions.entry(record.partition.clone()).or_default();
-        let (floor, copy) = (rank(record.floor), record.copy);
+        let floor = rank(record.floor);
+        evidence.opened = evidence.opened.max(record.copy.map(|_| floor.0));
         evidence.is_led |= record.leading;
         evidence.held.extend(record.members.first().map(|_| floor.0));
-        evidence.remnant =
-            evidence.remnant.max(copy.map(|version| (floor.0, Remnant { version, node })));
+        evidence.remnants.extend(record.remnant.map(|it| {
+            (
+                floor.0,
+                Remnant { committed: it.committed, version: it.version, node },
+                rank(it.stamp),
+            )
+        }));
         let intents = record.live_intents.iter().zip(&record.members).skip(1);
         evidence
             .intents
@@ -290,8 +300,17 @@ fn has_lost_quorum(members: &[Member], zone: &str, is_left: impl Fn(&Member) -> 
 impl Evidence {
     /// The best copy, unless it is of a generation before this one.
     pub(crate) fn remnant(&self, generation: u32) -> Option<Remnant> {
-        let (its_generation, remnant) = self.remnant?;
-        (its_generation >= generation.max(self.generation())).then_some(remnant)
+        let (its_generation, surest, stamp) = *self.remnants.iter().max()?;
+        // A longer tail from another ballot may be a deposed leader's, and lack committed writes.
+        let alike = self.remnants.iter().filter(|it| (it.0, it.2) == (its_generation, stamp));
+        let longest = alike.map(|it| it.1).max_by_key(|it| (it.version, *it))?;
+        (its_generation >= generation.max(self.generation()))
+            .then_some(Remnant { committed: surest.committed, ..longest })
+    }
+
+    /// Whether its newest generation is known to take requests.
+    pub(crate) fn has_opened(&self) -> bool {
+        self.opened >= Some(self.generation())
     }
 
     /// The highest that any node knows of.
@@ -344,7 +363,7 @@ fn rank(ballot: Option<Ballot>) -> Rank {
 #[cfg(test)]
 mod tests {
     use edgeward_client::api::Intent;
-    use edgeward_client::api::inspect_partitions_response::Members;
+    use edgeward_client::api::inspect_partitions_response::{Members, Remnant as Copy};
 
     use super::*;
 
@@ -387,6 +406,21 @@ mod tests {
             assert!(is_lost((1, from), &[(1, from), (2, to)], false));
             assert!(!is_lost((1, from), &[(1, from), (2, to)], true));
         }
+    }
+
+    #[test]
+    fn a_longer_tail_is_preferred_only_if_it_has_every_committed_write() {
+        let best = |round| {
+            let mut findings = Findings::default();
+            for (node, committed, version, round) in [(0, 10, 10, 2), (1, 9, 12, round)] {
+                let stamp = Some(Ballot { round, ..Ballot::default() });
+                let remnant = Some(Copy { committed, version, stamp });
+                findings.add(node, Record { remnant, ..Record::default() });
+            }
+            findings.partitions[&Bytes::new()].remnant(0).unwrap()
+        };
+        assert_eq!(best(2), Remnant { committed: 10, version: 12, node: 1 });
+        assert_eq!(best(1), Remnant { committed: 10, version: 10, node: 0 });
     }
 
     #[test]

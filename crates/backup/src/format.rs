@@ -67,6 +67,8 @@ pub(crate) struct Image {
     pub(crate) read_at_ms: u64,
     pub(crate) generation: u32,
     pub(crate) version: u64,
+    /// How many of its last versions may never have been committed. Only a salvaged one has any.
+    pub(crate) unsure: u64,
     /// Only a salvaged backup has such images.
     pub(crate) is_deleted: bool,
     pub(crate) expiry: Option<Expiry>,
@@ -138,6 +140,30 @@ impl Backup {
              `edgeward backup list` shows the backups in a folder"
         );
         Self::find(place).await?.context(absent)
+    }
+
+    /// The salvages of `zone` in the same folder as one of `given`, of its keyspace and cluster, and
+    /// begun after all that are of that keyspace. They may have the only copy of what was written off.
+    pub async fn salvages_beside(given: &[Self], zone: &str) -> Result<Vec<Self>> {
+        let mut found: Vec<Self> = Vec::new();
+        for Self { place, manifest } in given {
+            let same = given.iter().map(|it| &it.manifest);
+            let full = same.filter(|it| it.keyspace == manifest.keyspace && it.salvaged.is_none());
+            let since_ms = full.map(|it| it.started_ms).max().unwrap_or(0);
+            for place in place.siblings().await? {
+                // A folder that cannot be used may be anything, and `lost salvage` can be run again.
+                let Some(bytes) = place.read(MANIFEST).await? else { continue };
+                let Ok(its) = unseal(&bytes) else { continue };
+                if its.salvaged.as_deref() == Some(zone)
+                    && (its.cluster_id.is_some() && its.cluster_id == manifest.cluster_id)
+                    && (its.keyspace == manifest.keyspace && its.started_ms >= since_ms)
+                    && given.iter().chain(&found).all(|it| it.manifest.name != its.name)
+                {
+                    found.push(Self { place, manifest: its });
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The manifest goes first, so that a backup which is half deleted never looks complete.
@@ -233,6 +259,7 @@ impl Image {
             read_at_ms,
             generation: page.generation,
             version,
+            unsure: 0,
             is_deleted: page.deleted,
             expiry: Expiry::new(expires_at_ms, provisional_ttl_ms),
             issue_times: issue_times.iter().map(|it| it.start_ms..it.end_ms).collect(),

@@ -139,8 +139,8 @@ impl Recovery<'_> {
         lost: impl Iterator<Item = (&'b Bytes, Option<Remnant>)>,
     ) -> Result<()> {
         for (partition, remnant) in lost.filter(|(name, _)| !is_registry(name)) {
-            let version = self.holdings.get(partition).map_or(0, |saved| saved.version);
-            if let Some(Remnant { node, .. }) = remnant.filter(|it| it.version > version) {
+            let saved = self.holdings.get(partition).unwrap_or_default();
+            if let Some(Remnant { node, .. }) = remnant.filter(|it| saved.is_older_than(*it)) {
                 bail!(
                     "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost \
                      salvage`, and give that backup too, with another --from",

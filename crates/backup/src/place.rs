@@ -60,6 +60,16 @@ impl Place {
         Ok(paths.iter().filter_map(Path::filename).map(|name| self.child(name)).collect())
     }
 
+    /// The places in the same folder, this one among them.
+    pub(crate) async fn siblings(&self) -> Result<Vec<Self>> {
+        let Some(path) = self.path.parent() else { return Ok(Vec::new()) };
+        let name = match self.name.strip_suffix(&format!("/{}", self.file_name())) {
+            Some(folder) => folder.into(),
+            None => format!("{self}/.."),
+        };
+        Self { store: self.store.clone(), path, name }.children().await
+    }
+
     /// The last part of its path.
     pub(crate) fn file_name(&self) -> &str {
         self.path.filename().unwrap_or_default()

@@ -47,7 +47,13 @@ async fn read(admin: &Admin, keyspace: &str, name: &Bytes, remnant: Remnant) -> 
         keys.append(&mut image.keys);
         match next {
             Some(next) => start = next,
-            None => return Ok(Image { keys, ..image }),
+            None => {
+                return Ok(Image {
+                    keys,
+                    unsure: version.saturating_sub(remnant.committed),
+                    ..image
+                });
+            }
         }
     }
 }

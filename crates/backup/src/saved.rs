@@ -7,7 +7,7 @@ use bytes::Bytes;
 use edgeward_client::api::registry_of;
 
 use crate::format::Image;
-use crate::{Admin, Backup, Manifest};
+use crate::{Admin, Backup, Manifest, Remnant};
 
 /// What some backups of one keyspace hold.
 #[derive(Default)]
@@ -21,6 +21,9 @@ pub struct Holdings<'a> {
 /// The best that some backups have of one partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Saved {
+    /// The last version that is known to be committed. It ranks first, since what a salvage has above
+    /// it may be a deposed leader's, and lack writes that a backup has.
+    pub committed: u64,
     /// Later versions are lost.
     pub version: u64,
     /// It has every write that was acknowledged before this, if any such time is known.
@@ -28,6 +31,13 @@ pub struct Saved {
     pub(crate) backup: usize,
     pub(crate) generation: u32,
     pub(crate) is_deleted: bool,
+}
+
+impl Saved {
+    /// Whether `remnant` has writes that this lacks, and would be restored in its place.
+    pub(crate) fn is_older_than(self, remnant: Remnant) -> bool {
+        remnant.version > self.version && remnant.committed >= self.committed
+    }
 }
 
 impl<'a> Holdings<'a> {
@@ -53,10 +63,16 @@ impl<'a> Holdings<'a> {
         for (at, backup) in oldest_first {
             let mut older = std::mem::take(&mut partitions);
             let note = |image: &Image| {
-                let Image { version, generation, is_deleted, .. } = *image;
+                let Image { version, unsure, generation, is_deleted, .. } = *image;
                 let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
-                let this =
-                    Saved { version, complete_ms: read_ms, backup: at, generation, is_deleted };
+                let this = Saved {
+                    committed: version.saturating_sub(unsure),
+                    version,
+                    complete_ms: read_ms,
+                    backup: at,
+                    generation,
+                    is_deleted,
+                };
                 let best = older.remove(&image.name).unwrap_or(this);
                 // A later version has all that an earlier one had, so it is complete for as long.
                 let best = Saved { complete_ms: best.complete_ms.max(read_ms), ..this.max(best) };

@@ -1,14 +1,16 @@
 //! Answers about a partition rather than its keys: where it is, and what a backup needs.
 
+use bytes::Bytes;
 use edgeward_cluster::View;
 use edgeward_paxos::{Ballot, Configuration, Slot};
 use edgeward_schema::{
-    Answer, Exported, Inspection, IntentView, Location, Note, is_directory_tombstone,
+    Answer, Exported, Inspection, IntentView, Location, Note, Remnant, is_directory_tombstone,
 };
-use edgeward_store::{Rejection, Stage, State};
+use edgeward_store::{Export, Rejection, Stage, State};
 
 use crate::core::Core;
 use crate::env::Env;
+use crate::{residency, tail};
 
 /// A partition lacks a leader, or its leader lacks a member.
 #[derive(Clone, Copy, Debug)]
@@ -59,29 +61,45 @@ pub(crate) fn export(
     start: &[u8],
     env: &mut Env,
 ) -> Option<Result<Answer, Rejection>> {
-    let Note { pinned, .. } = note(core, env)?;
+    let note = note(core, env)?;
     let page = core.with_state(env, |state, pages| state.export(start, pages))?;
-    let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
-    let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
-    Some(
-        page.map(|page| {
-            Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation }))
-        }),
-    )
+    Some(page.map(|page| exported(page, note, core, env)))
 }
 
-/// This node's own record of the partition, whoever leads it. `None` while its head is being read.
+/// One page of the remnant that [`inspect`] shows. `None` while it waits for the disk.
+pub(crate) fn export_own_copy(
+    core: &mut Core,
+    start: &Bytes,
+    env: &mut Env,
+) -> Option<Result<Answer, Rejection>> {
+    let Some(mut scratch) = tail::apply(core, env)? else {
+        return residency::load_for_export(core, start, env).then(|| export(core, start, env))?;
+    };
+    Some(scratch.export(start, env)?.map(|page| exported(page, scratch.note(), core, env)))
+}
+
+fn exported(page: Export, Note { pinned, .. }: Note, core: &Core, env: &Env) -> Answer {
+    let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
+    let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
+    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation }))
+}
+
+/// This node's own record of the partition, whoever leads it. `None` while it waits for the disk.
 pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>> {
     let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
     let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
     let has_applied = core.log().applied() > Slot(0) && !core.content().is_damaged();
     let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
     let copy = if has_applied { core.with_state(env, |it, _| Ok(version(it)))? } else { None };
+    let versions = tail::apply(core, env)?.map(|it| it.versions());
+    let stamp = core.log().stamp();
+    let remnant = |(committed, version)| Remnant { committed, version, stamp };
     let members = if is_deleted { Vec::new() } else { oldest_first(core) };
     Some(Box::new(Inspection {
         live_intents,
         is_leading: core.replica().leader().is_some(),
         copy,
+        remnant: versions.or(copy.zip(copy)).map(remnant),
         members: members.into_iter().map(|(_, it)| it.members().to_vec()).collect(),
         floor: core.intents().floor().clone(),
     }))

@@ -47,7 +47,12 @@ pub(crate) fn load_for_changes(core: &mut Core, after: Version, env: &mut Env) -
 }
 
 pub(crate) fn load_for_export(core: &mut Core, start: &Bytes, env: &mut Env) -> bool {
-    load_for_read(core, &Read::Scan { start: start.clone(), end: None, limit: 0 }, env)
+    load_for_read(core, &export_scan(start), env)
+}
+
+/// The read that needs the same pages as an export.
+pub(crate) fn export_scan(start: &Bytes) -> Read {
+    Read::Scan { start: start.clone(), end: None, limit: 0 }
 }
 
 pub(crate) fn load_for_read(core: &mut Core, read: &Read, env: &mut Env) -> bool {

@@ -28,6 +28,6 @@ pub use frame::{
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{
     Address, Answer, Client, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
-    Operation, Reason, Request, Response, Ticket,
+    Operation, Reason, Remnant, Request, Response, Ticket,
 };
 pub use timing::{Stage, SyncWait, Timing};

@@ -108,7 +108,7 @@ pub enum Operation {
     /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
     Pin { site: Option<String>, id: Option<NonZeroU64> },
     /// One page for a backup. It is linearizable, and does not draw the partition towards it.
-    /// With `own_copy` the node that is asked reads what it has applied, however old that is.
+    /// With `own_copy` the node that is asked reads what it holds, however old that is.
     Export { start: Bytes, own_copy: bool },
     /// What the node that is asked knows of the partition. It is never passed on.
     Inspect,
@@ -187,12 +187,25 @@ pub struct Inspection {
     pub live_intents: Vec<IntentView>,
     /// Whether the node leads it.
     pub is_leading: bool,
-    /// The version of the node's copy, if it has one that could be exported.
+    /// The version that the node has applied, if its state takes requests.
     pub copy: Option<Version>,
+    /// What an export of its own copy would give.
+    pub remnant: Option<Remnant>,
     /// The members of each of `live_intents`.
     pub members: Vec<Vec<Member>>,
     /// Its floor, even if that is a directory tombstone.
     pub floor: Floor,
+}
+
+/// All that one replica holds of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remnant {
+    /// The last version that it knows to be committed.
+    pub committed: Version,
+    /// If it has no leader, this includes the slots that it has only accepted.
+    pub version: Version,
+    /// The ballot in which it accepted those.
+    pub stamp: Ballot,
 }
 
 /// Where a partition is, as its leader sees it.

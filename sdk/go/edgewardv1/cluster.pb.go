@@ -2416,7 +2416,8 @@ type ExportPartitionRequest struct {
 	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The first key, inclusive.
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	// Reads this very node's copy, however old. It is for partitions that can have no leader.
+	// Reads this very node's copy, however old. It is for partitions that can have no leader. If the node
+	// knows of none, the copy includes the writes that it has accepted, and that may not be committed.
 	OwnCopy       bool `protobuf:"varint,4,opt,name=own_copy,json=ownCopy,proto3" json:"own_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3880,7 +3881,7 @@ type InspectPartitionsResponse_Record struct {
 	// tombstone for the name.
 	LiveIntents []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
 	Leading     bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
-	// The version of its copy, if it has one.
+	// The version that it has applied, if it has a copy.
 	Copy *uint64 `protobuf:"varint,4,opt,name=copy,proto3,oneof" json:"copy,omitempty"`
 	// The members of each of `live_intents`.
 	Members []*InspectPartitionsResponse_Members `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
@@ -3889,7 +3890,9 @@ type InspectPartitionsResponse_Record struct {
 	// The same, whole, in a form that only nodes read. Empty if the name needs no entry.
 	EncodedFloor []byte `protobuf:"bytes,7,opt,name=encoded_floor,json=encodedFloor,proto3" json:"encoded_floor,omitempty"`
 	// Whether that is a directory tombstone which awaits a restore.
-	WrittenOff    bool `protobuf:"varint,8,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff bool `protobuf:"varint,8,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// What `own_copy` would read, if anything.
+	Remnant       *InspectPartitionsResponse_Remnant `protobuf:"bytes,9,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3980,6 +3983,77 @@ func (x *InspectPartitionsResponse_Record) GetWrittenOff() bool {
 	return false
 }
 
+func (x *InspectPartitionsResponse_Record) GetRemnant() *InspectPartitionsResponse_Remnant {
+	if x != nil {
+		return x.Remnant
+	}
+	return nil
+}
+
+// All that one replica holds.
+type InspectPartitionsResponse_Remnant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last version that it knows to be committed.
+	Committed uint64 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// If it has no leader, this includes the writes that it has only accepted.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The ballot in which it accepted those.
+	Stamp         *Ballot `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse_Remnant) Reset() {
+	*x = InspectPartitionsResponse_Remnant{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse_Remnant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 1}
+}
+
+func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Remnant) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Remnant) GetStamp() *Ballot {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 // Zone by zone.
 type InspectPartitionsResponse_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3990,7 +4064,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4076,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4089,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 2}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -4326,13 +4400,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
 	"partitions\x12\x18\n" +
-	"\ainquire\x18\x03 \x01(\bR\ainquire\"\xda\x05\n" +
+	"\ainquire\x18\x03 \x01(\bR\ainquire\"\x92\a\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
 	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12\x14\n" +
-	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\xd5\x02\n" +
+	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\x9f\x03\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
@@ -4342,8 +4416,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05floor\x18\x06 \x01(\v2\x13.edgeward.v1.BallotR\x05floor\x12#\n" +
 	"\rencoded_floor\x18\a \x01(\fR\fencodedFloor\x12\x1f\n" +
 	"\vwritten_off\x18\b \x01(\bR\n" +
-	"writtenOffB\a\n" +
-	"\x05_copy\x1a8\n" +
+	"writtenOff\x12H\n" +
+	"\aremnant\x18\t \x01(\v2..edgeward.v1.InspectPartitionsResponse.RemnantR\aremnantB\a\n" +
+	"\x05_copy\x1al\n" +
+	"\aRemnant\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
+	"\x05stamp\x18\x03 \x01(\v2\x13.edgeward.v1.BallotR\x05stamp\x1a8\n" +
 	"\aMembers\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.edgeward.v1.MemberR\amembers\x1a8\n" +
 	"\n" +
@@ -4420,7 +4499,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -4481,12 +4560,13 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	nil,                                       // 56: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
 	nil,                                       // 57: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	(*InspectPartitionsResponse_Record)(nil),  // 58: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Members)(nil), // 59: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 60: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 61: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 62: edgeward.v1.Item
-	(*Ballot)(nil), // 63: edgeward.v1.Ballot
-	(*Intent)(nil), // 64: edgeward.v1.Intent
+	(*InspectPartitionsResponse_Remnant)(nil), // 59: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 60: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 61: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 62: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 63: edgeward.v1.Item
+	(*Ballot)(nil), // 64: edgeward.v1.Ballot
+	(*Intent)(nil), // 65: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	51, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
@@ -4506,73 +4586,75 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	55, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
 	35, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	34, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	62, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	63, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
 	56, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
 	3,  // 19: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	34, // 20: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	62, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	63, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
 	57, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	39, // 23: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	4,  // 24: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	58, // 25: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	60, // 26: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	61, // 27: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	61, // 26: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	62, // 27: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
 	31, // 28: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
 	52, // 29: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
 	53, // 30: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	63, // 31: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	64, // 31: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
 	31, // 32: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	64, // 33: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	59, // 34: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	63, // 35: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	31, // 36: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	5,  // 37: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 38: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 39: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 40: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 41: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 42: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 43: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 44: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 45: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 46: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 47: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 48: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 49: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	32, // 50: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	36, // 51: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	38, // 52: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	41, // 53: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	43, // 54: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	45, // 55: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	47, // 56: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	49, // 57: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	6,  // 58: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 59: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 60: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 61: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 62: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 63: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 64: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 65: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 66: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 67: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 68: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 69: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 70: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	33, // 71: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	37, // 72: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	40, // 73: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	42, // 74: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	44, // 75: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	46, // 76: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	48, // 77: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	50, // 78: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	58, // [58:79] is the sub-list for method output_type
-	37, // [37:58] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	65, // 33: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	60, // 34: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	64, // 35: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	59, // 36: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	64, // 37: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	31, // 38: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	5,  // 39: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 40: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 41: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 42: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 43: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 44: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 45: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 46: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 47: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 48: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 49: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 50: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 51: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	32, // 52: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	36, // 53: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	38, // 54: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	41, // 55: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	43, // 56: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	45, // 57: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	47, // 58: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	49, // 59: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	6,  // 60: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 61: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 62: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 63: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 64: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 65: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 66: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 67: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 68: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 69: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 70: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 71: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 72: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	33, // 73: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	37, // 74: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	40, // 75: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	42, // 76: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	44, // 77: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	46, // 78: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	48, // 79: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	50, // 80: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	60, // [60:81] is the sub-list for method output_type
+	39, // [39:60] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -4595,7 +4677,7 @@ func file_edgeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

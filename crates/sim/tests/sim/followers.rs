@@ -1,7 +1,7 @@
 //! Followers put off applying what is committed, and nobody can tell.
 
 use edgeward_node::{Answer, Operation};
-use edgeward_sim::{Cluster, Plan, Violation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_topology::{NodeId, Tolerance};
 
 /// How many committed slots `node` has yet to apply.
@@ -64,26 +64,20 @@ fn a_follower_that_takes_over_has_every_write() -> Result<(), Violation> {
     cluster.finish()
 }
 
-mod known_issues {
-    use edgeward_sim::Harm;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "an acknowledged write on the last disk cannot be salvaged")]
-    fn a_last_replicas_copy_has_every_write_that_it_holds() {
-        let (mut cluster, _) = behind().unwrap();
-        let leader = cluster.leader(0).unwrap();
-        let version = version_of_copy(&mut cluster, leader).unwrap() + 1;
-        cluster.put(0).unwrap();
-        let end = |node| cluster.replica(node, 0).unwrap().acceptor().log().matched();
-        let mut nodes = (0..3).map(NodeId);
-        let last = nodes.find(|node| *node != leader && end(*node) == end(leader)).unwrap();
-        (0..3)
-            .map(NodeId)
-            .filter(|it| *it != last)
-            .for_each(|it| cluster.inflict(Harm::Kill.on(it)));
-        let salvaged = version_of_copy(&mut cluster, last).unwrap();
-        assert_eq!(salvaged, version, "an acknowledged write on the last disk cannot be salvaged");
-    }
+#[test]
+fn a_last_replicas_copy_has_every_write_that_it_holds() -> Result<(), Violation> {
+    let (mut cluster, _) = behind()?;
+    let leader = cluster.leader(0).unwrap();
+    let version = version_of_copy(&mut cluster, leader)? + 1;
+    cluster.put(0)?;
+    let end = |node| cluster.replica(node, 0).unwrap().acceptor().log().matched();
+    let last =
+        (0..3).map(NodeId).find(|node| *node != leader && end(*node) == end(leader)).unwrap();
+    (0..3).map(NodeId).filter(|it| *it != last).for_each(|it| cluster.inflict(Harm::Kill.on(it)));
+    cluster.wait(2_000)?;
+    let export = Operation::Export { start: "".into(), own_copy: true };
+    let Ok(Answer::Exported(salvaged)) = cluster.ask(last, 0, export)? else { panic!("no copy") };
+    assert_eq!(salvaged.page.summary.version.0, version, "an acknowledged write is left out");
+    assert_eq!(version_of_copy(&mut cluster, last)?, version - 1, "a salvage commits nothing");
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use edgeward_backup::{Cause, Holdings, Place, Recovery, Replacement, Saved, Survey};
+use edgeward_backup::{Backup, Cause, Holdings, Place, Recovery, Replacement, Saved, Survey};
 use edgeward_client::api::{is_registry, registry_of};
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
@@ -56,7 +56,7 @@ struct Subject {
     #[arg(long, default_value = "local")]
     keyspace: String,
     /// A backup of the keyspace, as `edgeward backup list` shows it. Of several, each partition
-    /// comes from the one that has it newest
+    /// comes from the one that has it newest. A later salvage in the same folder is used too
     #[arg(long, value_name = "BACKUP")]
     from: Vec<String>,
     #[command(flatten)]
@@ -69,9 +69,13 @@ impl Run for Args {
         | Action::Salvage { subject, .. }
         | Action::Restore { subject, .. }) = &self.action;
         let Subject { zone, keyspace, from, pacing } = subject;
-        let backups = &try_join_all(from.iter().map(|location| open(location))).await?;
+        let mut backups = try_join_all(from.iter().map(|location| open(location))).await?;
+        for salvage in Backup::salvages_beside(&backups, zone).await? {
+            eprintln!("note: {} was salvaged from zone {zone}, and is used too.", salvage.place);
+            backups.push(salvage);
+        }
         let admin = pacing.connect(options).await?;
-        let holdings = &Holdings::read(&admin, keyspace, backups).await?;
+        let holdings = &Holdings::read(&admin, keyspace, &backups).await?;
         let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
         warn_of_directory(&survey);
         let is_whole = survey.unread.is_empty();
@@ -269,8 +273,10 @@ fn object(saved: Option<Saved>) -> Option<Json> {
     saved.map(|it| json!({ "version": it.version, "complete_ms": it.complete_ms }))
 }
 
-fn describe(Saved { version, complete_ms, .. }: Saved) -> String {
+fn describe(Saved { committed, version, complete_ms, .. }: Saved) -> String {
     let time = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
     let until = complete_ms.map(|ms| format!(" (all until {})", time(ms)));
-    format!("version {version}{}", until.unwrap_or_default())
+    let unsure = (committed < version)
+        .then(|| format!("; it keeps some after {committed} that may not have been acknowledged"));
+    format!("version {version}{}{}", until.unwrap_or_default(), unsure.unwrap_or_default())
 }

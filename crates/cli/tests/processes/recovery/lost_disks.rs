@@ -64,3 +64,42 @@ async fn a_partition_that_has_lost_two_disks_comes_back_from_its_last_replica_or
     issue(&inside, "local", HOUR).await;
     cluster.back_up("local", "");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_last_replica_that_has_restarted_gives_every_acknowledged_write() {
+    let cluster = TestCluster::running(3, &[]);
+    let inside = cluster.client_at("z2-s0").await;
+    let [old, new] = ["old", "new"].map(|name| inside.partition("local", name));
+    // Enough for several pages, of the state and of an export.
+    let filler = |number| (format!("filler-{number}"), "x".repeat(300_000));
+    for (key, value) in (0..8).map(filler) {
+        old.put(key, value).await.unwrap();
+    }
+    let backup = cluster.back_up("local", "");
+    let [last, early, late] = cluster.zone("z2")[..] else { unreachable!() };
+    new.put("gold", "1").await.unwrap();
+    // From here on no write is acknowledged without the last replica.
+    cluster.kill(early).unwrap();
+    for partition in [&old, &new] {
+        partition.put("gold", "2").await.unwrap();
+    }
+    for node in [last, late] {
+        cluster.kill(node).unwrap();
+    }
+    for node in [early, late] {
+        fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+    }
+    [last, early, late].into_iter().for_each(|node| cluster.start(node).unwrap());
+    until("the nodes", || [last, early, late].iter().all(|node| cluster.is_ready(*node)));
+    until("the loss", || names(&cluster.run("lost list z2")["lost"]) == sorted([&old, &new]));
+
+    // It lies beside the backup, so it need not be named.
+    cluster.run("lost salvage z2 --to backups");
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    for partition in [&old, &new] {
+        assert_eq!(text(partition, "gold").await.unwrap(), "2");
+    }
+    for (key, value) in (0..8).map(filler) {
+        assert!(old.get(key).await.unwrap().item.unwrap().value == value);
+    }
+}

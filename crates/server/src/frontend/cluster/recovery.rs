@@ -270,6 +270,11 @@ impl Recovery {
                 live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
                 leading: seen.is_leading,
                 copy: seen.copy.map(|version| version.0),
+                remnant: seen.remnant.map(|it| api::inspect_partitions_response::Remnant {
+                    committed: it.committed.0,
+                    version: it.version.0,
+                    stamp: Some(answers::ballot(it.stamp)),
+                }),
             });
         }
         Ok(response)
