@@ -20,6 +20,7 @@
 //!   while it was live, as a tombstone.
 //! - **Rebuilding.** A registry that is lost answers nothing until it has been given an entry for every
 //!   name that the other nodes hold or a backup has. The rest were lost with it, and have finished.
+//!   So a node that knows of the fence asks the registry before it joins a birth outside that zone.
 //!
 //! Clocks choose only when these steps are tried. `tests/issued` checks every order of them.
 

@@ -225,26 +225,29 @@ impl Partitions {
     }
 
     /// The registry has answered about a name that this node may have forgotten. If it still lists a
-    /// floor, the name has not finished, so the node has never had a record of that generation.
+    /// floor, the name has not finished, so the node has never had a record of that generation. That
+    /// follows only if the registry has tracked the name, which comes with the floor.
     pub(crate) fn on_recalled(
         &mut self,
         id: PartitionId,
-        listed: Result<Option<Floor>, Failure>,
+        listed: Result<Option<(Floor, bool)>, Failure>,
         traffic: &mut Traffic,
         view: View,
     ) {
+        let is_sure = |(floor, is_tracked): &(Floor, bool)| {
+            *is_tracked || !self.table.may_have_forgotten(floor)
+        };
+        let listed = listed.map(|listed| listed.filter(is_sure));
         for sender in self.queues.end_recall(id) {
             if !matches!(listed, Ok(None)) {
                 traffic.links_mut().note_dropped(sender);
             }
         }
-        if let Ok(Some(floor)) = listed {
+        // A later floor may have needed no asking.
+        if let (Ok(Some((floor, _))), None) = (listed, self.table.find(id)) {
             self.disk.keep_row(id);
             let replica = Replica::new(id, floor, &mut self.outbox);
             self.start(replica, traffic, view);
-            for (from, report) in self.table.take_reports(id) {
-                take_report(self, id, from, report, traffic, view);
-            }
         }
     }
 
@@ -423,7 +426,7 @@ impl Partitions {
         traffic: &mut Traffic,
         view: View,
     ) -> Option<Index> {
-        if self.table.may_have_forgotten(floor) {
+        if self.table.must_ask_registry(floor, view) {
             self.queues.push_recall(Descriptor::of(floor).address(), sender);
             return None;
         }
@@ -434,8 +437,12 @@ impl Partitions {
     }
 
     fn start(&mut self, replica: Replica, traffic: &mut Traffic, view: View) -> Index {
+        let id = replica.id();
         let index = self.table.insert(Partition::new(replica));
         self.run(index, traffic, view, Partition::start);
+        for (from, report) in self.table.take_reports(id) {
+            take_report(self, id, from, report, traffic, view);
+        }
         index
     }
 
@@ -475,7 +482,7 @@ pub(crate) fn take_report(
     let index = match partitions.table.find(id) {
         Some(index) => index,
         // It takes no part in such a name before the registry has been asked.
-        None if partitions.table.may_have_forgotten(floor) => {
+        None if partitions.table.must_ask_registry(floor, view) => {
             return partitions.table.keep_report(id, from, report);
         }
         None => {

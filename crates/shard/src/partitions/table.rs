@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use edgeward_cluster::View;
 use edgeward_partition::Partition;
 use edgeward_paxos::{Floor, Member, PartitionId, Report};
 use edgeward_prefetch::{self as prefetch, Step};
-use edgeward_schema::creation::is_issued_generation;
+use edgeward_schema::creation::{is_birth, is_issued_generation};
 use edgeward_schema::issued::Forgotten;
-use edgeward_schema::{Descriptor, decode, is_directory_tombstone};
+use edgeward_schema::{Descriptor, Fence, decode, is_directory_tombstone};
 use edgeward_storage::{self as storage, Error, Reader};
 use edgeward_topology::NodeId;
 use hashbrown::HashTable;
@@ -87,6 +88,20 @@ impl Table {
 
     pub(crate) fn forgotten(&self) -> &Forgotten {
         &self.forgotten
+    }
+
+    /// Whether it makes a record for this floor only once the registry lists the name.
+    ///
+    /// A lost registry is rebuilt from the nodes that answer, so it lacks a birth that only a silent one
+    /// knew of. The fence stops those in the lost zone, and this stops those that were retried elsewhere.
+    pub(super) fn must_ask_registry(&self, floor: &Floor, view: View) -> bool {
+        let is_born_outside = |fence: &Fence| {
+            let (descriptor, first) = (Descriptor::of(floor), floor.configuration.members()[0]);
+            (is_birth(floor) && fence.keyspace == descriptor.keyspace)
+                && descriptor.issued_name().is_some_and(|name| name.zone == fence.zone)
+                && !fence.encloses(first.node, view.topology())
+        };
+        self.may_have_forgotten(floor) || view.catalog().fences.iter().any(is_born_outside)
     }
 
     /// Whether it has no record only because it may have forgotten the name that has this floor.

@@ -1,7 +1,7 @@
 //! Issued names: what a birth costs, what it survives, and that a finished name stays finished.
 
 use edgeward_node::{Answer, Failure, Fate, Operation};
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation, Way};
 use edgeward_store::{Action, Read, Rejection, Transaction, Version, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -317,4 +317,32 @@ fn a_match_ends_although_the_clock_went_back_while_its_head_was_read() -> Result
     cluster.inflict_for(Harm::ClockJump(-1500).on(HOME), 400);
     cluster.wait(1000)?;
     cluster.await_forgetting()
+}
+
+/// The registry is rebuilt from the nodes that answer. A match that only its creator knew of is not in it.
+#[test]
+fn a_birth_that_its_members_had_not_heard_of_does_not_outlive_its_registry() -> Result<(), Violation>
+{
+    let mut cluster = cluster(LOCAL)?;
+    let (it, call) = cluster.draw_issue(LOCAL, HOME, 60_000);
+    let (creator, mates) = (Nodes::from(AWAY), cluster.zone(ZoneId(1)) - Nodes::from(AWAY));
+    cluster.start_asking(AWAY, it, call.clone());
+    cluster.wait(10)?;
+    cluster.inflict_for(Harm::Cut(mates, Way::Both).on(creator), 15_000);
+    cluster.wait(500)?;
+    assert_eq!(cluster.recorders(it), creator);
+    cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(0))));
+    cluster.fence_first_zone(false, false)?;
+    assert_eq!(cluster.recorders(it), creator);
+
+    cluster.wait(20_000)?;
+    assert!(cluster.ask(AWAY, it, call.clone())?.is_err(), "it lives, and no registry may list it");
+    assert_eq!(cluster.recorders(it), creator);
+
+    // It goes on once a registry does list it.
+    cluster.fence_first_zone(true, false)?;
+    cluster.heal();
+    cluster.wait(10_000)?;
+    assert_eq!(repeat(&mut cluster, AWAY, it, &call)?, Version(1));
+    cluster.finish()
 }
