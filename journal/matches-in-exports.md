@@ -13,5 +13,6 @@ creates it only elsewhere, and only once. Any other is left out and named, and t
 **Test.** In `recovery::lines`, `an_export_passes_over_a_match_that_has_ended_since_it_was_listed` and
 `matches_are_copied_to_another_keyspace_and_no_import_revives_one`.
 
-**Cost.** Copying a match needs admin access. One that is copied to a second keyspace, exported from there and imported
-into the first is created there again.
+**Cost.** Copying a match needs admin access. At first, one that was copied to a second keyspace, exported from there and
+imported into the first came back to life there. A copy does not know which keyspace issued it. So now only a first
+generation says where it is from, and an import leaves out and names a match that had been imported or restored before.

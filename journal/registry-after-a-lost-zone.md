@@ -24,4 +24,6 @@ called finished.
 
 **Cost.** The fence stays open while every node lists its records. A match that was born after the backup and never left
 the zone cannot be named, and the command says only that there may be some. One that finished elsewhere is taken for
-lost, and restored, if every disk that saw its end has since been replaced.
+lost, and restored, if every disk that saw its end has since been replaced. Nothing can mend that: its registry is gone,
+and the survivors hold just what they would if it had moved back into the lost zone, and those disks had been replaced
+then. Calling it finished would lose a live match that a backup has. The command names it among those that it restored.

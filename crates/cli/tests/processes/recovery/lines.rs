@@ -138,6 +138,7 @@ async fn matches_are_copied_to_another_keyspace_and_no_import_revives_one() {
     let copy = client.partition("copy", game.name().clone());
     assert_eq!(text(&copy, "gold").await.unwrap(), "1");
 
+    cluster.run("export copy --to copied");
     tokio::try_join!(game.delete_partition(), copy.delete_partition()).unwrap();
     let name = str::from_utf8(game.name()).unwrap();
     for (keyspace, partition) in [("game", &game), ("copy", &copy)] {
@@ -152,6 +153,9 @@ async fn matches_are_copied_to_another_keyspace_and_no_import_revives_one() {
             assert_eq!(refusal(partition).await, Reason::Finished);
         }
     }
+    let there_and_back = cluster.operator("import game copied").output().unwrap();
+    assert_eq!(printed(&there_and_back, 3)["left_out"], json!([name]));
+    assert_eq!(refusal(&game).await, Reason::Finished);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
