@@ -46,6 +46,8 @@ pub(crate) struct Excess {
     excused_until_us: u64,
     /// For how many periods in a row the node has fallen behind with no excuse.
     periods_outrun: u32,
+    /// By how much the demand was ahead before the first of those periods.
+    usual_lead: i64,
 }
 
 impl Excess {
@@ -61,8 +63,16 @@ impl Excess {
         is_waiting: bool,
         now_us: u64,
     ) -> bool {
+        let lead = |demand: u64, taken: u64| demand.wrapping_sub(taken) as i64;
+        if lead(demand, taken) <= self.usual_lead {
+            // The node has caught up, so whatever comes next is a new burst.
+            self.periods_outrun = 0;
+        }
         let elapsed_us = now_us.saturating_sub(self.period_start_us);
         if elapsed_us >= PERIOD_US {
+            if self.periods_outrun == 0 {
+                self.usual_lead = lead(self.demand, self.taken);
+            }
             let rate = |total: u64, before: u64| {
                 total.saturating_sub(before) as f32 * PERIOD_US as f32 / elapsed_us as f32
             };
@@ -132,6 +142,17 @@ mod tests {
     fn a_burst_and_a_stall_are_not() {
         assert_eq!(verdicts(&[(9000, 300), (100, 300), (100, 300)]), "...");
         assert_eq!(verdicts(&[(100, 0), (100, 40), (100, 80), (100, 90), (100, 300)]), ".....");
+    }
+
+    /// The client waits for all of one burst before it starts the next.
+    #[test]
+    fn nor_are_bursts_that_follow_one_another() {
+        let mut excess = Excess::new(0);
+        for burst in 1..=4 {
+            let (demand, end_us) = (burst * 300, burst * PERIOD_US);
+            assert!(!excess.update(demand, demand - 50 * burst, true, end_us));
+            assert!(!excess.update(demand, demand, true, end_us + PERIOD_US / 2));
+        }
     }
 
     #[test]

@@ -28,6 +28,7 @@ use edgeward_local::{Cluster, Spec, loopback_addresses};
 use edgeward_topology::{Topology, TopologyFile};
 use futures_util::future::{join_all, try_join_all};
 use rand::prelude::*;
+use tokio::sync::RwLock;
 
 use crate::history::History;
 use crate::market::Market;
@@ -39,6 +40,10 @@ const BINARY: &str = env!("CARGO_BIN_EXE_edgeward");
 const CLIENT_SITES: [&str; 2] = ["z0-s0", "z1-s1"];
 /// Only a cluster that never recovers takes this long, for each round.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The load of `rolling` comes whether or not its nodes keep up, and they rightly refuse it if they lack
+/// the CPU. So the tests that start many more processes take turns with it.
+static CORES: RwLock<()> = RwLock::const_new(());
 
 /// The time of faults.
 struct Storm {

@@ -35,6 +35,7 @@ async fn failure(sdk: &Driver, site: usize, timeout_ms: u64, task: Task) -> Fail
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_repeat_guesses_no_zone_and_does_not_deny_the_first_call() -> Result<()> {
+    let _turn = crate::CORES.read().await;
     let folder = tempfile::tempdir()?;
     let cluster = crate::start_cluster(folder.path(), 2)?;
     let relays = Relays::start(cluster.topology()).await?;

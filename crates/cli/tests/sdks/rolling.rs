@@ -32,6 +32,7 @@ enum Fault {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn ten_thousand_adds_through_a_rolling_restart_a_kill_and_a_move_sum_exactly() -> Result<()> {
+    let _turn = crate::CORES.write().await;
     let folder = tempfile::tempdir()?;
     let cluster = crate::start_cluster(folder.path(), 2)?;
     let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());

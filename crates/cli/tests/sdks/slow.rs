@@ -43,6 +43,7 @@ struct Phone {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn calls_and_watches_cross_a_slow_link_and_end_in_time_on_a_blocked_one() -> Result<()> {
+    let _turn = crate::CORES.read().await;
     let folder = tempfile::tempdir()?;
     let cluster = crate::start_cluster(folder.path(), 1)?;
     let writer = crate::builder(&cluster)?.site(SITE).connect().await?;
@@ -63,6 +64,7 @@ async fn calls_and_watches_cross_a_slow_link_and_end_in_time_on_a_blocked_one() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_snapshot_waits_out_a_players_rate() -> Result<()> {
     const KEYS: u64 = 1100;
+    let _turn = crate::CORES.read().await;
     let folder = tempfile::tempdir()?;
     let cluster = crate::start_cluster(folder.path(), 1)?;
     let bag = crate::builder(&cluster)?.site(SITE).connect().await?.partition("local", "bag");
