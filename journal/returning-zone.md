@@ -22,3 +22,20 @@ partitions that are settled. A slowdown lasts until the node is back at 95% of i
 **Not confirmed at scale.** We had three cores of a crowded machine, on which 16 nodes and the load did not fit. With the first two fixes, one run of a smaller `zone-loss` failed 33,079 requests after the return, where runs of the old code
 failed 0, 1,355 and 14,019 at 7,500, 9,000 and 10,000 writes a second. Later both were overloaded from the outage on: at 8,500, the final code failed 40,499 after the return and the old code 36,933. A trace showed the busiest nodes still replacing a node of their own zone, which the scenario kills at its start. That repair becomes urgent after 40 s,
 just as the zone returns in a run of 45 s, and it gives way to nothing. A run of the city must show what is left. One run of `slow-site` at 3,000 writes a second failed no request. We did not run `slow-node`.
+
+## What is left
+
+A review taught the simulator's overload mode to cut off a neighbouring zone and bring it back. Its four nodes are four times as slow as usual, and repairs begin after 5 s and not 20.
+
+The fix holds for the moves back. With 1,500 regional partitions and 2,000 requests a second, 38% of the requests were late during those moves with the priority check and the limit taken out.
+`the_moves_back_to_a_zone_that_returns_delay_few_requests` allows 10%.
+
+Requests still fail if the zone is busier. With 2,500 partitions and 3,300 requests a second, three seeds failed 170, 1,565 and 1,570 around the return, and one partition in place of the 2,500 failed none.
+They had waited for credit until their cutoff. Three kinds of work give way to nothing:
+
+- The elections that take the partitions over. They took about 4 s, in which a third of the load piled up. One seed failed 1,020 requests with no return at all.
+- The repair of partitions whose members have long been silent, which keeps that backlog from clearing.
+- At the return, every leader sends its `Collect` to the members that missed it. One node that led 933 partitions got 4,900 answers in a second and a half.
+
+We did not slow the first two, since partitions are down or in danger until they are done. The third could be paced, and we had no time to try it.
+`overload::known_issues::a_busy_zone_fails_no_request_when_its_neighbour_returns` is expected to fail.

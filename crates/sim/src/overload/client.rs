@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use edgeward_client::api::{self, Error, GetRequest, PutRequest, ReplyBatch, RequestId, call};
 use edgeward_client::dispatch::{Dispatcher, LinkId, Order, Pending};
-use edgeward_topology::{NodeId, SiteId, Topology};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::Event;
 use super::server::Server;
@@ -32,6 +32,7 @@ pub(super) type Ended = (Micros, Result<(), Error>);
 
 pub(super) struct Client {
     site: SiteId,
+    keyspace: &'static str,
     origin: NodeId,
     dispatcher: Dispatcher,
     /// The dispatcher's name for time zero.
@@ -44,10 +45,25 @@ pub(super) struct Client {
 impl Client {
     pub(super) fn new(site: SiteId, topology: &Topology, seed: u64, ended: Sender<Ended>) -> Self {
         let (epoch, mut dice, home) = (Instant::now(), Dice::new(seed), topology.site(site));
-        let dispatcher =
-            Dispatcher::new(epoch, &describe(topology), &home.name, MAX_PENDING, dice.any());
+        let dispatcher = Dispatcher::new(
+            epoch,
+            &describe(topology, home.zone),
+            &home.name,
+            MAX_PENDING,
+            dice.any(),
+        );
         let dispatcher = dispatcher.expect("the site is in the topology");
-        Self { site, origin: home.nodes[0], dispatcher, epoch, tick_at: epoch, dice, ended }
+        let keyspace = if home.zone == ZoneId(0) { "local" } else { "regional" };
+        Self {
+            site,
+            keyspace,
+            origin: home.nodes[0],
+            dispatcher,
+            epoch,
+            tick_at: epoch,
+            dice,
+            ended,
+        }
     }
 
     #[cfg(feature = "mistakes")]
@@ -55,7 +71,7 @@ impl Client {
         self.dispatcher.plant(mistake);
     }
 
-    /// Starts a put to one of the site's partitions.
+    /// Starts a put to one of the site's partitions. Those of the other zones' sites are regional.
     pub(super) fn put(&mut self, partition: usize, now: Micros) {
         let request_id = RequestId::at(true_time(now).unix_ms, self.dice.any().into()).to_bytes();
         let (keyspace, partition) = self.name(partition);
@@ -112,7 +128,7 @@ impl Client {
     }
 
     fn name(&self, partition: usize) -> (String, Bytes) {
-        ("local".into(), format!("{}/{partition}", self.site.0).into())
+        (self.keyspace.into(), format!("{}/{partition}", self.site.0).into())
     }
 
     fn instant(&self, now: Micros) -> Instant {
@@ -120,13 +136,14 @@ impl Client {
     }
 }
 
-/// The one zone, as the API describes it.
-fn describe(topology: &Topology) -> api::Topology {
+/// One zone, as the API describes it.
+fn describe(topology: &Topology, zone: ZoneId) -> api::Topology {
     let node = |id: &NodeId| api::topology::Node { id: id.0.into(), ..Default::default() };
-    let sites = topology.sites().iter().map(|site| api::topology::Site {
-        name: site.name.clone(),
-        nodes: site.nodes.iter().map(node).collect(),
-    });
+    let sites =
+        topology.sites().iter().filter(|site| site.zone == zone).map(|site| api::topology::Site {
+            name: site.name.clone(),
+            nodes: site.nodes.iter().map(node).collect(),
+        });
     let zone = api::topology::Zone {
         sites: sites.collect(),
         round_trips_ms: vec![1],

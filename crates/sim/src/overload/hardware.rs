@@ -28,6 +28,8 @@ const STALL_SPREAD: Micros = 400 * MS;
 /// One node's core and disk.
 pub(super) struct Hardware {
     dice: Dice,
+    /// Work takes this many times as long as the costs above say.
+    slowness: u64,
     /// When the core is shared, and with how many busy loops.
     crowded: (Range<Micros>, u64),
     /// When the disk finishes nothing.
@@ -38,9 +40,13 @@ pub(super) struct Hardware {
 }
 
 impl Hardware {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64, slowness: u64) -> Self {
         let dice = Dice::new(seed);
-        Self { dice, crowded: (0..0, 0), stalled: 0..0, slice_left: SLICE, idle_since: 0 }
+        Self { dice, slowness, crowded: (0..0, 0), stalled: 0..0, slice_left: SLICE, idle_since: 0 }
+    }
+
+    pub(super) fn slowness(&self) -> u64 {
+        self.slowness
     }
 
     pub(super) fn share_core(&mut self, span: Range<Micros>, busy_loops: u64) {
@@ -82,7 +88,7 @@ mod tests {
 
     #[test]
     fn a_thread_beside_nine_busy_loops_gets_a_tenth_of_the_core_until_they_end() {
-        let mut hardware = Hardware::new(1);
+        let mut hardware = Hardware::new(1, 1);
         hardware.share_core(0..20 * SECOND, 9);
         let end = (0..1000).fold(0, |now, _| hardware.run(now, MS));
         assert!((9500 * MS..10_500 * MS).contains(&end), "{end}");

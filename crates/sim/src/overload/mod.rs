@@ -22,6 +22,16 @@ pub use world::Overload;
 use crate::Nodes;
 use crate::machine::Input;
 
+/// The zones that a [`Trouble::SilentNeighbour`] needs, and the one of them that is cut off.
+const ZONES: usize = 4;
+const NEIGHBOUR: usize = 1;
+
+/// The neighbour is the nearest zone to the first, and far from the others.
+fn round_trip_ms(from: usize, to: usize) -> u32 {
+    const PLACES_MS: [u32; ZONES] = [10, 0, 30, 50];
+    PLACES_MS[from].abs_diff(PLACES_MS[to])
+}
+
 /// What strikes the zone for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -31,6 +41,8 @@ pub enum Trouble {
     Spike(u64),
     /// The disks of these nodes finish nothing.
     StalledDisks(Nodes),
+    /// Another zone is cut off, and this one takes over that many regional partitions from it.
+    SilentNeighbour(usize),
 }
 
 /// Something that is to happen.

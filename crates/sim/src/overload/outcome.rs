@@ -75,6 +75,13 @@ impl Outcome {
         (0..seconds).map(goodput).min().unwrap_or(u64::MAX)
     }
 
+    /// The share of the requests that started from this second on which were late or failed.
+    pub fn late_share_from(&self, second: usize) -> f64 {
+        let periods = self.periods.iter().skip(second * (SECOND / PERIOD) as usize);
+        let (all, bad) = periods.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        bad as f64 / all as f64
+    }
+
     /// From when on 99% of the requests that started in each tenth of a second succeeded within 50 ms.
     pub fn normal_after_ms(&self) -> u64 {
         let last_bad = self.periods.iter().rposition(|(all, bad)| bad * 100 > *all);

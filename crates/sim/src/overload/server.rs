@@ -8,9 +8,9 @@ use edgeward_flow::Lateness;
 use edgeward_node::{self as node, Client, Frame, Node, Now, Settings, Ticket};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
-use super::Event;
 use super::hardware::{CALL, Hardware, MESSAGE, PACKET, REPLY, TURN};
 use super::stream::Stream;
+use super::{Event, round_trip_ms};
 use crate::agenda::{Agenda, MS, Micros, SECOND};
 use crate::engine::{Engine, true_time};
 use crate::machine::Input;
@@ -27,6 +27,8 @@ const LINK_BYTES: usize = 4 << 20;
 
 pub(super) struct Server {
     me: NodeId,
+    /// How long a frame takes to each node.
+    distances: Vec<Micros>,
     node: Node,
     engine: Engine,
     hardware: Hardware,
@@ -67,11 +69,19 @@ struct Inbox {
 }
 
 impl Server {
-    pub(super) fn start(me: NodeId, topology: &Topology, hardware: Hardware, seed: u64) -> Self {
-        let engine = Engine::default();
+    pub(super) fn start(
+        settings: Settings,
+        topology: &Topology,
+        hardware: Hardware,
+        seed: u64,
+    ) -> Self {
+        let (me, engine) = (settings.me, Engine::default());
+        let zone = |node| topology.node(node).expect("it is listed").zone.0 as usize;
+        let distance = |to| NEAR + u64::from(round_trip_ms(zone(me), zone(to))) * MS / 2;
         Self {
             me,
-            node: engine.start_node(Settings::new(me), topology, seed),
+            distances: topology.nodes().map(|node| distance(node.id)).collect(),
+            node: engine.start_node(settings, topology, seed),
             engine,
             hardware,
             inbox: Inbox::default(),
@@ -133,17 +143,23 @@ impl Server {
             return;
         }
         self.lateness.on_turn(self.node.next_deadline().0, start);
-        let mut work = TURN + self.inbox.give(&mut self.node, now) + self.read_calls(now);
-        let mut stopwatch = stopwatch(now, USUAL_STEP);
+        let (slowness, step) = (self.hardware.slowness(), self.hardware.slowness() * USUAL_STEP);
+        let mut work =
+            TURN + slowness * (self.inbox.give(&mut self.node, now) + self.read_calls(now));
+        let mut stopwatch = stopwatch(now, step);
         self.node.flush(now, &mut stopwatch);
         // The node reads the stopwatch once before its background work, and once after each step.
-        work += (stopwatch().0 - start).saturating_sub(USUAL_STEP);
+        work += (stopwatch().0 - start).saturating_sub(step);
         self.follow_status(start);
 
         let mut output = Vec::new();
-        work += self.take_frames(&mut output) + self.take_replies(&mut output, start);
+        work += slowness * (self.take_frames(&mut output) + self.take_replies(&mut output, start));
         let end = self.hardware.run(start, work);
-        output.into_iter().for_each(|event| agenda.after(end + NEAR - start, event));
+        for event in output {
+            let distance =
+                if let Event::Arrive(to, _) = event { self.distances[to.index()] } else { NEAR };
+            agenda.after(end + distance - start, event);
+        }
         self.start_disk_work(end, agenda);
 
         (self.report.turns, self.report.work) = (self.report.turns + 1, self.report.work + work);

@@ -2,23 +2,30 @@
 
 use std::ops::Range;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
+use edgeward_node::Settings;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 
 use super::client::{Client, Ended, TIMEOUT};
 use super::hardware::Hardware;
 use super::outcome::Outcome;
 use super::server::Server;
-use super::{Event, Trouble};
+use super::{Event, NEIGHBOUR, Trouble, ZONES, round_trip_ms};
 use crate::Violation;
 use crate::agenda::{Agenda, MS, Micros, SECOND};
 use crate::dice::Dice;
+use crate::machine::Input;
 
 /// By then every node knows that the others are up, so the partitions are placed as usual.
 const CREATION_AT: Micros = 3 * SECOND;
+/// The time between the creations of two regional partitions.
+const CREATION_GAP: Micros = 2 * MS;
 const LOAD_AT: Micros = 4 * SECOND;
 /// Streams need some seconds of load to learn their usual rate.
 const TROUBLE_AT: Micros = 10 * SECOND;
+/// A quarter of the usual time, so that an outage need not be long to make repairs urgent.
+const REPAIR_AFTER: Duration = Duration::from_secs(5);
 
 /// One zone under open-loop load, half puts and half gets, which one [`Trouble`] strikes.
 #[derive(Clone, Debug)]
@@ -29,6 +36,8 @@ pub struct Overload {
     pub shape: [usize; 2],
     /// Each client uses its own, and at most 1,000.
     pub partitions_per_site: usize,
+    /// Work takes this many times as long as usual. A zone is then filled by less load, which is quicker to simulate.
+    pub slowness: u64,
     /// The usual load of all clients together.
     pub requests_per_s: u64,
     /// What happens once that load is steady.
@@ -63,6 +72,7 @@ impl Overload {
             seed: 0,
             shape: [3, 3],
             partitions_per_site: 100,
+            slowness: 1,
             requests_per_s: 10_000,
             trouble,
             trouble_ms,
@@ -77,7 +87,7 @@ impl Overload {
     /// Runs until every call has ended. It fails only if a request fails before the trouble.
     pub fn run(&self) -> Result<Outcome, Violation> {
         let mut world = World::new(self);
-        world.advance_to(TROUBLE_AT)?;
+        world.advance_to(self.trouble_at())?;
         let before: Vec<_> = world.servers.iter().map(Server::counts).collect();
         world.advance_to(self.load_span().end)?;
         let limit = self.load_span().end + TIMEOUT.as_micros() as Micros + SECOND;
@@ -93,12 +103,22 @@ impl Overload {
         Ok(outcome)
     }
 
+    /// The load waits until the neighbour has created its partitions.
+    fn creation_time(&self) -> Micros {
+        let Trouble::SilentNeighbour(regional) = self.trouble else { return 0 };
+        regional as u64 * CREATION_GAP
+    }
+
+    fn trouble_at(&self) -> Micros {
+        TROUBLE_AT + self.creation_time()
+    }
+
     fn trouble_span(&self) -> Range<Micros> {
-        TROUBLE_AT..TROUBLE_AT + self.trouble_ms * MS
+        self.trouble_at()..self.trouble_at() + self.trouble_ms * MS
     }
 
     fn load_span(&self) -> Range<Micros> {
-        LOAD_AT..self.trouble_span().end + self.after_ms * MS
+        LOAD_AT + self.creation_time()..self.trouble_span().end + self.after_ms * MS
     }
 
     fn rate_at(&self, now: Micros) -> u64 {
@@ -109,8 +129,16 @@ impl Overload {
         }
     }
 
+    /// Whether a frame that is due now never arrives.
+    fn is_cut(&self, from: NodeId, to: NodeId, now: Micros) -> bool {
+        let Trouble::SilentNeighbour(_) = self.trouble else { return false };
+        let is_neighbour =
+            |node: NodeId| node.index() / (self.shape[0] * self.shape[1]) == NEIGHBOUR;
+        self.trouble_span().contains(&now) && is_neighbour(from) != is_neighbour(to)
+    }
+
     fn hardware(&self, node: NodeId, seed: u64) -> Hardware {
-        let mut hardware = Hardware::new(seed);
+        let mut hardware = Hardware::new(seed, self.slowness);
         match self.trouble {
             Trouble::Starved(nodes, busy_loops) if nodes.contains(node) => {
                 hardware.share_core(self.trouble_span(), busy_loops);
@@ -127,16 +155,23 @@ impl Overload {
 impl<'a> World<'a> {
     fn new(plan: &'a Overload) -> Self {
         let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
-        let grid = TopologyFile::grid([1, plan.shape[0], plan.shape[1]], |_, _| 0, addresses);
+        let has_neighbour = matches!(plan.trouble, Trouble::SilentNeighbour(_));
+        let shape = [if has_neighbour { ZONES } else { 1 }, plan.shape[0], plan.shape[1]];
+        let grid = TopologyFile::grid(shape, round_trip_ms, addresses);
         let topology = Topology::new(grid).expect("a grid is a valid topology");
         let (mut dice, mut agenda) = (Dice::new(plan.seed), Agenda::default());
         let (mut servers, mut clients, (sender, ended)) = (Vec::new(), Vec::new(), mpsc::channel());
         for id in topology.nodes().map(|node| node.id) {
-            let mut server = Server::start(id, &topology, plan.hardware(id, dice.any()), plan.seed);
+            let mut settings = Settings::new(id);
+            if has_neighbour {
+                settings.placement.repair_after = REPAIR_AFTER;
+            }
+            let mut server =
+                Server::start(settings, &topology, plan.hardware(id, dice.any()), plan.seed);
             server.wake_by(dice.within(0..=20 * MS), &mut agenda);
             servers.push(server);
         }
-        for site in topology.sites() {
+        for site in topology.sites().iter().take((NEIGHBOUR + 1) * plan.shape[0]) {
             clients.push(Client::new(site.id, &topology, dice.any(), sender.clone()));
         }
         #[cfg(feature = "mistakes")]
@@ -154,8 +189,10 @@ impl<'a> World<'a> {
 
     fn advance_to(&mut self, limit: Micros) -> Result<(), Violation> {
         while let Some(event) = self.agenda.next(limit) {
-            let Self { agenda, servers, clients, .. } = self;
+            let Self { plan, agenda, servers, clients, .. } = self;
             match event {
+                Event::Arrive(to, Input::Frame(frame))
+                    if plan.is_cut(frame.from(), to, agenda.now()) => {}
                 Event::Wake(node) => servers[node.index()].wake(agenda),
                 Event::Arrive(node, input) => servers[node.index()].receive(input, agenda),
                 Event::Replies(site, link, batch) => {
@@ -176,33 +213,40 @@ impl<'a> World<'a> {
 
     fn start_calls(&mut self) {
         let (now, partitions) = (self.agenda.now(), self.plan.partitions_per_site);
+        let (clients, neighbours) = self.clients.split_at_mut(self.plan.shape[0]);
         // A client's first put to a partition creates it at the client's site.
         if let Some(partition) = now.checked_sub(CREATION_AT).map(|it| (it / MS) as usize)
             && partition < partitions
         {
-            self.clients.iter_mut().for_each(|client| client.put(partition, now));
-            self.calls_under_way += self.clients.len() as u64;
+            clients.iter_mut().for_each(|client| client.put(partition, now));
+            self.calls_under_way += clients.len() as u64;
+        }
+        if (CREATION_AT..CREATION_AT + self.plan.creation_time()).contains(&now)
+            && now.is_multiple_of(CREATION_GAP)
+        {
+            let partition = ((now - CREATION_AT) / CREATION_GAP) as usize;
+            neighbours[partition % neighbours.len()].put(partition, now);
+            self.calls_under_way += 1;
         }
         let rate = self.plan.rate_at(now);
         for _ in rate * now / SECOND..rate * (now + MS) / SECOND {
-            let (site, partition) =
-                (self.dice.index(self.clients.len()), self.dice.index(partitions));
+            let (site, partition) = (self.dice.index(clients.len()), self.dice.index(partitions));
             if self.dice.percent(50) {
-                self.clients[site].put(partition, now);
+                clients[site].put(partition, now);
             } else {
-                self.clients[site].get(partition, now);
+                clients[site].get(partition, now);
             }
             self.calls_under_way += 1;
         }
     }
 
     fn measure(&mut self) -> Result<(), Violation> {
-        let now = self.agenda.now();
+        let (now, trouble_at) = (self.agenda.now(), self.plan.trouble_at());
         for (started, result) in self.ended.try_iter() {
             self.calls_under_way -= 1;
-            match (now.checked_sub(TROUBLE_AT), result) {
+            match (now.checked_sub(trouble_at), result) {
                 (Some(ended), result) => {
-                    self.outcome.record(started.saturating_sub(TROUBLE_AT), ended, &result);
+                    self.outcome.record(started.saturating_sub(trouble_at), ended, &result);
                 }
                 (None, Ok(())) => {}
                 (None, Err(error)) => {

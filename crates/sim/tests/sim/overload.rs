@@ -195,3 +195,35 @@ fn the_seed_decides_everything() {
     assert_eq!(one, again);
     assert_ne!(one, other);
 }
+
+/// The slow cores make each regional partition and each request count for four.
+fn outage(regional: usize, requests_per_s: u64, outage_ms: u64) -> Overload {
+    let outage = Overload::new(Trouble::SilentNeighbour(regional), outage_ms);
+    Overload { shape: [4, 1], slowness: 4, requests_per_s, ..outage }
+}
+
+/// The zone is back at second 12, and partitions begin to move to it three seconds later.
+#[test]
+fn the_moves_back_to_a_zone_that_returns_delay_few_requests() {
+    let story = Overload { after_ms: 8000, ..outage(1500, 2000, 12_000) };
+    let outcome = Story(story, USUAL).run();
+    assert_eq!(outcome.failed(), 0);
+    assert!(outcome.late_share_from(15) < 0.1, "{outcome}");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The zone serves this load promptly before the outage. It is still behind with it, from
+    /// taking the partitions over, when their repair begins and when their own zone returns.
+    #[test]
+    #[should_panic(expected = "requests failed after the zone's return")]
+    fn a_busy_zone_fails_no_request_when_its_neighbour_returns() {
+        for seed in 0..3 {
+            let outcome = Story(Overload { seed, ..outage(2500, 3300, 5500) }, USUAL).run();
+            assert_eq!(outcome.unanswered, 0);
+            let failed: u64 = outcome.seconds[6..].iter().map(|second| second.failed).sum();
+            assert!(failed == 0, "{failed} requests failed after the zone's return");
+        }
+    }
+}
