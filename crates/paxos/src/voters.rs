@@ -7,7 +7,7 @@ use crate::{Ballot, Configuration, Intent, Intents, Member, Mistake};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Voters {
     members: Vec<Member>,
-    /// Each voter's own copies of the intents in which it took part.
+    /// Each voter's own copies of the intents in which it took part, or that it was to lead.
     parts: Vec<(Member, Intent)>,
 }
 
@@ -17,7 +17,7 @@ impl Voters {
         if let Err(at) = self.members.binary_search(&member) {
             self.members.insert(at, member);
             let above = intents.into_iter().flat_map(Intents::above);
-            let parts = above.filter(|it| it.part > Part::Heard);
+            let parts = above.filter(|it| it.part > Part::Heard || it.leader == member);
             self.parts.extend(parts.map(|it| (member, it.clone())));
             self.parts.sort_by_key(|(member, _)| *member);
         }
@@ -31,7 +31,11 @@ impl Voters {
     /// Whether they would elect a ballot above all of `intents`, if they promised it.
     pub fn would_elect(&self, intents: &Intents) -> bool {
         let ballot = Ballot::origin(u32::MAX);
-        let judged = self.withdraw_unused(intents, ballot, |_| false);
+        // A Prepare would tell each of them of the intents that it was to lead.
+        let mut told = self.clone();
+        let theirs = intents.above().iter().filter(|it| self.contains(it.leader));
+        told.parts.extend(theirs.map(|it| (it.leader, Intent { part: Part::Heard, ..it.clone() })));
+        let judged = told.withdraw_unused(intents, ballot, |_| false);
         judged.as_ref().unwrap_or(intents).live().all(|live| self.have_quorum(live))
     }
 
@@ -70,11 +74,11 @@ impl Voters {
         }
     }
 
-    /// A leader accepts in its ballot, and syncs that, before it sends anything.
+    /// A leader accepts in its ballot, and syncs that, before it sends anything. A promise that does
+    /// not show the intent proves nothing: it may be from a run before the one that the intent names.
     fn was_never_taken_up(&self, intent: &Intent, makes: &impl Fn(Mistake) -> bool) -> bool {
-        self.contains(intent.leader)
-            && (self.part(intent.leader, intent) < Part::Accepted
-                || makes(Mistake::WithdrawingOnLeadersVote))
+        let part = self.part(intent.leader, intent);
+        part.is_some_and(|it| it < Part::Accepted || makes(Mistake::WithdrawingOnLeadersVote))
     }
 
     /// A candidate that won had promises from an election quorum of the floor, or of an intent that
@@ -87,7 +91,7 @@ impl Voters {
     ) -> bool {
         let denies = |member| {
             self.contains(member)
-                && (self.part(member, intent) == Part::Heard
+                && (self.part(member, intent).is_none_or(|it| it == Part::Heard)
                     || makes(Mistake::WithdrawingDespitePromises))
         };
         let mut earlier =
@@ -98,8 +102,35 @@ impl Voters {
                 || makes(Mistake::WithdrawingOnFloorAlone))
     }
 
-    fn part(&self, member: Member, intent: &Intent) -> Part {
+    fn part(&self, member: Member, intent: &Intent) -> Option<Part> {
         let own = self.parts.iter().find(|(of, own)| *of == member && own.is_like(intent));
-        own.map_or(Part::Heard, |(_, own)| own.part)
+        own.map(|(_, own)| own.part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::NodeId;
+
+    use super::*;
+    use crate::{Blob, Floor};
+
+    /// A candidate in another zone need not hear that a voter has restarted, and has led since.
+    #[test]
+    fn a_promise_of_an_earlier_run_does_not_withdraw_what_a_later_run_has_led() {
+        let [member, leader] = [1, 2].map(|it| Member::founding(NodeId(it)));
+        let alone = |member| Configuration::new(vec![vec![member]]);
+        let (ballot, configuration) = (Ballot::origin(0), alone(member));
+        let floor =
+            Floor { ballot, configuration, leftovers: [].into(), descriptor: Blob::default() };
+        let campaign = |known: Intents, run| {
+            known.with(ballot.next_round(leader, run), (leader, run), alone(leader))
+        };
+        let before = campaign(Intents::new(floor), 1);
+        let mut voters = Voters::default();
+        voters.add(leader, Some(&before));
+        let judged = voters.withdraw_unused(&campaign(before, 2), Ballot::origin(1), |_| false);
+        let standing = Vec::from_iter(judged.unwrap().standing().map(|it| it.highest.run));
+        assert_eq!(standing, [2]);
     }
 }

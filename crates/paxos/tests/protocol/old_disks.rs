@@ -80,3 +80,31 @@ fn story(mistake: Mistake) -> &'static str {
         other => unreachable!("{other:?} needs no old disk"),
     }
 }
+
+/// n3 withdraws the hop on n4's word, and leads. n4 forgets that, and only then does n1 hand off.
+#[test]
+fn a_hop_that_was_withdrawn_is_not_taken_up_by_a_later_run_of_its_transferee() {
+    play(
+        "found 6 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; catch-up n1 n4,n5,n6; run; \
+         back-up n4; declare n1 n4 n4,n5,n6; run n1>n2 declare; hold n2>n1; lose; ask n3 n2; \
+         campaign n3 n1,n2,n3; run n2,n3,n4; propose n3 x; run n2,n3; lose; roll-back n4; \
+         consult n4 n5; consult n4 n6; consult n4 n1; release; run declared; run handoff; \
+         propose n4 y; run n4,n5",
+    );
+}
+
+/// n3 withdraws two rounds on n4's word. n4 forgets that, and wins with a ballot between the two.
+#[test]
+fn a_withdrawal_does_not_cover_the_candidacy_of_a_later_run() {
+    play(
+        "found 6 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; ask n4 n1; back-up n4; \
+         campaign n4 n4,n5,n6; campaign n4 n4,n5,n6; lose; ask n3 n4; campaign n3 n1,n2,n3; \
+         run n3,n4; lose; roll-back n4; consult n4 n5; consult n4 n6; campaign n4 n4,n5,n6; \
+         run n1,n2,n4,n5 -collect; propose n4 x; run n4,n5 -collect; lose; campaign n3 n1,n2,n3; \
+         run n2,n3",
+    );
+}
+
+fn play(script: &str) {
+    Story::new(&script.replace(';', "\n"), None);
+}
