@@ -28,8 +28,14 @@ All are of seed 7005 for 900 s, with extra logging, on a machine whose other cor
 | refusals and timeouts, before the [Restart rule](../docs/protocol.md#restart) | a sixth taken by a loop | 4.9 ms | 0 |
 | with that rule (`120af81`) | whole | 13.4 ms; 11.4 ms; 5.4 ms; 70 ms | 0; **11**; **2**; **218** |
 
-We traced only the run that lost 11. There, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
+In the run that lost 11, `local` partitions were repaired in about 30 s, but some `regional` ones still named three lost disks after 70 s. One node had 28,000 messages
 in its backlog, 20,000 of them collections, and both survivors of a group often campaigned at once.
+
+The run that lost 2 had short backlogs. Both partitions seem to have been changing zones when a disk fell into doubt, and could not elect for 28 s, while an intent in the other zone had no quorum.
+Restarts of their own zone's nodes took most of the next 40 s. They began a repair in the gap, and a second disk went 68 s after the first. The logs count partitions and do not name them, so this is an inference.
+
+**The test that is expected to fail** is `starvation::known_issues`. Its nodes get one turn in 600 ms, and 1,500 partitions take over two minutes to replace a disk.
+It charges every step of background work 6 ms, which overstates the cheap ones, so it shows the outcome and need not show the cause that matters most on a real core.
 
 ## What did not help
 
@@ -40,5 +46,6 @@ a node whose backlog is long begins one election in a turn, and the messages tha
 ## What is left to try
 
 - That order, with a long backlog holding back only the elections that can wait.
-- The backlog gets at most 20 ms of a turn, although a starved node's turns are 600 ms apart.
+- The backlog gets at most 20 ms of a turn, although a starved node's turns are 600 ms apart. With the scheduler's quantum raised from 40 to 300 ms while repairs
+  come first, the simulated repair took 43 s. That has not run on real processes, where longer turns may cause false alarms, so it is not in.
 - Neither an election's timeout nor a leader's backstop allows for the time that a message waits in its receiver's backlog.

@@ -159,6 +159,10 @@ impl Cluster {
         if is_paused {
             return Ok(());
         }
+        if self.faults.turn_gap(id).is_some() {
+            self.flush_within(id, 0);
+            return Ok(());
+        }
         if self.plan.flush_window == 0 {
             return self.flush(id);
         }
@@ -193,9 +197,13 @@ impl Cluster {
     }
 
     pub(crate) fn flush_if_due(&mut self, id: NodeId) -> Result<(), Violation> {
-        let now = self.agenda.now();
+        let (now, gap) = (self.agenda.now(), self.faults.turn_gap(id));
         let Some(process) = self.process(id).filter(|it| it.flush_at <= now) else { return Ok(()) };
         process.flush_at = Micros::MAX;
+        if let Some(turn) = gap.map(|gap| process.flushes.0 + gap).filter(|turn| now < *turn) {
+            self.flush_within(id, turn - now);
+            return Ok(());
+        }
         process.flushes = (now, if process.flushes.0 == now { process.flushes.1 + 1 } else { 0 });
         if process.flushes.1 > MAX_FLUSHES_AT_ONCE {
             return Err(Violation::Stuck(format!("{id} never stops asking to be flushed")));
@@ -344,7 +352,7 @@ impl Cluster {
             () => Room::Ample,
         };
         let is_leaving = self.faults.has(id, Harm::Leave);
-        let step_time = self.plan.step_time;
+        let step_time = self.faults.turn_gap(id).map_or(self.plan.step_time, |gap| gap / 100);
         let node = &mut self.running(id).node;
         node.set_room(room, if room == Room::Ample { 1 << 30 } else { 1 << 20 });
         if is_leaving {

@@ -33,6 +33,9 @@ pub enum Harm {
     Leave,
     /// The process is frozen. Its input waits.
     Pause,
+    /// The process gets a turn only once in this many milliseconds, and each step of its background
+    /// work takes a hundredth of that.
+    Starve(u64),
     /// Frames between the nodes and these others are lost.
     Cut(Nodes, Way),
     /// Links to all other nodes go down and up, for this many milliseconds each.
@@ -108,6 +111,11 @@ impl Faults {
         self.harms(node).map(|harm| if let Harm::ClockJump(ms) = harm { ms } else { 0 }).sum()
     }
 
+    /// The time between a starved node's turns.
+    pub(crate) fn turn_gap(&self, node: NodeId) -> Option<Micros> {
+        self.harms(node).find_map(|it| if let Harm::Starve(ms) = it { Some(ms * MS) } else { None })
+    }
+
     pub(crate) fn blocks(&self, from: NodeId, to: NodeId, now: Micros, dice: &mut Dice) -> bool {
         self.crossed(from, to).any(|fault| match fault.harm {
             Harm::Cut(others, way) if fault.nodes.contains(from) => {
@@ -149,7 +157,7 @@ impl Cluster {
             match fault.harm {
                 Harm::Kill => self.crash(node, false),
                 Harm::PowerCut => self.crash(node, true),
-                Harm::Pause => self.checks.answers.excuse(node, Micros::MAX),
+                Harm::Pause | Harm::Starve(_) => self.checks.answers.excuse(node, Micros::MAX),
                 Harm::FullDisk => self.machines[node.index()].drive.set_full(true),
                 _ => {}
             }
@@ -181,7 +189,8 @@ impl Cluster {
         say!(self, "ENDED {harm:?} on {nodes:?}");
         for node in nodes.iter() {
             self.machines[node.index()].drive.set_full(self.faults.has(node, Harm::FullDisk));
-            if harm == Harm::Pause && !self.faults.has(node, Harm::Pause) {
+            if matches!(harm, Harm::Pause | Harm::Starve(_)) && !self.faults.has(node, Harm::Pause)
+            {
                 self.checks.answers.excuse(node, self.agenda.now());
                 self.resume(node);
             }

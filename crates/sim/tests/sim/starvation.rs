@@ -109,3 +109,40 @@ fn a_node_that_is_short_of_cpu_puts_a_disk_in_doubt_before_its_clients() -> Resu
     cluster.try_put(starved, 0)?.expect("it has caught up");
     cluster.finish()
 }
+
+mod known_issues {
+    use edgeward_paxos::Member;
+
+    use super::*;
+
+    /// Each node gets a turn every 600 ms, as in `chaos` on one core. Disks are lost a minute apart.
+    #[test]
+    #[should_panic(expected = "partitions lost a second disk before the first was replaced")]
+    fn a_starved_zone_replaces_a_disk_before_it_loses_the_next() {
+        const MANY: usize = 1500;
+        let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL; MANY])).unwrap();
+        (0..MANY).try_for_each(|partition| cluster.put(partition)).unwrap();
+        cluster.settle().unwrap();
+        for node in cluster.all().iter() {
+            cluster.inflict(Harm::Starve(600).on(node));
+            cluster.wait(37).unwrap();
+        }
+        cluster.wait(20_000).unwrap();
+        let first = cluster.leader(0).unwrap();
+        cluster.wipe(first);
+        cluster.wait(60_000).unwrap();
+
+        // The second is the node that still shares the most floors with the first.
+        let shared = |node: &NodeId| {
+            let replicas = (0..MANY).filter_map(|partition| cluster.replica(*node, partition));
+            let floors = replicas.map(|it| it.acceptor().intents().floor().configuration.members());
+            let has = |members: &[_], node| members.contains(&Member::founding(node));
+            floors.filter(|it| has(it, first) && has(it, *node)).count()
+        };
+        let second = (cluster.all() - first).iter().max_by_key(shared).unwrap();
+        cluster.wipe(second);
+        cluster.heal();
+        let served = (0..MANY).try_for_each(|partition| cluster.put(partition));
+        served.expect("partitions lost a second disk before the first was replaced");
+    }
+}
