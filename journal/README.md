@@ -164,6 +164,7 @@ Partitions that stopped serving although their disks were there.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
+- [A restore while most clocks were ahead](restore-under-fast-clocks.md)
 - [Removed zones took the places for a detour](removed-neighbours.md)
 
 ## Bugs: answers

@@ -12,8 +12,10 @@ use edgeward_client::api::{
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use futures_util::future::join_all;
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::clock::check_time;
 
 /// Longer than a node keeps trying.
 pub(crate) const ATTEMPT: Duration = Duration::from_secs(7);
@@ -54,6 +56,7 @@ pub struct Admin {
     /// The number of pages so far and their bytes, beginning with one of the largest size.
     fetched: Cell<(usize, usize)>,
     progress: Box<dyn Fn(u64, u64)>,
+    time_checked: OnceCell<()>,
 }
 
 /// What the directory and the catalog say about a keyspace.
@@ -74,13 +77,24 @@ impl Admin {
         let (connection, next_turn) = (Mutex::default(), Cell::new(Instant::now()));
         let room = (Mutex::default(), Semaphore::new(FETCHED_BYTES));
         let fetched = Cell::new((1, MAX_PAGE_BYTES));
-        Self { client, pace, connection, next_turn, room, fetched, progress: Box::new(progress) }
+        let (progress, time_checked) = (Box::new(progress), OnceCell::new());
+        Self { client, pace, connection, next_turn, room, fetched, progress, time_checked }
     }
 
     /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.
     pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
         let request = IdentifyClusterRequest { keyspace: keyspace.into() };
         Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
+    }
+
+    /// Asks for the agreed time, once, and judges it by [`check_time`].
+    pub(crate) async fn check_time(&self, keyspace: &str) -> Result<(), Error> {
+        let request = ListPartitionsRequest { keyspace: keyspace.into(), ..Default::default() };
+        let check = async || {
+            let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await?;
+            check_time(page.agreed_ms)
+        };
+        self.time_checked.get_or_try_init(check).await.copied()
     }
 
     pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {

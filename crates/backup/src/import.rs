@@ -17,10 +17,10 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
+use crate::clock::unix_ms;
 use crate::format::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
 use crate::restore::{Loader, PART_BYTES, hash, usable_sites};
-use crate::take::unix_ms;
 use crate::{Admin, Copied, transfers};
 
 /// An import reads this much, and writes it all before it reads on.
@@ -151,6 +151,7 @@ async fn copy_issued_name(admin: &Admin, partition: &Partition, line: &Line) -> 
     if line.exported_from.as_ref().is_none_or(|from| *from == here) {
         return Ok(());
     }
+    admin.check_time(partition.keyspace()).await?;
     let loader = Loader::new(admin, partition.keyspace(), Replaces::Unfinished, Vec::new(), 1);
     let mut loader = loader.map_err(|error| Error::new(Reason::CannotPlace, error.to_string()))?;
     loader.mark = hash(b"import");

@@ -8,6 +8,7 @@
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
+mod clock;
 mod directory;
 mod evidence;
 mod format;

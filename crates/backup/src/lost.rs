@@ -16,6 +16,7 @@ use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest, is_regist
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
+use crate::clock::check_time;
 use crate::evidence::Inquiry;
 use crate::format::{Expiry, Image};
 use crate::restore::{Loader, hash, usable_sites};
@@ -50,12 +51,17 @@ pub async fn replace(
     recovery: &Recovery<'_>,
     mut survey: Survey,
 ) -> Result<Vec<Replacement>> {
+    let check_time = |survey: &Survey| {
+        check_time(survey.agreed_ms).map_err(|error| anyhow!("cannot restore: {error}"))
+    };
+    check_time(&survey)?;
     if !survey.ruins.is_empty() {
         recovery.check(&survey)?;
         recovery.sites(admin, &survey).await?;
         let Recovery { holdings, empty_if_missing, .. } = *recovery;
         survey.ruins.rebuild(admin, &survey.inquiry, holdings, empty_if_missing).await?;
         survey = crate::survey(admin, survey.keyspace(), survey.zone(), holdings).await?;
+        check_time(&survey)?;
         ensure!(
             survey.ruins.is_empty() && survey.unread.is_empty(),
             "the directory is not yet whole. {RESUME}"

@@ -93,6 +93,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         let advice = "create it by hand, with settings that suit this cluster";
         created.map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))?;
     }
+    admin.check_time(&target.keyspace).await.map_err(|error| anyhow!("cannot restore: {error}"))?;
     for number in 0..backup.manifest.segments.len() {
         let images = backup.segment(number).await?;
         loader

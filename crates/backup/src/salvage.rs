@@ -9,8 +9,9 @@ use bytes::Bytes;
 use edgeward_client::api::ExportPartitionRequest;
 
 use crate::admin::size;
+use crate::clock::unix_ms;
 use crate::format::{Image, Writer};
-use crate::take::{describe, unix_ms};
+use crate::take::describe;
 use crate::{Admin, Backup, Place, Remnant, Survey};
 
 /// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.

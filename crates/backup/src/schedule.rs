@@ -7,7 +7,8 @@
 
 use anyhow::{Result, ensure};
 
-use crate::take::{describe, take_as, unix_ms};
+use crate::clock::unix_ms;
+use crate::take::{describe, take_as};
 use crate::{Admin, Backup, Place};
 
 /// What follows the keyspace in a backup's name: a time and a random number.

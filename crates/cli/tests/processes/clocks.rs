@@ -9,7 +9,7 @@ use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
 use edgeward_topology::NodeId;
 
-use crate::clients::shell;
+use crate::clients::{run, shell};
 use crate::load::Load;
 use crate::support::{PATIENCE, TestCluster, until};
 
@@ -109,6 +109,33 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
     cluster.set_rules(&Rules::harmless()).unwrap();
     until_agreed(&cluster, 0);
     partition.put("gold", "300").await.unwrap();
+}
+
+#[test]
+fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operators() {
+    let cluster = TestCluster::running(3, &[]);
+    let far_zone = [6, 7, 8].map(NodeId);
+    run(&cluster, 0, "edgeward put local/ada gold 100 --site z0-s0");
+    run(&cluster, 0, "edgeward put local/bob gold 100 --site z2-s0; edgeward pin local/bob z2-s0");
+    run(&cluster, 0, "edgeward backup create local --to $OUT/backups");
+    run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
+    run(&cluster, 0, "edgeward export local --to $OUT/lines");
+    run(&cluster, 0, "edgeward keyspace create copy");
+    cluster.set_rules(&wrong_by(HOUR_MS / 2, cluster.nodes())).unwrap();
+    until_agreed(&cluster, HOUR_MS / 2);
+
+    let refuse = |line| assert!(run(&cluster, 1, line).contains("ahead of this machine"));
+    refuse("edgeward restore $OUT/backups/* --overwrite");
+    refuse("grep -vw -e ada -e bob $OUT/lines | edgeward import copy");
+    far_zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    refuse("edgeward lost restore z2 --keyspace local --from $OUT/backups/* --confirm z2");
+
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    cluster.start_and_wait();
+    until_agreed(&cluster, 0);
+    run(&cluster, 0, "edgeward put local/bob gold 200");
+    run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite");
+    run(&cluster, 0, "edgeward put local/ada gold 200");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

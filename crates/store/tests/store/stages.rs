@@ -180,3 +180,20 @@ fn a_restore_that_has_finished_is_known_again_after_another() {
         .write(&part(2, 0, true, Replaces::Anything))
         .expect("it was overtaken, and never finished");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The commands prevent this, unless the operator's clock is as wrong as the cluster's.
+    #[test]
+    #[should_panic(expected = "writes have not resumed: Err(RequestIdExpired)")]
+    fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {
+        let mut replica = Replica::new();
+        replica.now_ms = START_MS + 86_400_000;
+        replica.write(&part(1, 0, true, Replaces::Empty)).unwrap();
+        replica.now_ms = START_MS + 60_000;
+        replica.tick(1);
+        let outcome = replica.write(&actions_only([add("gold", 1)]));
+        assert!(outcome.is_ok(), "writes have not resumed: {outcome:?}");
+    }
+}

@@ -1,0 +1,27 @@
+//! This machine's clock, and what it says of the cluster's.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use edgeward_client::{Error, Reason};
+
+/// As far as a client's clock may be ahead of the agreed time, that may be ahead of an operator's.
+const MAX_LEAD_MS: u64 = 60_000;
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A restore or a write-off refuses every request ID from before the agreed time, for good. If that time
+/// is ahead, so are all new IDs refused until it has come. Only a clock outside the cluster can tell.
+pub(crate) fn check_time(agreed_ms: Option<u64>) -> Result<(), Error> {
+    let lead_ms = agreed_ms.map_or(0, |agreed_ms| agreed_ms.saturating_sub(unix_ms()));
+    if lead_ms <= MAX_LEAD_MS {
+        return Ok(());
+    }
+    let why = format!(
+        "the cluster's time is {} s ahead of this machine's, and what is restored now could refuse \
+         writes for as long: correct the clocks that are wrong first",
+        lead_ms / 1000
+    );
+    Err(Error::new(Reason::Unavailable, why))
+}
