@@ -5,25 +5,28 @@ package check
 type Disks struct {
 	known  map[int]uint32
 	harmed map[int]bool
-	// either has the nodes that may go on with their disks, or take new ones.
-	either map[int]bool
+	// either has, for the nodes that may go on with their disks or take new ones, how many more times they may be seen first.
+	either map[int]int
 }
 
 // NewDisks knows of no node yet.
-func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}, map[int]bool{}} }
+func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}, map[int]int{}} }
 
 // Harm notes that a node's disk was wiped, damaged or put back to an earlier state.
 func (d *Disks) Harm(node int) { d.harmed[node] = true }
 
 // MayReplace notes harm that a node can make good on the disk that it has: a rotten page, or a volume that was put
-// back beneath the file system. Other checks show whether it does.
-func (d *Disks) MayReplace(node int) { d.either[node] = true }
+// back beneath the file system. Other checks show whether it does. A peer may find such a disk out only in the next scene.
+func (d *Disks) MayReplace(node int) { d.either[node] = 2 }
 
 // See is told a serving node's incarnation, which must be new if, and only if, its disk was harmed.
 func (d *Disks) See(verdict *Verdict, node int, incarnation uint32, after string) {
 	if before, seen := d.known[node]; seen {
-		verdict.Require(SoundDisks, (incarnation != before) == d.harmed[node] || d.either[node],
+		verdict.Require(SoundDisks, (incarnation != before) == d.harmed[node] || d.either[node] > 0 && !d.harmed[node],
 			"after %s, n%d went from incarnation %d to %d (disk harmed: %v)", after, node, before, incarnation, d.harmed[node])
 	}
-	d.known[node], d.harmed[node], d.either[node] = incarnation, false, false
+	if d.either[node]--; incarnation != d.known[node] {
+		delete(d.either, node)
+	}
+	d.known[node], d.harmed[node] = incarnation, false
 }

@@ -41,6 +41,7 @@ func (d *Director) oldVolume() {
 	d.setCuts(nil)
 	d.Cluster.Start(reverted)
 	time.Sleep(8 * time.Second)
+	d.letPeersTell()
 }
 
 // hotVolume is hotCopy beneath the file system: nobody has saved what it saw of the node's last votes.
@@ -60,6 +61,7 @@ func (d *Director) hotVolume() {
 		d.Cluster.Start(id)
 	}
 	time.Sleep(8 * time.Second)
+	d.letPeersTell()
 }
 
 // volumeTumult puts one node's volume back again and again, while its neighbours are cut off, frozen and restarted,
@@ -88,6 +90,14 @@ func (d *Director) volumeTumult() {
 		d.calm()
 		d.nap(3000)
 	}
+	d.letPeersTell()
+}
+
+// letPeersTell ends all faults, and waits a while. A peer that saw more may yet have an old disk set aside, which must
+// not count against the next scene's f_d.
+func (d *Director) letPeersTell() {
+	d.calm()
+	time.Sleep(5 * time.Second)
 }
 
 func (d *Director) snapshot(id int) {
