@@ -19,7 +19,7 @@ provisional deadline and its absence from a backup, 25 s for an answer, `overloa
 `slow-links` found nothing in three tries while its partition could leave the zone. With the partition pinned, it found the stuck partition on `32974f0`, which lacked that fix.
 
 **What it found in the fixes.** While a dead zone was being removed, any match that had finished in the last two minutes counted as one that might
-have moved there, so the removal never succeeded. That was mended in `053cd4a`.
+have moved there, so the removal never succeeded. That was mended in `053cd4a`. A flood of scrapes with no token still delayed other clients by up to 7 s, until `372a61e`.
 
 **Checks that were wrong, and were replaced.**
 
