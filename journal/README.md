@@ -141,6 +141,10 @@ How each bug showed, what caused it, the fix, its test and its cost.
 
 - [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
+- [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
+- [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
+- [The manifest named files whose names were not synced](names-of-moved-values.md)
+- [A failing disk counted on a replica that could not vote](lost-offloaded-values.md)
 - [A full zone could not free its room](a-full-zone.md): deletes were refused, and compaction filled what was left.
 - [Restarts piled up unapplied writes](restarts-pile-up.md), until the node could not start.
 - [A member was never renewed once its node had had four newer disks](many-newer-disks.md)

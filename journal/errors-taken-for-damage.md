@@ -16,5 +16,4 @@ disk or ends the process. Stray files are moved to `engine/strays`. What cannot 
 **Tests.** `io_errors` in the storage crate has `strace` fail each kind of read, write, sync, rename and open with `EIO`, `ENOSPC` or `EMFILE`, and checks
 the disk against its model. `full_disk` runs real nodes out of blocks and inodes. `replaying` in the shard covers what cannot be decoded.
 
-**Cost.** A sector that can never be read now makes its node exit each time, until an operator gives it another disk. Nothing inside one node tells
-that from storage that the whole zone shares and that will be back.
+**Cost.** A sector that can never be read made its node exit each time, until [a later fix](unreadable-sectors.md).

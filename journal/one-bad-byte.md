@@ -27,8 +27,4 @@ leads and serves the right value without finding damage again. The one in `repla
 
 **Cost.** A flag in each row, and two in each frame.
 
-## What is left
-
-Damage to the label, the log or a row still costs the disk at the next start, because those hold promises, and a node that has forgotten one must not vote.
-A row does belong to one partition. But the engine loses a whole block of rows with their keys, so the node cannot tell which partitions it has forgotten. We have not tried
-to mend that. It could learn them from [the reports that follow each start](old-disks.md), as an old disk does. `damage::known_issues` shows the fault.
+A damaged row still cost the disk at the next start. [That was mended later](rows-stored-twice.md).

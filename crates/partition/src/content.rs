@@ -40,6 +40,8 @@ impl Marks {
     const BORROWED: u8 = 2;
     /// The engine has offloaded values that the next row will not need.
     const SPARE_VALUES: u8 = 4;
+    /// The offloaded values are damaged, so the replica cannot vote.
+    const LOST_VALUES: u8 = 8;
 
     /// Returns what the mark was before.
     #[inline]
@@ -401,7 +403,18 @@ impl Content {
     /// Says whether the next save is to delete [`Item::Values`]. The saved row needs them until then.
     pub(crate) fn set_values_spare(&mut self, are_spare: bool, env: &mut Env) {
         self.marks.set(Marks::SPARE_VALUES, are_spare);
+        self.marks.set(Marks::LOST_VALUES, false);
         self.mark_unsaved(env);
+    }
+
+    pub(crate) fn mark_values_lost(&mut self, env: &mut Env) {
+        if !self.marks.set(Marks::LOST_VALUES, true) {
+            env.push(Effect::StatsChanged);
+        }
+    }
+
+    pub(crate) fn has_lost_values(&self) -> bool {
+        self.marks.0 & Marks::LOST_VALUES != 0
     }
 
     /// Brings what it knows of the state's size up to date.

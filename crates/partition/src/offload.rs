@@ -52,7 +52,10 @@ pub(crate) fn reload(core: &mut Core, env: &mut Env) -> bool {
         }
         Some(Ok(Err(_))) => env.disk().stop_at_undecodable("a replica's offloaded values".into()),
         // It has forgotten votes, so it must never vote again, and only a new disk can replace it.
-        Some(Err(damage)) => env.disk().condemn(damage.to_string()),
+        Some(Err(damage)) => {
+            env.disk().condemn(damage.to_string());
+            core.content_mut().0.mark_values_lost(env);
+        }
     }
     core.log().offloaded_bytes() == 0
 }

@@ -61,6 +61,8 @@ pub(crate) struct Verified {
     pub(crate) tables: Tables,
     pub(crate) stamp: Stamp,
     pub(crate) scan: Scan,
+    /// What is wrong with one of the two copies of the rows.
+    pub(crate) damage: Option<String>,
 }
 
 impl Verified {
@@ -76,16 +78,17 @@ impl Verified {
             label.check_owner(cluster, node)?;
         }
         let files_are_original = files.are_original()?;
-        let tables = Tables::new(open_engine()?, salt);
-        let stamp = tables.verify()?;
+        let mut tables = Tables::new(open_engine()?, salt);
+        let (stamp, damage) = tables.verify()?;
         let scan = Scan::read(&*files, salt, layout.block)?;
         check_agreement(&stamp, &scan)?;
-        Ok(Self { files, layout, label, salt, files_are_original, tables, stamp, scan })
+        Ok(Self { files, layout, label, salt, files_are_original, tables, stamp, scan, damage })
     }
 
     /// Clears away what a crash left unfinished, and makes the disk writable.
     pub(crate) fn resume(self) -> Result<Disk, Error> {
-        let Self { files, layout, label, salt, files_are_original, tables, stamp, scan } = self;
+        let Self { files, layout, label, salt, files_are_original, tables, stamp, scan, damage } =
+            self;
         // Writing erases some signs of a restore, so the verdict is recorded first.
         files.set_original(files_are_original)?;
         let progress = Arc::new(Progress::default());
@@ -100,7 +103,7 @@ impl Verified {
             last: scan.last,
         };
         let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;
-        Ok(Disk { log, saver: Saver::new(tables, stamp, progress), recovered })
+        Ok(Disk { log, saver: Saver::new(tables, stamp, progress, damage), recovered })
     }
 }
 

@@ -43,6 +43,7 @@ pub struct TableSummary {
 
 impl Summary {
     pub(crate) fn of(disk: &Verified) -> Result<Self, Error> {
+        disk.damage.clone().map_or(Ok(()), |why| Err(Error::Damaged(why)))?;
         let measure = |table| {
             let mut summary = TableSummary::default();
             disk.tables.scan(table, &[], &mut |key, value| {

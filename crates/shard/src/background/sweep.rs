@@ -245,8 +245,9 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
     let intents = partition.replica().acceptor().intents();
     if intents.live().any(|live| live.holds_data(view.me())) {
         stats.replicas += 1;
-        stats.at_risk.damaged += u64::from(partition.is_damaged());
-        stats.at_risk.short_of_replicas += u64::from(partition.is_damaged());
+        let is_damaged = partition.is_damaged() || partition.has_lost_values();
+        stats.at_risk.damaged += u64::from(is_damaged);
+        stats.at_risk.short_of_replicas += u64::from(is_damaged);
         let members = || intents.live().flat_map(|live| live.members());
         stats.at_risk.exposed += u64::from(!members().all(|member| view.is_up(*member)));
         stats.at_risk.endangered += u64::from(is_endangered(intents, view));

@@ -56,11 +56,29 @@ impl Cluster {
         assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
     }
 
+    /// Damages all the values that a node has offloaded, which are votes.
+    pub fn rot_offloaded(&mut self, node: NodeId) {
+        say!(self, "FAULT rotten votes on {node}");
+        self.checks.disks.damaged(self.machines[node.index()].member);
+        let drive = &self.machines[node.index()].drive;
+        assert!(drive.corrupt_pages(|key| key.ends_with(b"values")) > 0, "nothing is offloaded");
+    }
+
     /// Damages the saved row of one replica, which holds its promise.
     pub fn rot_row(&mut self, node: NodeId, partition: usize) {
         say!(self, "FAULT rotten row on {node}");
         self.checks.disks.damaged(self.machines[node.index()].member);
         self.machines[node.index()].drive.corrupt_row(&self.addresses[partition].id().to_bytes());
+    }
+
+    /// Damages a part of a node's log that its next start will need.
+    pub fn rot_log(&mut self, node: NodeId) {
+        say!(self, "FAULT rotten log on {node}");
+        self.checks.disks.damaged(self.machines[node.index()].member);
+        let drive = &self.machines[node.index()].drive;
+        while drive.inspect().is_ok() {
+            drive.corrupt_log();
+        }
     }
 
     /// Tells a running node that its engine has damage which no snapshot repairs.

@@ -166,17 +166,33 @@ fn seeds_with_worn_disks_keep_every_promise() {
     }
 }
 
+/// Node 0 starts on a harmed disk while node 1 has lost its own, and node 2 cannot be reached.
+fn start_while_needed(harm: impl FnOnce(&mut Cluster)) -> Result<Cluster, Violation> {
+    let mut cluster = saved()?;
+    cluster.inflict(Harm::Pause.on(NODES[2]));
+    harm(&mut cluster);
+    cluster.wipe(NODES[1]);
+    cluster.inflict_for(Harm::Kill.on(NODES[0]), 100);
+    cluster.wait(30_000)?;
+    assert!(is_founding(&cluster, NODES[0]), "one bad byte cost a disk that was needed");
+    Ok(cluster)
+}
+
+#[test]
+fn a_row_that_a_start_finds_damaged_costs_no_partition() -> Result<(), Violation> {
+    let mut cluster = start_while_needed(|cluster| cluster.rot_row(NODES[0], 0))?;
+    cluster.heal();
+    cluster.wait_until(|it| status(it, NODES[0]).is_some() && !is_founding(it, NODES[0]))?;
+    (0..PARTITIONS).try_for_each(|it| cluster.put(it).map(drop))?;
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "one bad row cost the whole disk")]
-    fn a_row_that_is_found_damaged_at_a_start_costs_only_its_replica() {
-        let mut cluster = saved().unwrap();
-        cluster.rot_row(NODES[0], 0);
-        cluster.wipe(NODES[1]);
-        cluster.inflict_for(Harm::Kill.on(NODES[0]), 100);
-        cluster.wait(10_000).unwrap();
-        assert!(is_founding(&cluster, NODES[0]), "one bad row cost the whole disk");
+    #[should_panic(expected = "one bad byte cost a disk that was needed")]
+    fn a_log_that_a_start_finds_damaged_costs_no_partition() {
+        start_while_needed(|cluster| cluster.rot_log(NODES[0])).unwrap();
     }
 }

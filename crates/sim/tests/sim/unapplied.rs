@@ -1,6 +1,6 @@
 //! The writes that a crash leaves unapplied do not pile up in memory.
 
-use edgeward_node::MemoryBudget;
+use edgeward_node::{Member, MemoryBudget};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -82,6 +82,42 @@ fn elections_find_the_writes_that_every_replica_has_offloaded() -> Result<(), Vi
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
     watch(&mut cluster, 30_000)?;
     assert!((0..PARTITIONS).all(|partition| cluster.leader(partition).is_some()));
+    cluster.finish()
+}
+
+/// The follower has offloaded values that it cannot read, and has yet to find that out.
+fn with_rotten_votes() -> Result<Cluster, Violation> {
+    let mut cluster = written()?;
+    cluster.isolate(FOLLOWER);
+    cluster.inflict_for(Harm::PowerCut.on(FOLLOWER), 10);
+    cluster.wait(3000)?;
+    cluster.rot_offloaded(FOLLOWER);
+    cluster.heal();
+    Ok(cluster)
+}
+
+fn is_founding(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.node(node).is_some_and(|it| it.status().member == Member::founding(node))
+}
+
+#[test]
+fn a_disk_that_has_lost_offloaded_values_is_replaced() -> Result<(), Violation> {
+    let mut cluster = with_rotten_votes()?;
+    cluster.wait_until(|cluster| !is_founding(cluster, FOLLOWER))?;
+    cluster.wait(1000)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_failing_disk_does_not_count_on_one_that_has_lost_offloaded_values() -> Result<(), Violation> {
+    let mut cluster = with_rotten_votes()?;
+    cluster.condemn(LEADER);
+    cluster.wait(30_000)?;
+    assert!(is_founding(&cluster, LEADER), "it gave up a disk that was needed");
+    (0..PARTITIONS).try_for_each(|it| cluster.put(it).map(drop))?;
+    cluster.wipe(FOLLOWER);
+    cluster.wait_until(|cluster| !is_founding(cluster, LEADER))?;
+    cluster.wait(1000)?;
     cluster.finish()
 }
 

@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lsm_tree::file::BLOBS_FOLDER;
 use lsm_tree::{AbstractTree, AnyTree, SeqNo};
+use rustix::io::Errno;
 
 use super::sync_path;
 use crate::Error;
@@ -42,6 +43,9 @@ fn guarded<T>(
 ) -> Result<T, Error> {
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
+        Ok(Err(lsm_tree::Error::Io(error))) if was_cut_short(&error) == Some(true) => {
+            Err(Error::io(format_args!("{action} the engine"), &Errno::IO.into()))
+        }
         Ok(Err(lsm_tree::Error::Io(error))) => Err(match is_damage(&error) {
             true => Error::Damaged(format!("cannot {action} the engine: {error}")),
             false => Error::io(format_args!("{action} the engine"), &error),
@@ -49,6 +53,17 @@ fn guarded<T>(
         Ok(Err(error)) => Err(Error::Damaged(format!("the engine reports {error:?}"))),
         Err(panic) => Err(judge_panic(&*panic)),
     }
+}
+
+/// Whether a read gave too few bytes of a file that is long enough. The kernel reports a failure so if it
+/// had the first bytes cached. The tree takes that for the file's end, and only its message has the facts.
+fn was_cut_short(error: &io::Error) -> Option<bool> {
+    let text = error.to_string();
+    let (_, rest) = text.strip_prefix("read_exact(")?.split_once(") at ")?;
+    let (offset, rest) = rest.split_once(" did not read enough bytes ")?;
+    let (size, length) = rest.split_once("; file has length ")?;
+    let [offset, size, length] = [offset, size, length].map(|it| it.parse::<u64>().ok());
+    Some(offset?.checked_add(size?)? <= length?)
 }
 
 /// A panic over a failed system call, or over a lock that an earlier panic left, has read no bytes.

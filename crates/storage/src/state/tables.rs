@@ -1,4 +1,7 @@
 //! The tables' keys and checksums, and the stamp that vouches for the whole engine.
+//!
+//! A node that has forgotten a row must not vote, and cannot tell whose row it was. So the stamp and
+//! the tallied tables, which are all that a start needs of the engine, are stored twice.
 
 use std::sync::Arc;
 
@@ -12,8 +15,24 @@ use crate::{Error, Lsn};
 /// The one key that is in no table.
 const STAMP_KEY: &[u8] = &[0];
 
+/// Sorts between the keys of the two copies, and starts no other key.
+pub(crate) const BETWEEN_COPIES: u8 = 0x7f;
+
+/// One of the two copies. They differ only in the first byte of their keys.
+#[derive(Clone, Copy)]
+pub(super) enum Side {
+    First = 0,
+    Second = 0x80,
+}
+
+impl Side {
+    pub(super) fn key(self, key: &[u8]) -> Vec<u8> {
+        [&[key[0] | self as u8], &key[1..]].concat()
+    }
+}
+
 /// What the engine says of itself, as of its last save.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Stamp {
     /// The last record that a checkpoint covered.
     pub(crate) covers: Lsn,
@@ -40,49 +59,67 @@ impl Table {
 pub(crate) struct Tables {
     pub(super) engine: Arc<dyn Engine>,
     salt: Salt,
+    /// The copy that is read.
+    side: Side,
 }
 
 impl Tables {
     pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt) -> Self {
-        Self { engine, salt }
+        Self { engine, salt, side: Side::First }
     }
 
     /// Stamps an empty engine.
     pub(crate) fn create(&self) -> Result<(), Error> {
-        self.engine.write(vec![self.stamp_change(&Stamp::default())], true)
+        self.engine.write(self.stamp_changes(&Stamp::default()).into(), true)
     }
 
-    /// Returns the stamp, having checked that the engine holds just what the stamp says.
-    pub(crate) fn verify(&self) -> Result<Stamp, Error> {
-        let missing = || Error::Damaged("the engine has lost its stamp".into());
-        let (mut fields, _) = self.read(STAMP_KEY)?.ok_or_else(missing)?;
-        let mut field = || fields.try_get_u64_le().map_err(|_| missing());
+    /// Returns the stamp, having checked that the engine holds just what the stamp says. If one copy
+    /// cannot be read, it also returns why, and reads the other from then on.
+    pub(crate) fn verify(&mut self) -> Result<(Stamp, Option<String>), Error> {
+        let (stamp, damage) = match (self.tally(Side::First), self.tally(Side::Second)) {
+            (Ok(first), Ok(second)) => (first.filter(|_| first == second), None),
+            (Ok(first), Err(Error::Damaged(why))) => (first, Some(why)),
+            (Err(Error::Damaged(why)), Ok(second)) => {
+                self.side = Side::Second;
+                (second, Some(why))
+            }
+            (Err(Error::Damaged(_)) | Ok(_), Err(error)) | (Err(error), _) => return Err(error),
+        };
+        // An engine that drops or revives entries unasked may have done so to pages too.
+        let wrong = || Error::Damaged("the engine's entries are not those that were saved".into());
+        Ok((stamp.ok_or_else(wrong)?, damage))
+    }
+
+    /// One copy's stamp, unless that is missing or the entries do not add up to it.
+    fn tally(&self, side: Side) -> Result<Option<Stamp>, Error> {
+        let Some((mut fields, _)) = self.read(side, STAMP_KEY)? else { return Ok(None) };
+        let short = |_| Error::Undecodable("the engine's stamp".into());
+        let mut field = || fields.try_get_u64_le().map_err(short);
         let (covers, checkpoints) = (Lsn(field()?), field()?);
         let stamp = Stamp { covers, checkpoints, synced: Lsn(field()?), tally: field()? };
         let mut tally = 0u64;
         for table in Table::TALLIED {
-            self.engine.scan(&table.key(&[]), &mut |key, stored| {
-                tally = tally.wrapping_add(self.unwrap_value(key, stored)?.1);
+            self.engine.scan(&side.key(&table.key(&[])), &mut |key, stored| {
+                tally = tally.wrapping_add(self.unwrap_value(&table.key(&key[1..]), stored)?.1);
                 Ok(())
             })?;
         }
-        if tally != stamp.tally {
-            return Err(Error::Damaged(
-                "the engine's entries are not those that were saved".into(),
-            ));
-        }
-        Ok(stamp)
+        Ok((tally == stamp.tally).then_some(stamp))
     }
 
-    pub(super) fn stamp_change(&self, stamp: &Stamp) -> (Vec<u8>, Option<Bytes>) {
+    pub(super) fn stamp_changes(&self, stamp: &Stamp) -> [(Vec<u8>, Option<Bytes>); 2] {
         let fields = [stamp.covers.0, stamp.checkpoints, stamp.synced.0, stamp.tally];
         let (stored, _) = self.wrap_value(STAMP_KEY, fields.map(u64::to_le_bytes).as_flattened());
-        (STAMP_KEY.to_vec(), Some(stored))
+        [Side::First, Side::Second].map(|side| (side.key(STAMP_KEY), Some(stored.clone())))
     }
 
-    /// The value of an engine key, and its checksum.
-    pub(super) fn read(&self, key: &[u8]) -> Result<Option<(Bytes, u64)>, Error> {
-        self.engine.get(key)?.map(|stored| self.unwrap_value(key, stored)).transpose()
+    /// The value of an engine key in one copy, and its checksum.
+    pub(super) fn read(&self, side: Side, key: &[u8]) -> Result<Option<(Bytes, u64)>, Error> {
+        self.engine.get(&side.key(key))?.map(|stored| self.unwrap_value(key, stored)).transpose()
+    }
+
+    fn side_of(&self, table: Table) -> Side {
+        if Table::TALLIED.contains(&table) { self.side } else { Side::First }
     }
 
     /// The bytes to store for a value, and its checksum.
@@ -111,7 +148,7 @@ impl Tables {
 
 impl Reader for Tables {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(self.read(&table.key(key))?.map(|(value, _)| value))
+        Ok(self.read(self.side_of(table), &table.key(key))?.map(|(value, _)| value))
     }
 
     fn scan(
@@ -120,15 +157,15 @@ impl Reader for Tables {
         prefix: &[u8],
         visit: &mut dyn FnMut(&[u8], Bytes),
     ) -> Result<(), Error> {
-        self.engine.scan(&table.key(prefix), &mut |key, stored| {
-            let (value, _) = self.unwrap_value(key, stored)?;
+        self.engine.scan(&self.side_of(table).key(&table.key(prefix)), &mut |key, stored| {
+            let (value, _) = self.unwrap_value(&table.key(&key[1..]), stored)?;
             visit(&key[1..], value);
             Ok(())
         })
     }
 
     fn keys(&self, table: Table, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
-        let mut keys = self.engine.keys(&table.key(prefix))?;
+        let mut keys = self.engine.keys(&self.side_of(table).key(&table.key(prefix)))?;
         for key in &mut keys {
             key.remove(0);
         }

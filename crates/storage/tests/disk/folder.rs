@@ -18,6 +18,7 @@ pub(crate) const SMALL: Options = Options {
     engine_cache_bytes: 1 << 20,
     engine_buffer_bytes: 32 << 10,
     reserve_bytes: 0,
+    read_patience: Duration::from_secs(3600),
 };
 
 pub(crate) fn open(path: &Path) -> Result<Disk, Error> {

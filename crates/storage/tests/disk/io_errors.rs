@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use edgeward_storage::folder::{self, Options};
 use edgeward_storage::simulated::Drive;
-use edgeward_storage::{Error, folder};
+use edgeward_storage::{Disk, Error, Lsn, Save, Table};
 
-use crate::folder::{busy_folder, files, open};
+use crate::folder::{SMALL, busy_folder, files, open};
 use crate::model::{CLUSTER, FRESH, Model, NODE};
 
 const CHILD_FOLDER: &str = "EDGEWARD_TEST_FAILING_FOLDER";
@@ -89,6 +91,72 @@ fn a_write_that_finds_no_room_is_not_damage() {
 #[test]
 fn a_lack_of_descriptors_is_not_damage() {
     check_failing("a_lack_of_descriptors", "EMFILE", &[("openat", &[29, 83])]);
+}
+
+/// Whether `work` ends well, in an I/O error or in damage, in each of four runs on a disk that holds a
+/// large page. The reads of every file in one `part` of the disk meet the `fault`.
+fn verdicts(
+    test: &str,
+    (fault, part): (&str, &str),
+    work: fn(Disk) -> Result<(), Error>,
+) -> String {
+    let impatient = Options { read_patience: Duration::ZERO, ..SMALL };
+    if let Some(path) = std::env::var_os(CHILD_FOLDER) {
+        std::process::exit(
+            match folder::open(path.as_ref(), CLUSTER, NODE, FRESH, impatient).and_then(work) {
+                Ok(()) => 0,
+                Err(Error::Io(_)) => 1,
+                Err(Error::Damaged(_)) => 2,
+                Err(other) => panic!("{other}"),
+            },
+        );
+    }
+    let (home, _) = busy_folder(1, 0);
+    let changes = vec![(Table::Pages, vec![1], Some(vec![1; 5000].into()))];
+    open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
+    let victims = files(&home.path().join("disk").join(part));
+    let run = |_| {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-qq", "-o", "/dev/null", "-e", &format!("inject=pread64:{fault}")]);
+        victims.iter().for_each(|file| _ = strace.arg("-P").arg(file));
+        strace.arg(std::env::current_exe().unwrap()).arg(test).env(CHILD_FOLDER, home.path());
+        let code = strace.output().expect("this test needs strace").status.code();
+        ["well", "exit", "damage"][code.unwrap() as usize]
+    };
+    [0; 4].map(run).join(" ")
+}
+
+/// The first read of its file is the engine's own, as it opens.
+fn read(disk: Disk) -> Result<(), Error> {
+    disk.recovered.reader.get(Table::Pages, &[1]).map(drop)
+}
+
+/// The kernel gives the bytes that it has cached, and no error, if it cannot get the rest.
+#[test]
+fn a_read_that_is_cut_short_has_failed() {
+    let test = "a_read_that_is_cut_short";
+    assert_eq!(
+        verdicts(test, ("retval=1:when=2+", "engine/blobs"), read),
+        "exit exit damage damage"
+    );
+    assert_eq!(verdicts(test, ("retval=1", "engine/tables"), read), "exit exit exit exit");
+}
+
+#[test]
+fn a_page_that_can_never_be_read_does_not_end_run_after_run() {
+    let found = verdicts("a_page_that_can_never", ("error=EIO:when=2+", "engine/blobs"), read);
+    assert_eq!(found, "exit exit damage damage");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the node would exit for ever")]
+    fn an_index_that_can_never_be_read_does_not_end_run_after_run() {
+        let found = verdicts("an_index_that_can_never", ("error=EIO", "engine/tables"), |_| Ok(()));
+        assert_ne!(found, "exit exit exit exit", "the node would exit for ever");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use edgeward_storage::folder::{self, Options};
 use edgeward_storage::{Disk, Error, Lsn, Save, Table};
 use tempfile::TempDir;
 
-use crate::folder::{SMALL, files, open};
+use crate::folder::{SMALL, files, mirror, open};
 use crate::model::{CLUSTER, FRESH, NODE};
 
 const MARK: &[u8] = b"the bytes that rot";
@@ -57,6 +58,27 @@ fn a_disk_that_is_short_of_room_collects_the_garbage_of_an_earlier_run() {
     until("the room", || value_bytes(home.path()) < 2_750_000);
     drop(disk);
     assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 270);
+}
+
+#[test]
+fn the_names_of_moved_values_are_synced_before_the_manifest_names_them() {
+    let home = TempDir::new().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-ff", "-qq", "-y", "-e", "trace=/^(openat|fsync|rename.*)$", "-o"]);
+    strace.arg(home.path().join("trace")).arg(std::env::current_exe().unwrap());
+    assert!(strace.arg("a_disk_that_is_short_of_room").output().unwrap().status.success());
+    let mut writers = 0;
+    for thread in files(home.path()) {
+        let (mut has_written, mut is_unsynced) = (false, false);
+        for call in fs::read_to_string(thread).unwrap().lines() {
+            is_unsynced |= call.contains("/blobs/") && call.contains("O_CREAT");
+            has_written |= is_unsynced;
+            is_unsynced &= !(call.starts_with("fsync") && call.contains("/blobs>"));
+            assert!(!(is_unsynced && call.starts_with("rename")), "{call}");
+        }
+        writers += u32::from(has_written);
+    }
+    assert!(writers >= 2, "both a flush and a compaction must have written values");
 }
 
 #[test]
@@ -112,4 +134,44 @@ fn a_row_that_rots_while_the_disk_is_open_is_reported_and_stops_no_save() {
     disk.saver.save(row(vec![2])).unwrap();
     assert!(disk.saver.check().unwrap().is_some());
     assert_eq!(disk.recovered.reader.get(Table::Rows, &[1]), Ok(Some(vec![2].into())));
+    drop(disk);
+    assert_eq!(folder::inspect(home.path()).unwrap().rows.entries, 1);
+}
+
+/// The engine loses a whole block for one bad byte, and a small table could fit in one.
+#[test]
+fn one_bad_byte_in_a_row_loses_no_row_and_is_reported() {
+    for (rows, marks) in [(1u16, 1), (3, 100), (300, 1)] {
+        let home = TempDir::new().unwrap();
+        let mut disk = open(home.path()).unwrap();
+        let value = |key: u16| Bytes::from([&key.to_be_bytes(), &MARK.repeat(marks)[..]].concat());
+        let row = |key: u16| (Table::Rows, key.to_be_bytes().to_vec(), Some(value(key)));
+        let changes = Vec::from_iter((0..rows).map(row));
+        let all = Save { id: 0, changes: changes.clone(), covers: Some(Lsn(0)) };
+        disk.saver.save(all.clone()).unwrap();
+        drop(disk);
+        let mut places = Vec::new();
+        for file in files(&home.path().join("disk/engine")) {
+            let bytes = fs::read(&file).unwrap();
+            let found = bytes.windows(MARK.len()).enumerate().filter(|(_, it)| *it == MARK);
+            let name = file.strip_prefix(home.path()).unwrap();
+            places.extend(found.map(|(at, _)| (name.to_owned(), at)));
+        }
+        for (name, at) in places.iter().step_by(places.len() / 6 + 1) {
+            let copy = TempDir::new().unwrap();
+            mirror(home.path(), copy.path());
+            let mut bytes = fs::read(copy.path().join(name)).unwrap();
+            bytes[*at] ^= 1;
+            fs::write(copy.path().join(name), bytes).unwrap();
+            assert!(matches!(folder::inspect(copy.path()), Err(Error::Damaged(_))));
+            for is_first in [true, false] {
+                let (mut disk, mut found) = (open(copy.path()).unwrap(), Vec::new());
+                let mut visit = |key: &[u8], it| found.push((Table::Rows, key.to_vec(), Some(it)));
+                disk.recovered.reader.scan(Table::Rows, &[], &mut visit).unwrap();
+                assert_eq!(found, changes);
+                assert!(!is_first || disk.saver.check().unwrap().is_some());
+                disk.saver.save(all.clone()).unwrap();
+            }
+        }
+    }
 }
