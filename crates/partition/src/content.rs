@@ -10,6 +10,7 @@ use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
 
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
+use crate::marks::{Mark, Marks};
 
 /// How many of the unapplied slots have their pages read at the same time.
 const READ_AHEAD_SLOTS: usize = 64;
@@ -25,31 +26,8 @@ enum Head {
     Orphaned,
     /// The state is damaged. Its head is yet to be read for the pages that it names.
     Damaged,
-    /// The same, once that has been tried. Only a snapshot, or dropping all slots, ends this.
+    /// The same, once that has been tried. A snapshot, a retry or dropping all slots ends this.
     Lost,
-}
-
-/// Flags that share a byte, since every replica has them.
-#[derive(Clone, Copy, Default)]
-struct Marks(u8);
-
-impl Marks {
-    /// The state was used since eviction last considered it.
-    const USED: u8 = 1;
-    /// The state is in memory only because it is being scrubbed.
-    const BORROWED: u8 = 2;
-    /// The engine has offloaded values that the next row will not need.
-    const SPARE_VALUES: u8 = 4;
-    /// The offloaded values are damaged, so the replica cannot vote.
-    const LOST_VALUES: u8 = 8;
-
-    /// Returns what the mark was before.
-    #[inline]
-    fn set(&mut self, mark: u8, is_set: bool) -> bool {
-        let before = self.0;
-        self.0 = if is_set { before | mark } else { before & !mark };
-        before & mark != 0
-    }
 }
 
 /// The state after the applied slots.
@@ -87,7 +65,9 @@ impl Content {
             Slot(0) => Head::Absent,
             _ => Head::Saved,
         };
-        Self { through: row.through, head, ..Self::default() }
+        let mut marks = Marks::default();
+        marks.set(Mark::Wrong, row.is_wrong);
+        Self { through: row.through, head, marks, ..Self::default() }
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -125,6 +105,13 @@ impl Content {
         self.evict();
         (self.head, self.is_changed, self.is_stalled) = (Head::Damaged, false, false);
         self.unsealed_bytes = 0;
+        self.mark_unsaved(env);
+    }
+
+    /// Takes a damaged state up again, as the engine has it.
+    pub(crate) fn retry(&mut self, env: &mut Env) {
+        assert!(self.is_damaged() && !self.has(Mark::Wrong));
+        self.head = Head::Saved;
         self.mark_unsaved(env);
     }
 
@@ -257,9 +244,9 @@ impl Content {
         if replica.acceptor().log().applied() == Slot(0) {
             return None;
         }
-        let (was_loaded, was_used) = (self.state.is_some(), self.marks.set(Marks::USED, true));
+        let (was_loaded, was_used) = (self.state.is_some(), self.marks.set(Mark::Used, true));
         let result = self.with_state(replica, env, |state, _, pages| action(state, pages));
-        self.marks.set(Marks::USED, was_used);
+        self.marks.set(Mark::Used, was_used);
         if !was_loaded && self.state.is_some() {
             self.evict();
         }
@@ -286,9 +273,13 @@ impl Content {
                 if is_replaying { *ballot } else { acceptor.intents().floor().ballot };
             Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
         });
-        let result = self.use_state(replica, slot == Slot(1), env)?.apply(value, env.disk());
+        let state = self.use_state(replica, slot == Slot(1), env);
+        let result = state.map(|state| state.apply(value, env.disk()));
+        if !matches!(result, Some(Ok(_))) {
+            self.marks.set(Mark::Wrong, true);
+        }
         self.unsealed_bytes = self.unsealed_bytes.saturating_add(value.len() as u32);
-        let result = env.intact(result)??;
+        let result = env.intact(result?)??;
         let read_bytes = result.as_ref().map_or(0, Written::read_bytes);
         self.unsealed_bytes = self.unsealed_bytes.saturating_add(read_bytes as u32);
         Some(result)
@@ -300,9 +291,14 @@ impl Content {
         self.mark_unsaved(env);
     }
 
-    /// Keeps the state from being evicted, since slots wait to be applied to it.
-    pub(crate) fn mark_used(&mut self) {
-        self.marks.set(Marks::USED, true);
+    pub(crate) fn has(&self, mark: Mark) -> bool {
+        self.marks.has(mark)
+    }
+
+    /// Returns what the mark was before.
+    #[inline]
+    pub(crate) fn set(&mut self, mark: Mark, is_set: bool) -> bool {
+        self.marks.set(mark, is_set)
     }
 
     /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages, if they
@@ -321,6 +317,7 @@ impl Content {
             "the old pages would never be deleted"
         );
         self.state = head.and_then(|head| env.intact(State::open(head))).map(Box::new);
+        self.marks.set(Mark::Wrong, head.is_some() && self.state.is_none());
         self.is_changed = true;
         self.account();
         old.map(|old| old.page_ids()).unwrap_or_default()
@@ -349,7 +346,7 @@ impl Content {
     /// Writes the changed pages and the head to the engine. Returns the pages that the new head no
     /// longer names, which the caller deletes unless a snapshot may need them.
     pub(crate) fn seal(&mut self, replica: &Replica, env: &mut Env) -> Vec<PageId> {
-        if self.marks.set(Marks::SPARE_VALUES, false) {
+        if self.marks.set(Mark::SpareValues, false) {
             env.disk().set(Item::Values, None);
         }
         if replica.acceptor().log().applied() == Slot(0) {
@@ -374,11 +371,6 @@ impl Content {
         sealed.removed
     }
 
-    /// Returns whether the state was used since the last call.
-    pub(crate) fn take_used(&mut self) -> bool {
-        self.marks.set(Marks::USED, false)
-    }
-
     /// Drops the state from memory. It must have been saved.
     pub(crate) fn evict(&mut self) {
         self.size_log2 = self.snapshot_bytes().next_power_of_two().ilog2() as u8;
@@ -386,35 +378,20 @@ impl Content {
         self.account();
     }
 
-    /// Notes that the state was, or is about to be, loaded only for scrubbing.
-    pub(crate) fn borrow(&mut self) {
-        self.marks.set(Marks::BORROWED, true);
-    }
-
     /// Ends a borrowing, and returns whether there was one.
     pub(crate) fn give_back(&mut self) -> bool {
-        let was_borrowed = self.marks.set(Marks::BORROWED, false);
+        let was_borrowed = self.marks.set(Mark::Borrowed, false);
         if was_borrowed {
-            self.marks.set(Marks::USED, false);
+            self.marks.set(Mark::Used, false);
         }
         was_borrowed
     }
 
     /// Says whether the next save is to delete [`Item::Values`]. The saved row needs them until then.
     pub(crate) fn set_values_spare(&mut self, are_spare: bool, env: &mut Env) {
-        self.marks.set(Marks::SPARE_VALUES, are_spare);
-        self.marks.set(Marks::LOST_VALUES, false);
+        self.marks.set(Mark::SpareValues, are_spare);
+        self.marks.set(Mark::LostValues, false);
         self.mark_unsaved(env);
-    }
-
-    pub(crate) fn mark_values_lost(&mut self, env: &mut Env) {
-        if !self.marks.set(Marks::LOST_VALUES, true) {
-            env.push(Effect::StatsChanged);
-        }
-    }
-
-    pub(crate) fn has_lost_values(&self) -> bool {
-        self.marks.0 & Marks::LOST_VALUES != 0
     }
 
     /// Brings what it knows of the state's size up to date.
@@ -452,7 +429,7 @@ impl Content {
         } else if self.state.is_none() {
             self.state = Some(load(env)?);
         }
-        self.marks.set(Marks::USED, true);
+        self.marks.set(Mark::Used, true);
         self.state.as_deref_mut()
     }
 }

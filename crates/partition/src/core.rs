@@ -20,6 +20,7 @@ use thin_vec::ThinVec;
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
+use crate::marks::Mark;
 use crate::snapshots::Snapshots;
 
 /// How many committed slots a follower may leave unapplied, while its log is under this size.
@@ -313,6 +314,7 @@ impl Core {
             spare: self.snapshots.spare_pages(),
             has_orphaned_head: self.content.has_orphaned_head(),
             is_damaged: self.content.is_damaged(),
+            is_wrong: self.content.has(Mark::Wrong),
         };
         env.disk().set(Item::Row, Some(encode(&row)));
     }

@@ -3,19 +3,26 @@
 //! Its promise and its slots are unharmed, so it goes on voting, and it still tells each candidate how
 //! much is committed. It never counts as empty: a candidate that lacks those slots has to fetch them,
 //! and cannot win on this replica's word. But it applies nothing, leads nothing and sends no snapshot.
+//!
+//! All replicas may meet damage together that later goes away, as when files are put back. So the
+//! state is left on the disk, and a replica that has long had no leader tries it again.
 
 use std::time::Duration;
 
 use edgeward_cluster::{Event, ms};
 use edgeward_paxos::{Message, Slot, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote};
+use edgeward_store::State;
 
 use crate::core::Core;
 use crate::effect::Effect;
-use crate::env::Env;
+use crate::election::Election;
+use crate::env::{Env, Item};
+use crate::marks::Mark;
 use crate::snapshots::repairs;
 
 const ASK_EVERY: Duration = ms(1000);
+const RETRY_AFTER: Duration = ms(30_000);
 
 /// Returns whether there was a state to give up. The replica has then resigned, and the caller must
 /// end its role.
@@ -34,11 +41,46 @@ pub(crate) fn give_up_state(why: String, core: &mut Core, env: &mut Env) -> bool
     core.replica_mut().resign();
     core.checksums_wanted().clear();
     core.snapshots_mut().0.retain_receivers(|_| false);
+    // The call that met the damage could save nothing, and may have evicted the state all the same.
+    if core.content().is_changed() && core.content().cached().is_none() {
+        core.content_mut().0.set(Mark::Wrong, true);
+    }
+    if core.content().is_changed() && !core.content().has(Mark::Wrong) {
+        core.save(env);
+    }
     core.content_mut().0.mark_damaged(env);
     core.release_orphaned_pages(env);
     core.save(env);
     env.wake_now();
     true
+}
+
+/// Has a damaged state tried again, if no leader has come to replace it.
+pub(crate) fn plan_retry(election: &mut Election, core: &mut Core, env: &mut Env) {
+    if may_retry(core, env) && election.has_lasted(RETRY_AFTER, env.now()) {
+        core.content_mut().0.set(Mark::RetryDue, true);
+    }
+}
+
+/// Takes the state up again if that is due and its head is sound, and returns whether it did. The caller
+/// must then apply the committed slots. A page that is still damaged is found when it is next read.
+pub(crate) fn retry(core: &mut Core, env: &mut Env) -> bool {
+    if !core.content().has(Mark::RetryDue) || !env.disk().ask(Item::Head) {
+        return false;
+    }
+    core.content_mut().0.set(Mark::RetryDue, false);
+    let is_back = may_retry(core, env)
+        && env.disk().get(Item::Head).is_ok_and(|head| State::open(&head).is_ok());
+    if is_back {
+        core.content_mut().0.retry(env);
+        env.push(Effect::StatsChanged);
+    }
+    is_back
+}
+
+fn may_retry(core: &Core, env: &Env) -> bool {
+    (core.content().is_damaged() && !core.content().has(Mark::Wrong))
+        && (core.live_leader(env.view()).is_none() && !core.snapshots().is_under_way())
 }
 
 /// Asks the leader for its state, for as long as this one is damaged and no snapshot is arriving.

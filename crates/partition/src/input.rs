@@ -43,6 +43,8 @@ pub enum Input<'a> {
     PagesRead,
     /// Its state is damaged or wrong, for this reason.
     Damaged(String),
+    /// Its state can be read, but the majority contradicts it.
+    Outvoted(String),
     /// It must put the values of its unapplied slots on disk, if it can do without them.
     Offload,
     /// It must read those values back, and is stalled meanwhile.

@@ -10,6 +10,7 @@ use edgeward_schema::{PreVote, decode, encode};
 use crate::core::{Core, MOST_DEFERRED_BYTES};
 use crate::effect::Effect;
 use crate::env::{Env, Item};
+use crate::marks::Mark;
 
 /// Less than this is not worth an item.
 const LEAST_BYTES: usize = 256;
@@ -54,7 +55,9 @@ pub(crate) fn reload(core: &mut Core, env: &mut Env) -> bool {
         // It has forgotten votes, so it must never vote again, and only a new disk can replace it.
         Some(Err(damage)) => {
             env.disk().condemn(damage.to_string());
-            core.content_mut().0.mark_values_lost(env);
+            if !core.content_mut().0.set(Mark::LostValues, true) {
+                env.push(Effect::StatsChanged);
+            }
         }
     }
     core.log().offloaded_bytes() == 0

@@ -10,6 +10,7 @@ use rand::Rng;
 use crate::core::Core;
 use crate::effect::Effect;
 use crate::env::{Env, Item};
+use crate::marks::Mark;
 use crate::residency;
 
 /// A stretch also ends where any page of a scan does, at about a megabyte.
@@ -148,7 +149,7 @@ fn load_stretch(core: &mut Core, start: &Bytes, env: &mut Env) -> bool {
 
 fn borrow_if_evicted(core: &mut Core) {
     if core.content().cached().is_none() {
-        core.content_mut().0.borrow();
+        core.content_mut().0.set(Mark::Borrowed, true);
     }
 }
 

@@ -245,7 +245,7 @@ fn give_in(
 ) {
     let why = format!("its copy of {id} differs from the majority's at slot {}", slot.0);
     if let Some(index) = partitions.table().find(id) {
-        partitions.handle(index, Input::Damaged(why.clone()), traffic, view);
+        partitions.handle(index, Input::Outvoted(why.clone()), traffic, view);
     }
     partitions.disk_mut().condemn(why);
 }

@@ -47,8 +47,8 @@ fn replay_snapshot_over(head: fn() -> Result<Option<Bytes>, Error>) -> Result<Sl
     let mut saved = Replica::from_first_record(id, &first).expect("it has a floor");
     saved.replay(&snapshot(1));
     let (through, acceptor) = (Lsn(1), saved.to_save());
-    let (leader, spare, has_orphaned_head, is_damaged) = Default::default();
-    let row = Row { through, acceptor, leader, spare, has_orphaned_head, is_damaged };
+    let (leader, spare, has_orphaned_head, is_damaged, is_wrong) = Default::default();
+    let row = Row { through, acceptor, leader, spare, has_orphaned_head, is_damaged, is_wrong };
     let reader = OneRow(row, head);
     let (mut replay, _) = Replay::new(member(ME), &reader, |_| Ok(()), SmallRng::seed_from_u64(0))?;
     replay.push(Lsn(2), LogRecord::Paxos(id, snapshot(2)), 0, cluster.view())?;

@@ -56,6 +56,12 @@ impl Cluster {
         assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
     }
 
+    /// Takes away the files that hold every node's heads and pages, or puts them back.
+    pub fn set_pages_mislaid(&mut self, are_mislaid: bool) {
+        say!(self, "FAULT pages mislaid: {are_mislaid}");
+        self.machines.iter().for_each(|it| it.drive.set_pages_mislaid(are_mislaid));
+    }
+
     /// Damages all the values that a node has offloaded, which are votes.
     pub fn rot_offloaded(&mut self, node: NodeId) {
         say!(self, "FAULT rotten votes on {node}");

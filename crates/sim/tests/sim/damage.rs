@@ -10,8 +10,12 @@ const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
 /// Partitions of many pages, which node 0 leads and no node has in memory.
 fn saved() -> Result<Cluster, Violation> {
+    saved_with_cache(0)
+}
+
+fn saved_with_cache(bytes: usize) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
-    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (bytes, false);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     let mut cluster = Cluster::start(plan)?;
     (0..PARTITIONS).try_for_each(|it| cluster.fill(it, cluster.site_of(NODES[0])))?;
@@ -127,6 +131,29 @@ fn a_snapshot_that_meets_a_damaged_head_replaces_it_and_its_pages() -> Result<()
     cluster.delete(0)?;
     cluster.wait(60_000)?;
     assert_eq!(cluster.disk(node).pages.entries, cluster.disk(NODES[1]).pages.entries);
+    Ok(())
+}
+
+#[test]
+fn a_partition_comes_back_when_damage_that_all_its_replicas_met_goes_away() -> Result<(), Violation>
+{
+    for is_changed in [false, true] {
+        let mut cluster = saved_with_cache(if is_changed { 64 << 20 } else { 0 })?;
+        cluster.inflict_for(Harm::Kill.on(cluster.all()), 100);
+        cluster.wait(3000)?;
+        cluster.put(0)?;
+        cluster.set_pages_mislaid(true);
+        for _ in 0..5 {
+            assert!(!scan(&mut cluster, NODES[0], 0)?);
+            cluster.wait(1000)?;
+        }
+        assert!(NODES.iter().all(|node| damaged(&cluster, *node) > 0));
+        cluster.set_pages_mislaid(false);
+        cluster.inflict_for(Harm::Kill.on(NODES[1]), 100);
+        cluster.wait(45_000)?;
+        assert!(scan(&mut cluster, NODES[0], 0)?, "nothing is damaged any more");
+        cluster.finish()?;
+    }
     Ok(())
 }
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use rand::Rng;
 
 use super::Process;
-use crate::Error;
 use crate::state::{Engine, Visitor};
+use crate::{Error, Table};
 
 type Changes = Vec<(Vec<u8>, Option<Bytes>)>;
 
@@ -48,7 +48,11 @@ impl Memory {
 
 impl Engine for Process {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(self.access()?.contents.engine.entries.get(key).cloned())
+        let drive = self.access()?;
+        if drive.are_pages_mislaid && key[0] == Table::Pages as u8 {
+            return Err(Error::Damaged("a file of values is missing".into()));
+        }
+        Ok(drive.contents.engine.entries.get(key).cloned())
     }
 
     fn scan(&self, prefix: &[u8], visit: &mut Visitor<'_>) -> Result<(), Error> {

@@ -72,6 +72,7 @@ struct State {
     deaths: u64,
     steps_until_crash: Option<u32>,
     is_full: bool,
+    are_pages_mislaid: bool,
 }
 
 impl Drive {
@@ -83,6 +84,7 @@ impl Drive {
             deaths: 0,
             steps_until_crash: None,
             is_full: false,
+            are_pages_mislaid: false,
         })))
     }
 
@@ -155,6 +157,11 @@ impl Drive {
     /// While a drive is full, saves fail, and so do appends once the log needs a new file.
     pub fn set_full(&self, is_full: bool) {
         self.state().is_full = is_full;
+    }
+
+    /// While they are mislaid, every head and page reads as if its file were missing.
+    pub fn set_pages_mislaid(&self, are_mislaid: bool) {
+        self.state().are_pages_mislaid = are_mislaid;
     }
 
     /// Copies the drive as it is now. The process carries on.

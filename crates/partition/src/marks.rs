@@ -1,0 +1,35 @@
+//! What is noted about a replica's content. The flags share a byte, since every replica has them.
+
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    /// The state was used since eviction last considered it.
+    Used = 1,
+    /// The state is in memory only because it is being scrubbed.
+    Borrowed = 2,
+    /// The engine has offloaded values that the next row will not need.
+    SpareValues = 4,
+    /// The offloaded values are damaged, so the replica cannot vote.
+    LostValues = 8,
+    /// The state may not be what the applied slots make, even if all of it can be read.
+    Wrong = 16,
+    /// The head of a damaged state is being read, to see whether it is sound again.
+    RetryDue = 32,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Marks(u8);
+
+impl Marks {
+    #[inline]
+    pub(crate) fn has(self, mark: Mark) -> bool {
+        self.0 & mark as u8 != 0
+    }
+
+    /// Returns what the mark was before.
+    #[inline]
+    pub(crate) fn set(&mut self, mark: Mark, is_set: bool) -> bool {
+        let before = self.has(mark);
+        self.0 = if is_set { self.0 | mark as u8 } else { self.0 & !(mark as u8) };
+        before
+    }
+}

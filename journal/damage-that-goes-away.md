@@ -1,0 +1,14 @@
+# Damage that went away still ended a partition
+
+**How it showed.** In a review's story the files of values went missing on all three nodes, and were then put back. Every replica had [given up its state](one-bad-byte.md) and said so
+in its row. None would lead or send a snapshot again, and no restart or command undid that. A disk that is set aside can at least be put back.
+
+**Cause.** Only a leader's snapshot ended the damage, and the replica dropped the changes that it had not saved.
+
+**Fix.** A replica saves its state before it gives it up. After each 30 s with no leader it takes that state up again, if it can read the head. Our first version did not look, and so stopped reporting a head that was still bad.
+It never does so with a state that was outvoted, or that met the damage halfway through a command.
+
+**Test.** `damage::a_partition_comes_back_when_damage_that_all_its_replicas_met_goes_away`.
+
+**Cost.** A flag in each row. A page that is still damaged after a retry goes unreported until a client or the scrubber reads it. A command reads its large values as it is applied,
+so a partition whose replicas all miss one of those then still needs a backup.
