@@ -98,12 +98,14 @@ fn a_lack_of_descriptors_is_not_damage() {
 fn verdicts(
     test: &str,
     (fault, part): (&str, &str),
-    work: fn(Disk) -> Result<(), Error>,
+    work: fn(&Disk) -> Result<(), Error>,
 ) -> String {
     let impatient = Options { read_patience: Duration::ZERO, ..SMALL };
     if let Some(path) = std::env::var_os(CHILD_FOLDER) {
         std::process::exit(
-            match folder::open(path.as_ref(), CLUSTER, NODE, FRESH, impatient).and_then(work) {
+            match folder::open(path.as_ref(), CLUSTER, NODE, FRESH, impatient)
+                .and_then(|it| work(&it))
+            {
                 Ok(()) => 0,
                 Err(Error::Io(_)) => 1,
                 Err(Error::Damaged(_)) => 2,
@@ -127,7 +129,7 @@ fn verdicts(
 }
 
 /// The first read of its file is the engine's own, as it opens.
-fn read(disk: Disk) -> Result<(), Error> {
+fn read(disk: &Disk) -> Result<(), Error> {
     disk.recovered.reader.get(Table::Pages, &[1]).map(drop)
 }
 
