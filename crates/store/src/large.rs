@@ -38,11 +38,13 @@ impl LargeValues {
         }
     }
 
-    /// It is not kept, so this only has it brought to hand.
-    pub(crate) fn preload(&self, id: PageId, pager: &mut Pager) {
-        if self.pages.get(&id).is_some_and(Option::is_none) {
-            pager.pages.is_at_hand(id);
+    /// It is not kept, so this only has it brought to hand. If it is missing, that shows now, and not
+    /// halfway through a command.
+    pub(crate) fn preload(&self, id: PageId, pager: &mut Pager) -> Result<(), Damage> {
+        if self.pages.get(&id).is_some_and(Option::is_none) && pager.pages.is_at_hand(id) {
+            pager.pages.read(id)?;
         }
+        Ok(())
     }
 
     pub(crate) fn is_empty(&self) -> bool {

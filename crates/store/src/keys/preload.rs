@@ -22,7 +22,7 @@ impl Keys {
         let index = self.locate(key);
         let record = self.branches[index].leaf.preload(pager)?.and_then(|leaf| leaf.get(key));
         if let Some(Record { value: Value::Large { id, .. }, .. }) = record {
-            self.large.preload(id, pager);
+            self.large.preload(id, pager)?;
         }
         Ok(())
     }
@@ -52,7 +52,7 @@ impl Keys {
                     break;
                 }
                 if let Value::Large { id, .. } = record.value {
-                    self.large.preload(id, pager);
+                    self.large.preload(id, pager)?;
                 }
             }
         }

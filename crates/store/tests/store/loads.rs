@@ -64,6 +64,14 @@ fn apply(replica: &mut Replica, write: &Write) -> (Outcome, usize) {
 }
 
 #[test]
+fn a_large_value_that_is_missing_is_found_before_the_command_begins() {
+    let mut replica = with_values(1, None);
+    let command = command(&mut replica, &actions_only([get("0")]));
+    replica.pages.stored.0.retain(|_, page| page.len() <= MAX_VALUE_BYTES);
+    assert!(replica.state.preload_for_command(&command, &mut replica.pages).is_err());
+}
+
+#[test]
 fn a_test_for_equality_reads_no_value_of_another_size() {
     let mut replica = with_values(8, None);
     for (compare, failed_condition) in [(Compare::NotEqual, None), (Compare::Equal, Some(0))] {
