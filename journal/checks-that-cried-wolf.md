@@ -10,5 +10,6 @@ forgotten. It now waits for that node too, within the same limit.
 
 **Seed 7002524** failed as "not whole". Its plan allows snapshots 1 MiB/s, and they were still arriving when the 90 s for settling ended. A plan with a lower bandwidth than the default now gets
 the extra time that one copy of the fullest disk to each other member takes at that rate. Other plans keep the old limit, and snapshots that go round in circles still fail.
+At first that time excused anything, even a partition with no leader. A review narrowed it: it ends 10 s after the last piece of a snapshot was sent.
 
 The story `a_crowded_nodes_leaders_spread_over_its_site`, whose set-up failed on some seeds, has not existed since `00ee072`.

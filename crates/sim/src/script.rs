@@ -10,6 +10,7 @@ use crate::agenda::{MS, Micros, SECOND};
 use crate::clients::Call;
 use crate::keys::key;
 use crate::plan::keyspace;
+use crate::rare::Rare;
 use crate::transcript::say;
 use crate::{Cluster, Nodes, Plan, Sink, Violation, writes};
 
@@ -17,6 +18,8 @@ use crate::{Cluster, Nodes, Plan, Sink, Violation, writes};
 const COMMIT_WITHIN: Micros = 20 * SECOND;
 /// How long tidying up may take, beyond the wait before a repair.
 const SETTLE_WITHIN: Micros = 90 * SECOND;
+/// A low bandwidth excuses a cluster that is late only for this long after a snapshot was last under way.
+const SETTLE_AFTER_SNAPSHOTS: Micros = 10 * SECOND;
 
 /// No attempt has a longer timeout.
 const LONGEST_CALL: Micros = 6 * SECOND;
@@ -197,12 +200,19 @@ impl Cluster {
     pub fn settle(&mut self) -> Result<(), Violation> {
         let repair_after = self.plan.settings.placement.repair_after.as_micros() as Micros;
         let (limit, mut extra) = (self.agenda.now() + repair_after + SETTLE_WITHIN, None);
+        let mut excused_until = 0;
         while let Some(amiss) = self.unsettled() {
-            let late = self.agenda.now().saturating_sub(limit);
-            if late > 0 && late > *extra.get_or_insert_with(|| self.time_lost_to_bandwidth()) {
-                return Err(Violation::Stuck(amiss));
+            let (now, chunks) = (self.agenda.now(), self.tally.get(Rare::ChunkedSnapshot));
+            if now > limit {
+                let extra = *extra.get_or_insert_with(|| self.time_lost_to_bandwidth());
+                if now > excused_until.min(limit + extra) {
+                    return Err(Violation::Stuck(amiss));
+                }
             }
             self.wait(100)?;
+            if self.tally.get(Rare::ChunkedSnapshot) > chunks {
+                excused_until = self.agenda.now() + SETTLE_AFTER_SNAPSHOTS;
+            }
         }
         say!(self, "SETTLED");
         Ok(())
