@@ -151,6 +151,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [A member was never renewed once its node had had four newer disks](many-newer-disks.md)
 - [One busy partition kept a new disk from being filled](busy-snapshots.md)
 - [An old disk voted](old-disks.md), and an acknowledged write was lost: every start is now treated as one.
+- [An old disk that was alone in its zone outvoted another zone](old-disks-across-zones.md)
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
 

@@ -156,7 +156,7 @@ impl Cluster {
         self.log_incarnations(news);
         let is_current = self.known.peers_mut().on_header(header, route, clock.instant);
         if is_current {
-            let is_near = self.view().is_near(from);
+            let is_near = self.view().is_neighbour(from);
             self.known.runs_mut().on_header(header, is_near, clock.instant, &mut self.outputs);
         }
         if self.known.watermarks_mut().see(header) {
@@ -202,7 +202,7 @@ impl Cluster {
             }
             PeerMessage::Runs { version, runs } => {
                 let others = runs.into_iter().filter(|(node, _)| *node != view.me().node);
-                let runs = others.map(|run| (run, view.is_near(run.0))).collect();
+                let runs = others.map(|run| (run, view.is_neighbour(run.0))).collect();
                 self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
             }
             PeerMessage::RunWanted { run_id, question } => {

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_schema::{Header, PeerMessage};
+use edgeward_schema::{Catalog, Header, PeerMessage, SYSTEM_KEYSPACE};
 use edgeward_topology::NodeId;
 
 use crate::output::{Output, Outputs};
@@ -27,6 +27,8 @@ pub struct Runs {
     peers: BTreeMap<NodeId, Known>,
     /// Changes whenever a run of a neighbour is heard of. It starts from the ID of this run.
     version: u32,
+    /// Whether some keyspace has one member in each of several zones, so that every peer is a neighbour.
+    spans_zones: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +74,17 @@ impl Runs {
     }
 
     pub(crate) fn new(own: u32) -> Self {
-        Self { own, peers: BTreeMap::new(), version: own }
+        Self { own, peers: BTreeMap::new(), version: own, spans_zones: false }
+    }
+
+    pub(crate) fn spans_zones(&self) -> bool {
+        self.spans_zones
+    }
+
+    pub(crate) fn on_catalog(&mut self, catalog: &Catalog) {
+        let system = catalog.keyspace(SYSTEM_KEYSPACE);
+        let mut all = catalog.keyspaces.values().chain(system.as_deref());
+        self.spans_zones |= all.any(|it| it.tolerance.f_d == 0 && it.tolerance.f_z > 0);
     }
 
     /// A peer has been heard from, by a frame that may be read.

@@ -153,6 +153,12 @@ impl<'a> View<'a> {
         self.zone_of(node) == Some(self.zone())
     }
 
+    /// Whether the two report to each other after a start, since they may be mates.
+    #[inline]
+    pub fn is_neighbour(self, node: NodeId) -> bool {
+        self.runs().spans_zones() || self.is_near(node)
+    }
+
     /// The failure detector, for the questions that do not depend on the time.
     #[inline]
     pub fn peers(self) -> &'a Detector {
@@ -331,6 +337,7 @@ impl Knowledge {
         let me = catalog.topology.node(self.me.node).expect("a node is in its own topology");
         self.home = (me.site, me.zone);
         self.peers.set_topology(&catalog.topology);
+        self.runs.on_catalog(&catalog);
         self.catalog = catalog;
     }
 

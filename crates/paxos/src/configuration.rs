@@ -65,9 +65,18 @@ impl Configuration {
         self.data_members().contains(&member)
     }
 
-    /// Whether both hold data in one group.
+    /// The members that report to `member` when it starts, and itself: its group, or all the groups if
+    /// it is alone in its own. Every quorum that has it has a majority of them.
+    pub(crate) fn mates_of(&self, member: Member) -> Option<&[Member]> {
+        let size = if self.0.size == 1 { self.0.members.len() } else { self.0.size.into() };
+        self.0.members.chunks_exact(size).find(|mates| mates.contains(&member))
+    }
+
+    /// Whether they are mates that both hold data.
     pub(crate) fn are_data_mates(&self, one: Member, other: Member) -> bool {
-        self.data_groups().any(|group| group.contains(&one) && group.contains(&other))
+        self.mates_of(one).is_some_and(|mates| mates.contains(&other))
+            && self.holds_data(one)
+            && self.holds_data(other)
     }
 
     /// Whether the voters are a majority of every data group.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_topology::NodeId;
 
-use crate::{Configuration, Intents, Member, PartitionId};
+use crate::{Intents, Member, PartitionId};
 
 /// The part of an [`crate::Outbox`] that holds for all of a node's partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,7 +19,7 @@ pub struct Neighbours {
     run: u32,
     /// False only in tests whose disks never go back, where nobody need report.
     may_be_old: bool,
-    /// The other nodes of its zone. One that is not listed has not reported.
+    /// The other nodes of its zone, and any others that may be its mates. One that is not listed has not reported.
     zone: BTreeMap<NodeId, Heard>,
     /// Whether nobody in `zone` is awaited.
     has_heard_all: bool,
@@ -73,7 +73,7 @@ impl Neighbours {
         (self.run, self.may_be_old) = (run, true);
     }
 
-    /// `node` is in this node's zone. Returns whether that is news.
+    /// `node` may share a group with this one. Returns whether that is news.
     pub fn expect(&mut self, node: NodeId) -> bool {
         let is_news = !self.zone.contains_key(&node);
         if is_news {
@@ -144,13 +144,13 @@ impl Neighbours {
         !self.may_be_old || self.own_groups(intents).all(|group| self.has_heard(group))
     }
 
-    /// The groups that it is a member of.
+    /// The groups that it is a member of. Groups of one count together, as a single group.
     pub fn own_groups<'a>(
         &self,
         intents: &'a Intents,
     ) -> impl Iterator<Item = &'a [Member]> + use<'a> {
         let me = self.me;
-        intents.live().flat_map(Configuration::groups).filter(move |group| group.contains(&me))
+        intents.live().filter_map(move |it| it.mates_of(me))
     }
 
     /// Whether the disk is gone for good.

@@ -81,6 +81,9 @@ impl Reports {
         view: View,
     ) -> bool {
         let mut has_changed = self.follow_cluster(partitions, view);
+        for node in partitions.neighbours().awaited() {
+            self.neighbours.entry(node).or_default();
+        }
         if self.is_trusted && view.now() - self.progress_at >= timeouts::START {
             for node in Vec::from_iter(partitions.neighbours().awaited()) {
                 partitions.outbox_mut().neighbours_mut().on_reported(node, BTreeSet::new());
@@ -90,7 +93,9 @@ impl Reports {
         // A larger group can do without a silent member once enough of the others have caught up.
         let is_held_up = (is_behind || self.is_stranded == Some(true))
             && partitions.neighbours().awaited().next().is_some();
-        let may_do_without = || view.catalog().keyspaces.values().any(|it| it.tolerance.f_d > 1);
+        let may_do_without = || {
+            view.catalog().keyspaces.values().any(|it| it.tolerance.f_d > 1 || it.tolerance.f_z > 1)
+        };
         for (node, progress) in &mut self.neighbours {
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
@@ -172,14 +177,13 @@ impl Reports {
             return false;
         }
         let neighbours = partitions.outbox_mut().neighbours_mut();
-        neighbours.set_lost(disks.replaced().filter(|it| view.is_near(it.node)).collect());
-        let near = view.topology().nodes().filter(|it| it.zone == view.zone());
-        for node in near.filter(|it| it.id != view.me().node) {
+        neighbours.set_lost(disks.replaced().collect());
+        for node in view.topology().nodes().filter(|it| it.id != view.me().node) {
             if node.state == NodeState::Removed {
                 self.neighbours.remove(&node.id);
                 neighbours.on_removed(node.id);
-            } else if neighbours.expect(node.id) {
-                self.neighbours.insert(node.id, Progress::default());
+            } else if view.is_neighbour(node.id) {
+                neighbours.expect(node.id);
             }
         }
         true
@@ -241,7 +245,8 @@ pub(crate) fn send_page(
 
 fn is_stranded(partitions: &Partitions, view: View) -> bool {
     let neighbours = partitions.neighbours();
-    let available = view.topology().zone(view.zone()).nodes.len() - neighbours.awaited().count();
+    let awaited = neighbours.awaited().filter(|it| view.is_near(*it)).count();
+    let available = view.topology().zone(view.zone()).nodes.len() - awaited;
     let mut has_groups = false;
     for intents in partitions.table().iter().map(|it| it.replica().acceptor().intents()) {
         if let Some(group) = neighbours.own_groups(intents).next() {

@@ -46,11 +46,18 @@ impl Leader {
     /// say that the ballot never led, and nobody would contradict that.
     pub(super) fn is_witnessed(&self, port: &Port<'_>) -> bool {
         let me = port.me();
-        let own = self.configuration.data_groups().find(|group| group.contains(&me));
+        let own = self.configuration.mates_of(me).filter(|_| self.configuration.holds_data(me));
+        // With groups of one, a member that syncs a declaration takes over the leader's part.
+        let declared = self.declaration.iter().filter(|_| self.configuration.tolerance().f_d == 0);
+        let knows = |it| {
+            it == me
+                || self.holds(it, Slot(0))
+                || declared.clone().any(|hop| hop.synced_by.contains(&it))
+        };
         !port.neighbours().may_be_old()
             || port.makes(Mistake::HandingOffUnwitnessed)
             || self.has_raised_floor()
-            || own.is_some_and(|own| is_majority(own, |it| it == me || self.holds(it, Slot(0))))
+            || own.is_some_and(|own| is_majority(own, knows))
     }
 
     fn forget_votes(&mut self, at: usize, starts_afresh: bool) {

@@ -26,7 +26,7 @@ struct Search {
     recreates: bool,
     /// How candidates first ask.
     form: Form,
-    /// Whether up to f_d disks at a time go back to an earlier state.
+    /// Whether up to f_d disks at a time, or f_z if f_d is 0, go back to an earlier state.
     has_old_disks: bool,
 }
 
@@ -49,7 +49,9 @@ const SMALL: [Search; 3] = [
     search(4, (0, 1), 150, 20_000),
 ];
 
-const WITH_OLD_DISKS: [Search; 5] = [
+const WITH_OLD_DISKS: [Search; 7] = [
+    search(4, (0, 1), 200, 5000),
+    search(6, (0, 2), 300, 1000),
     search(4, (1, 0), 200, 5000),
     search(6, (1, 0), 200, 5000),
     search(10, (1, 1), 300, 500),
@@ -335,7 +337,8 @@ impl Walk {
             Urge::BackUp => (either, Action::BackUp),
             Urge::RollBack => {
                 let others = self.world.nodes().filter(|it| it.is_old() && it.me != either).count();
-                let is_within = others < self.search.tolerance.f_d.into();
+                let Tolerance { f_d, f_z } = self.search.tolerance;
+                let is_within = others < usize::from(if f_d == 0 { f_z } else { f_d });
                 (either, if is_within { Action::RollBack } else { Action::BackUp })
             }
             Urge::Report => return self.pass_reports(leader),

@@ -183,7 +183,7 @@ impl Pass {
         if count(&partitions.table()[index], &mut self.stats, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
-        self.stats.at_risk.behind += u64::from(is_behind(index, partitions));
+        self.stats.at_risk.behind += u64::from(is_behind(index, partitions, view));
         // A drain waits for every replica that missed its partition's end, so those cannot take turns.
         let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
         let visit = Visit {
@@ -224,7 +224,7 @@ fn wind_up(
 }
 
 /// Whether the replica has yet to catch up since the node started.
-fn is_behind(index: Index, partitions: &mut Partitions) -> bool {
+fn is_behind(index: Index, partitions: &mut Partitions, view: View) -> bool {
     let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
     let is_withheld = neighbours.is_withheld(replica.id());
     if !is_withheld && replica.acceptor().has_caught_up(neighbours) {
@@ -233,6 +233,12 @@ fn is_behind(index: Index, partitions: &mut Partitions) -> bool {
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
     if neighbours.may_vote(replica.acceptor().intents()) {
         partitions.usage_mut().set_stats_stale(true);
+    } else {
+        // A partition may still have a mate in another zone, though the catalog no longer asks for one.
+        let own = neighbours.own_groups(replica.acceptor().intents()).flatten().map(|it| it.node);
+        let far: Vec<_> =
+            own.filter(|it| view.zone_of(*it).is_some() && !view.is_neighbour(*it)).collect();
+        far.into_iter().for_each(|it| _ = partitions.outbox_mut().neighbours_mut().expect(it));
     }
     if is_withheld {
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);

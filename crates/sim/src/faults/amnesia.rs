@@ -9,7 +9,7 @@ use crate::transcript::say;
 use crate::{Cluster, Fault, Nodes};
 
 /// A disk as it once was.
-pub(super) struct Backup {
+pub struct Backup {
     member: Member,
     /// Beyond any record that it holds.
     last: Lsn,
@@ -118,6 +118,18 @@ impl Cluster {
         let last = self.checks.durability.last_written(member);
         let was_serving = self.node(node).is_some_and(|it| *it.phase() == Phase::Serving);
         self.nemesis.backup = Some(Backup { member, last, was_serving, snapshot });
+    }
+
+    /// A copy of a node's disk, for a story that puts back several with [`Self::put_back_from`].
+    pub fn take_backup(&mut self, node: NodeId) -> Backup {
+        self.back_up(node);
+        self.nemesis.backup.take().expect("it has just been made")
+    }
+
+    /// Restarts a node on such a copy.
+    pub fn put_back_from(&mut self, backup: Backup, how: Restore) {
+        self.nemesis.backup = Some(backup);
+        self.put_back(how);
     }
 
     /// Restarts the node that was last backed up, on that backup. Says whether it did. A volume may go

@@ -291,3 +291,38 @@ fn a_vote_that_its_voter_has_forgotten_does_not_complete_a_quorum() -> Result<()
     assert_ne!(commits(Some(Mistake::CountingEarlierRuns)), Ok(false));
     Ok(())
 }
+
+/// The second data zone goes back by one write while the first is paused and the witnesses are away.
+fn put_back_a_data_zone(sites: usize, tolerance: Tolerance) -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, sites as _, 1], &[tolerance]))?;
+    let leader = cluster.replica(A, 0).and_then(|it| it.leader()).expect("it was moved there");
+    let second = leader.configuration().groups().nth(1).expect("there are three")[0].node;
+    let (home, old) = (cluster.zone(ZoneId(0)), cluster.zone(cluster.zone_of(second)));
+    let witnesses = cluster.all() - home - old;
+    cluster.inflict_for(Harm::Cut(home | old, Way::Both).on(witnesses), 3000);
+    let backups: Vec<_> = old.iter().map(|node| cluster.take_backup(node)).collect();
+    assert!(cluster.try_put(A, 0)?.is_ok());
+    cluster.inflict(Harm::Pause.on(home));
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.wait(15_000)?;
+    read_and_write(&mut cluster, second, 0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn an_old_volume_that_is_alone_in_its_zone_does_not_outvote_another_zone() -> Result<(), Violation>
+{
+    put_back_a_data_zone(1, Tolerance { f_d: 0, f_z: 1 })
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The other data zone still has the write, but a group of three reports only to itself.
+    #[test]
+    #[should_panic(expected = "NotDurable")]
+    fn a_zone_of_old_volumes_does_not_outvote_another_zone() {
+        put_back_a_data_zone(3, Tolerance::REGIONAL).unwrap();
+    }
+}
