@@ -18,3 +18,11 @@ when key and kind change together. A `sub` always had to be unique, but a review
 
 **Cost.** 24 bytes in each log entry, 1 to 9 in each stored result and 16 in each one in memory, and a second lookup for each write. The disk and wire formats change.
 Two players with `write` access can no longer retry each other's writes.
+
+## What is left
+
+A server that repeats *another* server's write, and whose token has become a player's by then, applies it a second time. Its request looks just like that of a player who tries a server's ID, which must
+learn nothing of the result. `rules::known_issues` in the store shows it. Two fixes are left to try.
+
+- Remember the result under the second server's private ID too, when it repeats the write as a server. That does not help if none of its attempts as a server arrived.
+- Refuse a player's write, with the fate `unknown`, if a server's result has the same ID and the same fingerprint. That tells a player who can guess both that the server has made that write.
