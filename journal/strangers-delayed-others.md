@@ -18,6 +18,8 @@ that strangers could stall a busy server's connection.
 - Scrapes that wait together share one page, which is begun after they came. A port rests for 20 ms between two pages.
 - A stranger is read 1 KiB at a time, where it was 4. Its request counts as 64 headers more, so a burst of them waits in line. A connection leaves that line when it shows a token.
 - Strangers, players and servers have a line each, and a connection that closes takes its wait with it.
+- The wait is a task of its own. At first it ran only while HTTP polled the socket, so a connection that had stopped reading would have held its whole line.
+  A review found that by reading; `a_connection_that_stops_reading_does_not_hold_the_line` shows it without a socket.
 
 ## The tests
 

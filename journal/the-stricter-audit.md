@@ -32,3 +32,4 @@ have moved there, so the removal never succeeded. That was mended in `053cd4a`. 
 - The intruder took a connection that the node had closed for an answer. It asks once more.
 
 **Cost.** `scripts/test-audit` has two more runs, of about 70 s each. Its runs go side by side, one for every three cores.
+They allow an answer to be 10 s late, where the audit by itself allows 1 s, so CI would not have seen the 7 s above.

@@ -218,7 +218,10 @@ impl Intake {
                 () = this.authenticated.notified(), if is_trusted.is_none() => {}
             }
         };
-        Some(pause.boxed())
+        // HTTP may stop polling its socket, and the line must move on all the same.
+        let task = tokio::spawn(pause);
+        let abort = scopeguard::guard(task.abort_handle(), |it| it.abort());
+        Some(task.map(move |_| drop(abort)).boxed())
     }
 
     /// Within a turn, frames pile up even for bodies that no handler has seen yet.
@@ -475,5 +478,19 @@ mod tests {
         strangers.iter().for_each(tokio::task::JoinHandle::abort);
         burst(&Intake::new(&all), 4).await;
         assert!(started.elapsed() < Duration::from_secs(2));
+    }
+
+    /// HTTP leaves its socket alone while it cannot write, or while a handler does not take its body.
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_stops_reading_does_not_hold_the_line() {
+        let all = Intakes::new(MemoryBudget::USUAL);
+        let [mut stalled, other] = [(); 2].map(|()| {
+            let intake = Intake::new(&all);
+            intake.authenticate(false);
+            intake.on_request(2 * HEADERS_PER_TURN);
+            intake.take_pause().expect("it has sent enough to wait")
+        });
+        assert!((&mut stalled).now_or_never().is_none());
+        tokio::time::timeout(Duration::from_secs(1), other).await.expect("the line moves on");
     }
 }
