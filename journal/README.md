@@ -231,6 +231,7 @@ Calls that did not end, and watches that stopped.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.
 - [A starved node answered after the deadline](late-answers.md): calls that were sent too late, and four tries at knowing when a node is well again.
 - [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, and took no notice of the clients' window.
+- [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 
 ## Bugs: tests and checks

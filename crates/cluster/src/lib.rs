@@ -50,8 +50,8 @@ pub use past::Past;
 pub use peers::{Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
-    first_successor, founding_floors, is_disk_lost, is_lost, is_repair_urgent, place, registrars,
-    regroup, successors, too_few_nodes, unavailable,
+    first_successor, founding_floors, is_disk_lost, is_lost, is_repair_urgent, may_be_false_alarm,
+    place, registrars, regroup, successors, too_few_nodes, unavailable,
 };
 pub use report::{
     AtRisk, Event, MemoryUse, PeerStatus, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats,

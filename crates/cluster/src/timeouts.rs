@@ -43,7 +43,7 @@ pub const LONG_PROMISES: Duration = SLOW_HEARTBEAT.saturating_mul(120);
 pub const HANDOFF: Duration = HEARTBEAT.saturating_mul(5);
 /// How long a request waits for a partition whose members are all down.
 pub const DARK_PARTITION: Duration = SLOW_HEARTBEAT;
-/// How long a leader that has just lost its quorum holds requests. The members are often only slow.
+/// How long requests are held for a quorum or a site that has just gone silent. Its nodes are often only slow.
 pub const FALSE_ALARM: Duration = HEARTBEAT.saturating_mul(10);
 /// How long the nodes of other zones have to say where a partition is.
 pub const ANY_ZONE: Duration = HEARTBEAT.saturating_mul(10);

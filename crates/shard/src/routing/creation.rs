@@ -1,6 +1,6 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Placer, View, too_few_nodes};
+use edgeward_cluster::{Placer, View, may_be_false_alarm, too_few_nodes};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
@@ -41,6 +41,9 @@ pub(super) fn plan_creation(
             match placer.transferee_at(found.id) {
                 Err(Failure::NotPlaced(_)) if placer.has_slow_node(found.id) => {
                     placer.transferee_near(found.id)?
+                }
+                Err(Failure::NotPlaced(_)) if may_be_false_alarm(found.id, view) => {
+                    return Ok(Creation::Later);
                 }
                 leader => leader?,
             }

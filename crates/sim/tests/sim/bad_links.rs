@@ -107,6 +107,37 @@ fn a_false_alarm_does_not_make_a_move_fail() -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// The leader takes the transferee for down until the detour works, which on a busy machine may be late.
+#[test]
+fn a_detour_that_is_found_late_fails_no_move_and_no_creation() -> Result<(), Violation> {
+    let moving = |site: &str| Operation::Move { site: site.into(), id: None };
+    let creating = Operation::Create { site: "z0-s1".into() };
+    let mut failures = Vec::new();
+    for (partition, operation, to, late_ms) in
+        [(0, moving("z0-s1"), 1, 250), (1, creating, 1, 250), (0, moving("z1-s0"), 3, 300)]
+    {
+        for asked_after_ms in [0, 100, 200] {
+            let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]);
+            plan.settings.placement.follow = false;
+            let mut cluster = Cluster::start(plan)?;
+            cluster.put(0)?;
+            cluster.move_to(0, NodeId(0))?;
+            cluster.settle()?;
+            cluster.wait(5000)?;
+            cluster.inflict(Harm::Cut(NodeId(0).into(), Way::Both).on(NodeId(to)));
+            cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(NodeId(to)), late_ms);
+            cluster.wait(asked_after_ms)?;
+            if let Err(failure) = cluster.ask(NodeId(0), partition, operation.clone())? {
+                failures.push((partition, to, asked_after_ms, failure));
+            }
+            cluster.heal();
+            cluster.finish()?;
+        }
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
+}
+
 #[test]
 fn a_detour_goes_by_a_far_zone_if_the_near_ones_are_dark() -> Result<(), Violation> {
     let mut plan = Plan::calm([6, 3, 1], &[Tolerance::LOCAL]);
