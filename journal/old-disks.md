@@ -46,3 +46,9 @@ had been declared with a silent node's new disk also held it up, until a candida
 | `a_leader_does_not_take_its_first_floor_for_a_confirmation` | The other members are cut off and not restarted, since a report would tell them of the partition, and one of them would win. |
 | The audit's `disk-forgotten`, `disk-unseen`, `disk-missed` and `drained-in` | Nodes that restart beside an absent one are adopted. A node that loses the second disk is started on an empty one at once, and is still no voter. |
 | `an_old_disk_that_serves_is_reported` | It relied on the bug. It now tells the check of a rollback that did not happen. |
+
+## A seed that asked the impossible
+
+One run in twenty destroys more disks than its partitions survive, and demands that they refuse rather than answer wrongly. Once volumes could go back unnoticed, seed 602916 put one back and,
+before it had caught up, destroyed the only other disk that had a write. Seed 603964 put back the only disk of a group of one. [No design can detect that](../docs/guarantees.md). Those runs now go beyond the tolerance only with disks that are
+destroyed, or that went back where a peer must notice, as they did before. Within the tolerance nothing has changed.

@@ -148,8 +148,7 @@ impl Cluster {
     /// Restarts the node that was last backed up on that backup, whoever has seen what. It must be
     /// found out if it is a copy, or if a peer has seen more and no fault is at work.
     pub fn put_back(&mut self, how: Restore) {
-        let must_be_found =
-            how == Restore::CopiedFolder || self.has_witness() && self.faults.struck().is_empty();
+        let must_be_found = self.must_be_found(how);
         let Backup { member, snapshot, .. } =
             self.nemesis.backup.take().expect("there is a backup");
         let node = member.node;
@@ -161,7 +160,12 @@ impl Cluster {
             self.nemesis.suspect = Some(Suspect { member, how });
         } else {
             self.checks.disks.made_old_unseen(member);
+            self.nemesis.rewound = self.nemesis.rewound | node;
         }
+    }
+
+    pub(super) fn must_be_found(&self, how: Restore) -> bool {
+        how == Restore::CopiedFolder || self.has_witness() && self.faults.struck().is_empty()
     }
 
     /// Whether a neighbour that nothing strikes has seen the disk further along than the last backup.

@@ -3,6 +3,7 @@
 //! Faults that end are not held to any tolerance: beyond it a partition may refuse, but never
 //! answers wrongly. Faults that last are, or nothing could be asked of the recovery.
 
+use edgeward_node::Node;
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -55,6 +56,8 @@ pub(crate) struct Nemesis {
     pub(crate) lost: Nodes,
     /// Nodes whose disks may be damaged without anybody knowing yet.
     tainted: Nodes,
+    /// Nodes whose disks went back with nobody bound to notice.
+    pub(super) rewound: Nodes,
     /// Nodes that may die at any write.
     pub(super) doomed: Nodes,
     pub(super) ambushes: Vec<Ambush>,
@@ -77,6 +80,7 @@ impl Nemesis {
             is_reckless: false,
             lost: Nodes::default(),
             tainted: Nodes::default(),
+            rewound: Nodes::default(),
             doomed: Nodes::default(),
             ambushes: Vec::new(),
             held: Vec::new(),
@@ -208,7 +212,12 @@ impl Cluster {
             _ => node,
         };
         let losses = self.losses(self.zone_of(node)) | node;
-        if losses.len() > self.plan.tolerance().f_d.into() && !self.nemesis.is_reckless {
+        // Beyond the tolerance a partition must refuse. But no design can, if one of the disks has gone
+        // back unnoticed: what is left is a state in which the write never happened.
+        let is_beyond = losses.len() > self.plan.tolerance().f_d.into();
+        let is_behind = |it| !self.node(it).is_some_and(Node::has_caught_up);
+        let has_old_disk = (self.nemesis.rewound & losses).iter().any(is_behind);
+        if is_beyond && (!self.nemesis.is_reckless || has_old_disk) {
             return;
         }
         match kind {
@@ -219,8 +228,11 @@ impl Cluster {
             }
             _ => {
                 let how = self.dice.pick(&[Restore::CopiedFolder, Restore::BlockRollback]);
+                if is_beyond && !self.must_be_found(how) {
+                    return;
+                }
                 // The worst moment is one at which those who saw more cannot say so.
-                if how == Restore::BlockRollback && self.dice.percent(50) {
+                if how == Restore::BlockRollback && self.dice.percent(50) && !is_beyond {
                     let (others, milliseconds) = (self.draw_witnesses(node), self.draw_length());
                     let harm = self.dice.pick(&[Harm::PowerCut, Harm::Pause]);
                     self.inflict_for(harm.on(others), 2000 + milliseconds);
