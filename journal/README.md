@@ -219,6 +219,8 @@ Backups, restores, imports and lost zones.
 - [A birth outlived its registry](birth-that-outlived-its-registry.md): only a silent node knew of it at the rebuild.
 - [Nothing restored a partition that had lost two disks](two-disks-of-three.md): `lost` now does, on an operator's word.
 - [A salvage left out writes that were on the disk](salvage-of-the-tail.md): a replica does not know of its last commits.
+- [A backup hid a last replica's later writes](backup-within-a-tail.md): nothing said that both had one leader.
+- [The `lost` commands know nothing of damage](lost-and-damaged.md): open.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 
 ## Bugs: hangs

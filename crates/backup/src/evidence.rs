@@ -70,8 +70,8 @@ pub(crate) struct Evidence {
     pub(crate) held: BTreeSet<u32>,
     /// The highest generation of which some node has applied a state that takes requests.
     opened: Option<u32>,
-    /// Each with its generation, and the ballot in which its last writes were accepted.
-    remnants: Vec<(u32, Remnant, Rank)>,
+    /// Each with its generation.
+    remnants: Vec<(u32, Remnant)>,
     /// The record with the highest floor.
     pub(crate) newest: Option<Record>,
     intents: BTreeMap<Rank, Vec<Member>>,
@@ -86,10 +86,12 @@ pub struct Remnant {
     pub version: u64,
     /// Who has it.
     pub node: u32,
+    /// The ballot in which it accepted its last writes.
+    pub(crate) stamp: Rank,
 }
 
 /// Orders ballots.
-type Rank = (u32, u32, u32, u32);
+pub(crate) type Rank = (u32, u32, u32, u32);
 
 impl Inquiry {
     /// The names that any node has a record of: those of one registry, or else all.
@@ -263,11 +265,8 @@ impl Findings {
         evidence.is_led |= record.leading;
         evidence.held.extend(record.members.first().map(|_| floor.0));
         evidence.remnants.extend(record.remnant.map(|it| {
-            (
-                floor.0,
-                Remnant { committed: it.committed, version: it.version, node },
-                rank(it.stamp),
-            )
+            let (committed, version, stamp) = (it.committed, it.version, rank(it.stamp));
+            (floor.0, Remnant { committed, version, node, stamp })
         }));
         let intents = record.live_intents.iter().zip(&record.members).skip(1);
         evidence
@@ -300,10 +299,11 @@ fn has_lost_quorum(members: &[Member], zone: &str, is_left: impl Fn(&Member) -> 
 impl Evidence {
     /// The best copy, unless it is of a generation before this one.
     pub(crate) fn remnant(&self, generation: u32) -> Option<Remnant> {
-        let (its_generation, surest, stamp) = *self.remnants.iter().max()?;
-        // A longer tail from another ballot may be a deposed leader's, and lack committed writes.
-        let alike = self.remnants.iter().filter(|it| (it.0, it.2) == (its_generation, stamp));
-        let longest = alike.map(|it| it.1).max_by_key(|it| (it.version, *it))?;
+        let (its_generation, surest) = *self.remnants.iter().max()?;
+        // A longer tail from an earlier ballot may be a deposed leader's, and lack committed writes.
+        let alike = self.remnants.iter().filter(|it| it.0 == its_generation).map(|it| it.1);
+        let longest =
+            alike.filter(|it| it.stamp >= surest.stamp).max_by_key(|it| (it.version, *it))?;
         (its_generation >= generation.max(self.generation()))
             .then_some(Remnant { committed: surest.committed, ..longest })
     }
@@ -355,7 +355,7 @@ pub(crate) fn nodes(zone: &Zone) -> Vec<u32> {
     zone.sites.iter().flat_map(|site| &site.nodes).map(|node| node.id).collect()
 }
 
-fn rank(ballot: Option<Ballot>) -> Rank {
+pub(crate) fn rank(ballot: Option<Ballot>) -> Rank {
     let Ballot { generation, round, candidate, hop } = ballot.unwrap_or_default();
     (generation, round, candidate, hop)
 }
@@ -419,8 +419,10 @@ mod tests {
             }
             findings.partitions[&Bytes::new()].remnant(0).unwrap()
         };
-        assert_eq!(best(2), Remnant { committed: 10, version: 12, node: 1 });
-        assert_eq!(best(1), Remnant { committed: 10, version: 10, node: 0 });
+        let stamp = |round| (0, round, 0, 0);
+        assert_eq!(best(3), Remnant { committed: 10, version: 12, node: 1, stamp: stamp(3) });
+        assert_eq!(best(2), Remnant { committed: 10, version: 12, node: 1, stamp: stamp(2) });
+        assert_eq!(best(1), Remnant { committed: 10, version: 10, node: 0, stamp: stamp(2) });
     }
 
     #[test]
@@ -441,5 +443,24 @@ mod tests {
         assert!(!findings(&now).has_lost_quorum(&regional, "a"));
         now[4] = new;
         assert!(findings(&now).has_lost_quorum(&regional, "a"));
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "no replica can lead, and none may be given up")]
+        fn a_partition_whose_copies_are_all_damaged_is_lost() {
+            let mut findings = Findings::default();
+            for node in 0..3 {
+                findings.disks.insert(node, Some(0));
+                // A damaged replica reports its members, and no copy.
+                let members = vec![Members { members: group("a", 0) }];
+                findings.add(node, Record { members, ..Record::default() });
+            }
+            let inquiry = Inquiry { zone: "a".into(), cause: Cause::Disks, ..Inquiry::default() };
+            let is_lost = inquiry.is_lost(&findings, b"", None);
+            assert!(is_lost, "no replica can lead, and none may be given up");
+        }
     }
 }

@@ -11,6 +11,7 @@ use edgeward_client::api;
 use serde::{Deserialize, Serialize};
 
 use crate::Place;
+use crate::evidence::{Rank, rank};
 
 pub(crate) const FORMAT: u32 = 3;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
@@ -69,6 +70,8 @@ pub(crate) struct Image {
     pub(crate) version: u64,
     /// How many of its last versions may never have been committed. Only a salvaged one has any.
     pub(crate) unsure: u64,
+    /// The last ballot in which the node that gave it had accepted writes, if that is known.
+    pub(crate) stamp: Option<Rank>,
     /// Only a salvaged backup has such images.
     pub(crate) is_deleted: bool,
     pub(crate) expiry: Option<Expiry>,
@@ -260,6 +263,7 @@ impl Image {
             generation: page.generation,
             version,
             unsure: 0,
+            stamp: page.stamp.map(|it| rank(Some(it))),
             is_deleted: page.deleted,
             expiry: Expiry::new(expires_at_ms, provisional_ttl_ms),
             issue_times: issue_times.iter().map(|it| it.start_ms..it.end_ms).collect(),

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use edgeward_client::api::registry_of;
 
+use crate::evidence::Rank;
 use crate::format::Image;
 use crate::{Admin, Backup, Manifest, Remnant};
 
@@ -31,12 +32,31 @@ pub struct Saved {
     pub(crate) backup: usize,
     pub(crate) generation: u32,
     pub(crate) is_deleted: bool,
+    /// The last ballot in which its node had accepted writes, if that is known.
+    stamp: Option<Rank>,
 }
 
 impl Saved {
     /// Whether `remnant` has writes that this lacks, and would be restored in its place.
     pub(crate) fn is_older_than(self, remnant: Remnant) -> bool {
-        remnant.version > self.version && remnant.committed >= self.committed
+        let Remnant { committed, version, stamp, .. } = remnant;
+        self.is_extended_by(Self { committed, version, stamp: Some(stamp), ..Self::default() })
+    }
+
+    /// Whether `other` goes further, and has all of this that is known to be committed. It may not know
+    /// that itself, but a leader proposes again whatever was committed before its ballot.
+    fn is_extended_by(self, other: Self) -> bool {
+        let is_no_earlier = self.stamp.is_some() && other.stamp >= self.stamp;
+        other.version > self.version && (other.committed >= self.committed || is_no_earlier)
+    }
+
+    fn better(self, other: Self) -> Self {
+        let (surer, other) = (self.max(other), self.min(other));
+        if surer.is_extended_by(other) {
+            Self { committed: surer.committed, ..other }
+        } else {
+            surer
+        }
     }
 }
 
@@ -63,7 +83,7 @@ impl<'a> Holdings<'a> {
         for (at, backup) in oldest_first {
             let mut older = std::mem::take(&mut partitions);
             let note = |image: &Image| {
-                let Image { version, unsure, generation, is_deleted, .. } = *image;
+                let Image { version, unsure, generation, is_deleted, stamp, .. } = *image;
                 let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
                 let this = Saved {
                     committed: version.saturating_sub(unsure),
@@ -72,10 +92,12 @@ impl<'a> Holdings<'a> {
                     backup: at,
                     generation,
                     is_deleted,
+                    stamp,
                 };
                 let best = older.remove(&image.name).unwrap_or(this);
                 // A later version has all that an earlier one had, so it is complete for as long.
-                let best = Saved { complete_ms: best.complete_ms.max(read_ms), ..this.max(best) };
+                let best =
+                    Saved { complete_ms: best.complete_ms.max(read_ms), ..this.better(best) };
                 partitions.insert(image.name.clone(), best);
             };
             backup.verify_each(note).await?;
@@ -120,4 +142,27 @@ async fn check_origin(admin: &Admin, keyspace: &str, backup: &Backup) -> Result<
         ensure!(id == *its_id, "{place} is a backup of another cluster that is named {cluster}");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_that_was_read_within_a_tail_gives_way_unless_that_is_a_deposed_leaders() {
+        let stamp = |round| (0, round, 0, 0);
+        let saved =
+            |committed, version, stamp| Saved { committed, version, stamp, ..Saved::default() };
+        // Versions 11 and 12 were under way together, and the backup was read between their commits.
+        let remnant = Remnant { committed: 10, version: 12, node: 0, stamp: stamp(2) };
+        let salvage = saved(10, 12, Some(remnant.stamp));
+        for (round, version) in [(Some(1), 12), (Some(2), 12), (Some(3), 11), (None, 11)] {
+            let backup = saved(11, 11, round.map(stamp));
+            assert_eq!(backup.is_older_than(remnant), version == 12);
+            for best in [backup.better(salvage), salvage.better(backup)] {
+                assert_eq!((best.committed, best.version), (11, version));
+                assert!(!best.is_older_than(remnant), "the restore would refuse for ever");
+            }
+        }
+    }
 }

@@ -81,7 +81,8 @@ pub(crate) fn export_own_copy(
 fn exported(page: Export, Note { pinned, .. }: Note, core: &Core, env: &Env) -> Answer {
     let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
     let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
-    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation }))
+    let stamp = core.log().stamp();
+    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp }))
 }
 
 /// This node's own record of the partition, whoever leads it. `None` while it waits for the disk.

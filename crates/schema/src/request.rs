@@ -177,6 +177,8 @@ pub struct Exported {
     pub guessed_ms: Option<u64>,
     /// Which generation of its name the partition is.
     pub generation: u32,
+    /// The last ballot in which the node accepted slots.
+    pub stamp: Ballot,
 }
 
 /// One node's record of a partition.

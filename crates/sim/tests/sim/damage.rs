@@ -222,4 +222,21 @@ mod known_issues {
     fn a_log_that_a_start_finds_damaged_costs_no_partition() {
         start_while_needed(|cluster| cluster.rot_log(NODES[0])).unwrap();
     }
+
+    #[test]
+    #[should_panic(expected = "bad pages left nothing to salvage")]
+    fn a_last_replica_with_damaged_pages_gives_what_it_can_still_read() {
+        let mut cluster = saved().unwrap();
+        NODES[1..].iter().for_each(|node| cluster.inflict(Harm::Kill.on(*node)));
+        cluster.wait(2000).unwrap();
+        let gives = |cluster: &mut Cluster, start: &'static [u8]| {
+            let export = Operation::Export { start: start.into(), own_copy: true };
+            cluster.ask(NODES[0], 0, export).unwrap().is_ok()
+        };
+        assert!(gives(&mut cluster, b""));
+        cluster.rot(NODES[0], 0, false);
+        gives(&mut cluster, b"");
+        // No key comes after this one, and the head is sound.
+        assert!(gives(&mut cluster, &[u8::MAX; 16]), "bad pages left nothing to salvage");
+    }
 }

@@ -169,6 +169,7 @@ impl Recovery {
             provisional_ttls_ms: page.provisional_ttls_ms.into_iter().collect(),
             guessed_ms: exported.guessed_ms,
             generation: exported.generation,
+            stamp: Some(answers::ballot(exported.stamp)),
         })
     }
 
