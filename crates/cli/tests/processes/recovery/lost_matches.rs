@@ -111,3 +111,34 @@ async fn matches_that_ended_since_the_backup_stay_ended_and_hold_nothing_up() {
         assert!(output.status.success(), "{output:?}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "a match that had finished in another zone came back")]
+    async fn a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced() {
+        let cluster = TestCluster::running(3, &[]);
+        cluster.run("keyspace create game --result-ttl 5s");
+        let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+        let game = seen_by(&outside, &issue(&inside, "game", HOUR).await);
+        let backup = cluster.back_up("game", "");
+        game.pin("z1-s0").await.unwrap();
+        cluster.until_listed_in(&game, "z1");
+        game.delete_partition().await.unwrap();
+        until("the match retires", || names(&cluster.run("ls game")["entries"]).is_empty());
+        let is_whole = || cluster.operator("status --check").output().unwrap().status.success();
+        for node in cluster.zone("z1") {
+            cluster.kill(node).unwrap();
+            std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+            cluster.start(node).unwrap();
+            until("the repair", || cluster.is_ready(node) && is_whole());
+        }
+        cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+
+        let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+        let restored = cluster.run(&restore);
+        let has_stayed = names(&restored["restored"]) == ["~issued~z2"];
+        assert!(has_stayed, "a match that had finished in another zone came back");
+    }
+}
