@@ -143,6 +143,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
+- [Failing reads of the rows still cost sound disks](unreadable-rows.md): both copies failed alike.
 - [Damage that went away still ended a partition](damage-that-goes-away.md): a replica with no leader tries its state again.
 - [The manifest named files whose names were not synced](names-of-moved-values.md)
 - [A failing disk counted on a replica that could not vote](lost-offloaded-values.md)

@@ -3,6 +3,9 @@
 use std::fmt::Display;
 use std::io;
 
+/// Ends the text of damage that was inferred from failed reads, and not from wrong bytes.
+const LASTING: &str = ", in run after run";
+
 /// A failure of the disk. A [`Log`](crate::Log) or [`Saver`](crate::Saver) that has returned one
 /// returns it ever after, because nobody knows what reached the disk until it is opened again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +57,27 @@ impl Error {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io(format!("cannot {action}: {error}")),
+        }
+    }
+
+    /// Takes a read that has failed for good for damage.
+    pub(crate) fn into_lasting(self) -> Self {
+        Self::Damaged(format!("{self}{LASTING}"))
+    }
+
+    /// Undoes that, where damage would cost the disk without any peer being asked.
+    pub(crate) fn insist_on_wrong_bytes(self) -> Self {
+        match self {
+            Self::Damaged(why) if why.ends_with(LASTING) => Self::Io(why),
+            other => other,
+        }
+    }
+
+    /// What it means that both copies of something have failed. It is damage only if both are wrong.
+    pub(crate) fn of_both(first: Self, second: Self) -> Self {
+        match first.insist_on_wrong_bytes() {
+            Self::Damaged(_) => second.insist_on_wrong_bytes(),
+            other => other,
         }
     }
 

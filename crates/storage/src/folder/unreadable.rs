@@ -84,7 +84,7 @@ impl Unreadable {
             fs::remove_file(&self.path).ok();
             return error;
         }
-        if is_lasting { Error::Damaged(format!("{error}, in run after run")) } else { error }
+        if is_lasting { error.into_lasting() } else { error }
     }
 
     /// Returns whether the notes are synced.

@@ -46,6 +46,11 @@ pub(crate) struct Stamp {
 }
 
 impl Table {
+    /// A start sets the disk aside at once if it is told that a tallied entry is damaged.
+    fn judge(self, error: Error) -> Error {
+        if Self::TALLIED.contains(&self) { error.insist_on_wrong_bytes() } else { error }
+    }
+
     /// Pages are left out because reading them all would make a start take as long as a copy.
     pub(super) const TALLIED: [Self; 2] = [Self::Rows, Self::Meta];
 
@@ -83,7 +88,8 @@ impl Tables {
                 self.side = Side::Second;
                 (second, Some(why))
             }
-            (Err(Error::Damaged(_)) | Ok(_), Err(error)) | (Err(error), _) => return Err(error),
+            (Err(first), Err(second)) => return Err(Error::of_both(first, second)),
+            (Ok(_), Err(error)) | (Err(error), Ok(_)) => return Err(error),
         };
         // An engine that drops or revives entries unasked may have done so to pages too.
         let wrong = || Error::Damaged("the engine's entries are not those that were saved".into());
@@ -148,7 +154,8 @@ impl Tables {
 
 impl Reader for Tables {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        Ok(self.read(self.side_of(table), &table.key(key))?.map(|(value, _)| value))
+        let found = self.read(self.side_of(table), &table.key(key));
+        Ok(found.map_err(|error| table.judge(error))?.map(|(value, _)| value))
     }
 
     fn scan(
@@ -157,15 +164,18 @@ impl Reader for Tables {
         prefix: &[u8],
         visit: &mut dyn FnMut(&[u8], Bytes),
     ) -> Result<(), Error> {
-        self.engine.scan(&self.side_of(table).key(&table.key(prefix)), &mut |key, stored| {
+        let prefix = self.side_of(table).key(&table.key(prefix));
+        let scanned = self.engine.scan(&prefix, &mut |key, stored| {
             let (value, _) = self.unwrap_value(&table.key(&key[1..]), stored)?;
             visit(&key[1..], value);
             Ok(())
-        })
+        });
+        scanned.map_err(|error| table.judge(error))
     }
 
     fn keys(&self, table: Table, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
-        let mut keys = self.engine.keys(&self.side_of(table).key(&table.key(prefix)))?;
+        let keys = self.engine.keys(&self.side_of(table).key(&table.key(prefix)));
+        let mut keys = keys.map_err(|error| table.judge(error))?;
         for key in &mut keys {
             key.remove(0);
         }

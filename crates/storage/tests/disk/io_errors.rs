@@ -100,6 +100,16 @@ fn verdicts(
     (fault, part): (&str, &str),
     work: fn(&Disk) -> Result<(), Error>,
 ) -> String {
+    verdicts_for(Table::Pages, test, (fault, part), work)
+}
+
+/// The same, with the large value in any `table`.
+fn verdicts_for(
+    table: Table,
+    test: &str,
+    (fault, part): (&str, &str),
+    work: fn(&Disk) -> Result<(), Error>,
+) -> String {
     let impatient = Options { read_patience: Duration::ZERO, ..SMALL };
     if let Some(path) = std::env::var_os(CHILD_FOLDER) {
         std::process::exit(
@@ -114,7 +124,7 @@ fn verdicts(
         );
     }
     let (home, _) = busy_folder(1, 0);
-    let changes = vec![(Table::Pages, vec![1], Some(vec![1; 5000].into()))];
+    let changes = vec![(table, vec![1], Some(vec![1; 5000].into()))];
     open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
     let victims = files(&home.path().join("disk").join(part));
     let run = |_| {
@@ -148,6 +158,14 @@ fn a_read_that_is_cut_short_has_failed() {
 fn a_page_that_can_never_be_read_does_not_end_run_after_run() {
     let found = verdicts("a_page_that_can_never", ("error=EIO:when=2+", "engine/blobs"), read);
     assert_eq!(found, "exit exit damage damage");
+}
+
+/// A disk that opens as damaged is set aside at once, and a whole zone may share the storage that fails.
+#[test]
+fn rows_of_which_neither_copy_can_be_read_cost_no_disk() {
+    let fault = ("error=EIO:when=2+", "engine/blobs");
+    let found = verdicts_for(Table::Rows, "rows_of_which_neither", fault, |_| Ok(()));
+    assert_eq!(found, "exit exit exit exit");
 }
 
 mod known_issues {
