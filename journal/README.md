@@ -145,6 +145,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
 - [Failing reads of the rows still cost sound disks](unreadable-rows.md): both copies failed alike.
 - [Damage that went away still ended a partition](damage-that-goes-away.md): a replica with no leader tries its state again.
+- [A retry hid damage from the last sound replica](forgotten-damage.md), which then gave up its failing disk.
 - [The manifest named files whose names were not synced](names-of-moved-values.md)
 - [A failing disk counted on a replica that could not vote](lost-offloaded-values.md)
 - [A full zone could not free its room](a-full-zone.md): deletes were refused, and compaction filled what was left.

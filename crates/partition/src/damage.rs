@@ -5,18 +5,20 @@
 //! and cannot win on this replica's word. But it applies nothing, leads nothing and sends no snapshot.
 //!
 //! All replicas may meet damage together that later goes away, as when files are put back. So the
-//! state is left on the disk, and a replica that has long had no leader tries it again.
+//! state is left on the disk, and a replica that has long had no leader tries it again. It then no longer
+//! reports its damage, so it waits while any member is silent: that one may have the last sound state,
+//! and would count on this replica if its disk were failing.
 
 use std::time::Duration;
 
 use edgeward_cluster::{Event, ms};
-use edgeward_paxos::{Message, Slot, Snapshot};
+use edgeward_paxos::{Message, Reach, Slot, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote};
 use edgeward_store::State;
 
 use crate::core::Core;
 use crate::effect::Effect;
-use crate::election::Election;
+use crate::election::{Election, Situation};
 use crate::env::{Env, Item};
 use crate::marks::Mark;
 use crate::snapshots::repairs;
@@ -57,7 +59,9 @@ pub(crate) fn give_up_state(why: String, core: &mut Core, env: &mut Env) -> bool
 
 /// Has a damaged state tried again, if no leader has come to replace it.
 pub(crate) fn plan_retry(election: &mut Election, core: &mut Core, env: &mut Env) {
-    if may_retry(core, env) && election.has_lasted(RETRY_AFTER, env.now()) {
+    if !may_retry(core, env) {
+        election.count_from(env.now());
+    } else if election.has_lasted(RETRY_AFTER, env.now()) {
         core.content_mut().0.set(Mark::RetryDue, true);
     }
 }
@@ -79,8 +83,12 @@ pub(crate) fn retry(core: &mut Core, env: &mut Env) -> bool {
 }
 
 fn may_retry(core: &Core, env: &Env) -> bool {
+    let view = env.view();
+    let mut members = core.intents().live().flat_map(|live| live.members());
     (core.content().is_damaged() && !core.content().has(Mark::Wrong))
-        && (core.live_leader(env.view()).is_none() && !core.snapshots().is_under_way())
+        && (core.live_leader(view).is_none() && !core.snapshots().is_under_way())
+        && members.all(|member| view.reach(*member) != Reach::Down)
+        && Situation::of(core, view).has_quorums()
 }
 
 /// Asks the leader for its state, for as long as this one is damaged and no snapshot is arriving.

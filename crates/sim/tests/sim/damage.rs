@@ -172,6 +172,25 @@ fn a_failing_disk_is_kept_while_a_group_needs_it() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_failing_disk_with_the_last_sound_state_is_kept_after_a_long_absence() -> Result<(), Violation>
+{
+    let ([sound, others @ ..], mut cluster) = (NODES, saved()?);
+    cluster.inflict(Harm::Pause.on(sound));
+    others.into_iter().for_each(|node| cluster.rot(node, 0, false));
+    for _ in 0..5 {
+        assert!(!scan(&mut cluster, others[0], 0)?);
+        cluster.wait(1000)?;
+    }
+    cluster.wait(45_000)?;
+    cluster.heal();
+    cluster.condemn(sound);
+    cluster.wait_until(|it| status(it, sound).is_some() && !is_founding(it, sound))?;
+    cluster.wait(5000)?;
+    assert!(scan(&mut cluster, others[0], 0)?, "the last sound state was set aside");
+    cluster.finish()
+}
+
+#[test]
 fn failing_disks_are_given_up_one_at_a_time() -> Result<(), Violation> {
     let mut cluster = saved()?;
     NODES[..2].iter().for_each(|node| cluster.condemn(*node));
