@@ -13,6 +13,7 @@ case that matters, a bad row beside a lost disk, a write that only those two had
 
 **Tests.** `damage::a_row_that_a_start_finds_damaged_costs_no_partition` in the simulator, and `room::one_bad_byte_in_a_row_loses_no_row_and_is_reported` on real files.
 The first replaces the test that was expected to fail. That one demanded that the disk is still in use after 10 s, whether needed or not. This one keeps it needed for 30 s, and then has every partition written.
+`a_damaged_row_loses_no_write_that_only_its_node_still_has` runs the old story to its end, also with a write that the third node lacks.
 
 **Cost.** Each row is written and stored twice, with any unapplied values in it, and a start reads the rows three times instead of twice. We have not measured that.
 

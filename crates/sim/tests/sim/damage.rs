@@ -233,6 +233,28 @@ fn a_row_that_a_start_finds_damaged_costs_no_partition() -> Result<(), Violation
     cluster.finish()
 }
 
+#[test]
+fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Violation> {
+    for is_third_behind in [false, true] {
+        let mut cluster = saved()?;
+        if is_third_behind {
+            cluster.isolate(NODES[2]);
+        }
+        cluster.enlarge(0, 5000)?;
+        cluster.wait(8000)?;
+        cluster.rot_row(NODES[0], 0);
+        cluster.wipe(NODES[1]);
+        cluster.inflict_for(Harm::Kill.on(NODES[0]), 100);
+        cluster.wait(1000)?;
+        cluster.heal();
+        cluster.wait_until(|it| status(it, NODES[0]).is_some() && !is_founding(it, NODES[0]))?;
+        cluster.wait(5000)?;
+        assert!(scan(&mut cluster, NODES[2], 0)?);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
