@@ -162,6 +162,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 Partitions that stopped serving although their disks were there.
 
 - [An intent that never led](unused-intents.md) blocked every election.
+- [A debt to a disk in doubt](debt-to-a-copy.md) holds up an election for 20 s. Still open.
 - [A withdrawal rested on one disk](withdrawn-by-an-old-disk.md), which could go back and lead after all.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
