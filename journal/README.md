@@ -134,6 +134,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Tracing a request](tracing.md): durations that travel with the answer, and how a leader tells a slow disk from a slow link.
 - [Measuring slow nodes, spikes and bad links](measuring-faults.md): figures that a collapse cannot flatter.
 - [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.
+- [What the fixes cost](what-the-fixes-cost.md): the city before and after the bugs below were mended.
 
 ## Bugs: disks
 
