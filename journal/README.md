@@ -244,6 +244,6 @@ Calls that did not end, and watches that stopped.
 
 Checks that were wrong, too kind, or dependent on timing.
 
-- [Three checks that failed when nothing was wrong](checks-that-cried-wolf.md)
+- [Checks that failed when nothing was wrong](checks-that-cried-wolf.md)
 - [The audit passed while half of the promises could be broken](the-stricter-audit.md)
 - [The seeds never reached a limit](small-limits.md).

@@ -1,4 +1,4 @@
-# Three checks that failed when nothing was wrong
+# Checks that failed when nothing was wrong
 
 **The flood.** `sdk::a_flood_is_refused_retryably_and_nothing_refused_is_applied` pauses both followers, sends 60,000 puts, and demands a refusal as `overloaded` while there is no quorum.
 It resumed the followers at the first failure of any kind. On a loaded machine a put that had been let in could time out before one that was held back was refused, and the test then failed
@@ -13,3 +13,11 @@ the extra time that one copy of the fullest disk to each other member takes at t
 At first that time excused anything, even a partition with no leader. A review narrowed it: it ends 10 s after the last piece of a snapshot was sent.
 
 The story `a_crowded_nodes_leaders_spread_over_its_site`, whose set-up failed on some seeds, has not existed since `00ee072`.
+
+## Two more, from this round's own tests
+
+`a_cohorts_messages_mean_what_the_single_ones_mean` searches in parallel for the first walk in which a planted mistake makes the two forms differ. It demanded that every walk on the way
+was safe, also with the mistake, and which later walks the other threads had begun depended on timing. With the mistake, a walk that breaks is now passed over and is no catch. Without it, any breach still fails.
+
+`a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced` is expected to fail, and passed once. It replaced three disks in turn just after the match had retired, and we suppose that
+a new one was told of the end. It now replaces them together.

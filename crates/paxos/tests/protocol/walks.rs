@@ -106,7 +106,11 @@ fn a_cohorts_messages_mean_what_the_single_ones_mean() {
         walks.find_first(|(search, seed)| {
             let search = Search { ticks: *seed as u32 % search.ticks, ..*search };
             let mut walk = Walk::new(search, *seed, mistake);
-            walk.roam().unwrap();
+            // The planted mistake may break a walk before it comes to the election, which shows nothing here.
+            if let Err(violation) = walk.roam() {
+                assert!(mistake.is_some(), "{search:?} seed {seed}: {violation:?}");
+                return false;
+            }
             let (candidate, place) = walk.pick_place();
             let mut voters = Vec::from_iter((1..=search.nodes).map(member));
             voters.retain(|voter| *voter != candidate && walk.random.random_ratio(5, 6));

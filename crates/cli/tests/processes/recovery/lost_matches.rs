@@ -128,12 +128,13 @@ mod known_issues {
         game.delete_partition().await.unwrap();
         until("the match retires", || names(&cluster.run("ls game")["entries"]).is_empty());
         let is_whole = || cluster.operator("status --check").output().unwrap().status.success();
+        // All at once, since a disk that is replaced while the match retires may be told of its end.
         for node in cluster.zone("z1") {
             cluster.kill(node).unwrap();
             std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
-            cluster.start(node).unwrap();
-            until("the repair", || cluster.is_ready(node) && is_whole());
         }
+        cluster.start_and_wait();
+        until("the repair", is_whole);
         cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
 
         let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
