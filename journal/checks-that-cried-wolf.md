@@ -14,10 +14,11 @@ At first that time excused anything, even a partition with no leader. A review n
 
 The story `a_crowded_nodes_leaders_spread_over_its_site`, whose set-up failed on some seeds, has not existed since `00ee072`.
 
-## Two more, from this round's own tests
+## Two more that depended on timing
 
-`a_cohorts_messages_mean_what_the_single_ones_mean` searches in parallel for the first walk in which a planted mistake makes the two forms differ. It demanded that every walk on the way
-was safe, also with the mistake, and which later walks the other threads had begun depended on timing. With the mistake, a walk that breaks is now passed over and is no catch. Without it, any breach still fails.
+`a_cohorts_messages_mean_what_the_single_ones_mean` searched in parallel for the first walk in which a planted mistake makes the two forms differ. The mistake breaks some later walks outright, and whether
+another thread had begun one of those depended on timing. That search now goes in order. The walks and the assertions are as they were.
 
-`a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced` is expected to fail, and passed once. It replaced three disks in turn just after the match had retired, and we suppose that
-a new one was told of the end. It now replaces them together.
+`a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced` is expected to fail, and passed now and then. It replaced three disks in turn. Waiting until the match had retired on all of them did not help: 13 of 48 runs
+still passed, and in each a new disk had been given a tombstone, presumably by a neighbour's report. It now replaces the three together, and failed as expected in 64 of 64. That shows less. A fix that hands
+tombstones on to new disks would not make it pass, and must bring back the test that replaces them in turn.

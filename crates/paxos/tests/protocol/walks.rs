@@ -101,27 +101,22 @@ fn cohorts_stay_safe_and_recover() {
 /// From wherever a walk has led, an election goes the same way in both forms.
 #[test]
 fn a_cohorts_messages_mean_what_the_single_ones_mean() {
-    let differs = |mistake| {
-        let walks = (0..2000).into_par_iter().flat_map_iter(|seed| SMALL.map(|it| (it, seed)));
-        walks.find_first(|(search, seed)| {
-            let search = Search { ticks: *seed as u32 % search.ticks, ..*search };
-            let mut walk = Walk::new(search, *seed, mistake);
-            // The planted mistake may break a walk before it comes to the election, which shows nothing here.
-            if let Err(violation) = walk.roam() {
-                assert!(mistake.is_some(), "{search:?} seed {seed}: {violation:?}");
-                return false;
-            }
-            let (candidate, place) = walk.pick_place();
-            let mut voters = Vec::from_iter((1..=search.nodes).map(member));
-            voters.retain(|voter| *voter != candidate && walk.random.random_ratio(5, 6));
-            voters.shuffle(&mut walk.random);
-            let rival =
-                if walk.random.random() { walk.highest_promise() } else { Ballot::default() };
-            forms_differ(&walk.world, (candidate, rival, &place), &voters)
-        })
+    let differs = |(search, seed): &(Search, u64), mistake| {
+        let search = Search { ticks: *seed as u32 % search.ticks, ..*search };
+        let mut walk = Walk::new(search, *seed, mistake);
+        walk.roam().unwrap();
+        let (candidate, place) = walk.pick_place();
+        let mut voters = Vec::from_iter((1..=search.nodes).map(member));
+        voters.retain(|voter| *voter != candidate && walk.random.random_ratio(5, 6));
+        voters.shuffle(&mut walk.random);
+        let rival = if walk.random.random() { walk.highest_promise() } else { Ballot::default() };
+        forms_differ(&walk.world, (candidate, rival, &place), &voters)
     };
-    assert!(differs(None).is_none(), "{:?}", differs(None));
-    assert!(differs(Some(Mistake::CohortHidingIntents)).is_some());
+    let walks = Vec::from_iter((0..2000).flat_map(|seed| SMALL.map(|it| (it, seed))));
+    let found = walks.par_iter().find_first(|walk| differs(walk, None));
+    assert!(found.is_none(), "{found:?}");
+    // In order, since the mistake breaks some later walks, which other threads might or might not reach.
+    assert!(walks.iter().any(|walk| differs(walk, Some(Mistake::CohortHidingIntents))));
 }
 
 #[test]

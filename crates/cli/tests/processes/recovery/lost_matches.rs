@@ -128,7 +128,7 @@ mod known_issues {
         game.delete_partition().await.unwrap();
         until("the match retires", || names(&cluster.run("ls game")["entries"]).is_empty());
         let is_whole = || cluster.operator("status --check").output().unwrap().status.success();
-        // All at once, since a disk that is replaced while the match retires may be told of its end.
+        // All at once, since a new disk is sometimes told of the match's end by its neighbours.
         for node in cluster.zone("z1") {
             cluster.kill(node).unwrap();
             std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
