@@ -239,6 +239,7 @@ Calls that did not end, and watches that stopped.
 - [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, and took no notice of the clients' window.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
+- [A short burst can be taken for excess load](short-bursts.md), which is still open.
 
 ## Bugs: tests and checks
 

@@ -14,7 +14,7 @@ At first that time excused anything, even a partition with no leader. A review n
 
 The story `a_crowded_nodes_leaders_spread_over_its_site`, whose set-up failed on some seeds, has not existed since `00ee072`.
 
-## Three more that depended on timing
+## Two more that depended on timing
 
 `a_cohorts_messages_mean_what_the_single_ones_mean` searched in parallel for the first walk in which a planted mistake makes the two forms differ. The mistake breaks some later walks outright, and whether
 another thread had begun one of those depended on timing. That search now goes in order. The walks and the assertions are as they were.
@@ -22,7 +22,3 @@ another thread had begun one of those depended on timing. That search now goes i
 `a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced` is expected to fail, and passed now and then. It replaced three disks in turn. Waiting until the match had retired on all of them did not help: 13 of 48 runs
 still passed, and in each a new disk had been given a tombstone, presumably by a neighbour's report. It now replaces the three together, and failed as expected in 64 of 64. That shows less. A fix that hands
 tombstones on to new disks would not make it pass, and must bring back the test that replaces them in turn.
-
-`a_new_node_and_a_new_site_take_their_share` fills a node's cache before it begins, with 300 puts of 16 KiB. It sent them all at once, just after another 300, and twice on a busy machine one was refused as `overloaded`,
-which [flow control](../docs/flow-control.md) allows after half a second. Counting two bursts apart did not cure it. We did not trace the refusal, so we do not know that the load was truly in excess.
-The same puts now go 20 at a time. Each must still succeed, and so must every request of the players throughout.

@@ -185,4 +185,17 @@ mod tests {
     fn a_node_that_stays_slow_is_in_excess_after_twelve_seconds() {
         assert_eq!(verdicts(&[(100, 30); 51]), ".".repeat(49) + "xx");
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "in excess after 260 ms")]
+        fn a_burst_gets_its_half_second_wherever_in_a_period_it_begins() {
+            let mut excess = Excess::new(0);
+            assert!(!excess.update(0, 0, false, PERIOD_US - 10_000));
+            assert!(!excess.update(150, 50, true, PERIOD_US));
+            assert!(!excess.update(300, 150, true, 2 * PERIOD_US), "in excess after 260 ms");
+        }
+    }
 }
