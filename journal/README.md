@@ -220,6 +220,7 @@ Backups, restores, imports and lost zones.
 - [Exports and imports failed on matches](matches-in-exports.md): one had ended, and the other could not be created.
 - [A drain drew a registry out of its zone](registry-drawn-away.md): which could then issue no name when cut off.
 - [A lost zone's registry came back wrong both ways](registry-after-a-lost-zone.md): it is now rebuilt from the survivors.
+- [A finished match came back once the disks that saw its end were replaced](finished-matches-and-new-disks.md): it now leaves an epitaph in the directory.
 - [A birth outlived its registry](birth-that-outlived-its-registry.md): only a silent node knew of it at the rebuild.
 - [Nothing restored a partition that had lost two disks](two-disks-of-three.md): `lost` now does, on an operator's word.
 - [A salvage left out writes that were on the disk](salvage-of-the-tail.md): a replica does not know of its last commits.

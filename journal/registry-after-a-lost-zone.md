@@ -25,12 +25,4 @@ called finished.
 **Cost.** The fence stays open while every node lists its records. A match that was born after the backup and never left
 the zone cannot be named, and the command says only that there may be some.
 
-## What is left
-
-A match that finished elsewhere is taken for
-lost, and restored, if every disk that saw its end has since been replaced. The command cannot tell: its registry is gone,
-and the survivors hold just what they would if it had moved back into the lost zone, and those disks had been replaced
-then. Calling it finished would lose a live match that a backup has. The command names it among those that it restored.
-
-The nodes could leave it more to go by. Nothing copies a tombstone to a new disk, so three replacements lose it even if they come one at a time. Handing
-tombstones to a replaced disk would mend that case, and has not been tried. `recovery::lost_matches::known_issues` shows it.
+A match that had finished elsewhere could still come back. That is [another bug](finished-matches-and-new-disks.md).

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     ExportPartitionRequest, ExportPartitionResponse, IdentifyClusterRequest, Item, Keyspace,
@@ -67,6 +68,7 @@ pub(crate) struct Listing {
     pub(crate) fenced_zones: Vec<String>,
     pub(crate) agreed_ms: Option<u64>,
     pub(crate) registries: Vec<Entry>,
+    pub(crate) epitaphs: Vec<Record>,
     /// The registries that could not be read.
     pub(crate) unread: Vec<Bytes>,
 }
@@ -243,6 +245,7 @@ impl Admin {
             let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await?;
             listing.entries.extend(page.entries);
             listing.registries.extend(page.registries);
+            listing.epitaphs.extend(page.epitaphs);
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
             (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);
         }

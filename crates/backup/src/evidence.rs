@@ -277,6 +277,11 @@ impl Findings {
         }
     }
 
+    /// It has no copy, so it need be of no node.
+    pub(crate) fn add_epitaph(&mut self, epitaph: Record) {
+        self.add(u32::MAX, epitaph);
+    }
+
     /// Silence proves nothing: a disk is gone only if its node runs on another, or has been removed.
     fn may_have(&self, disk: &Member) -> bool {
         self.disks.get(&disk.node).is_some_and(|now| now.is_none_or(|now| now == disk.incarnation))

@@ -204,8 +204,7 @@ impl Recovery<'_> {
         let registries: Vec<_> = names.iter().filter(|name| is_registry(name)).cloned().collect();
         for name in registries {
             // Planned again, now that nothing more can move out of the zone, or be born.
-            let plan =
-                registry::plan(admin, inquiry, &name, self.holdings, survey.agreed_ms).await?;
+            let plan = survey.plan(admin, &name, self.holdings).await?;
             self.check_salvaged(plan.lost.iter().map(|(name, remnant)| (name, *remnant)))?;
             let registry = Image { name, zone: inquiry.zone.clone(), ..Image::default() };
             let rebuilt = loader.rebuild(&registry, &plan.entries).await;

@@ -2,10 +2,13 @@
 //!
 //! A name that its registry lacks has finished, so a backup of the registry will not do: it lacks names
 //! that live on, and lists some that have ended. The registry is made anew from the records of the
-//! surviving nodes, and from the backups for the names that no survivor has a record of.
+//! surviving nodes and the directory's epitaphs, and from the backups for the names that neither has.
+
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use bytes::Bytes;
+use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::{RebuiltEntry, ends_at_ms, registry_of};
 
 use crate::evidence::{Evidence, Findings, Inquiry, Remnant};
@@ -24,11 +27,17 @@ pub(crate) async fn plan(
     admin: &Admin,
     inquiry: &Inquiry,
     registry: &Bytes,
-    holdings: &Holdings<'_>,
+    (holdings, epitaphs): (&Holdings<'_>, &[Record]),
     agreed_ms: Option<u64>,
 ) -> Result<Plan> {
     let is_its = |name: &Bytes| registry_of(name).is_some_and(|it| it == *registry);
-    let (names, findings) = gather(admin, inquiry, registry, holdings, is_its).await?;
+    let (names, mut findings) = gather(admin, inquiry, registry, holdings, is_its).await?;
+    let mut names = BTreeSet::from_iter(names);
+    for epitaph in epitaphs.iter().filter(|it| is_its(&it.partition)) {
+        // One with a floor to keep needs an entry, even if nothing else is left of it.
+        names.extend((!epitaph.encoded_floor.is_empty()).then(|| epitaph.partition.clone()));
+        findings.add_epitaph(epitaph.clone());
+    }
     let (mut plan, none) = (Plan::default(), Evidence::default());
     for partition in names {
         let evidence = findings.partitions.get(&partition).unwrap_or(&none);

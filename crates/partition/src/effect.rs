@@ -142,6 +142,8 @@ pub enum DirectoryTask {
     Inquire,
     /// Replace its entry with a tombstone, because it has retired.
     PutTombstone,
+    /// Leave an epitaph, because it is an issued name that has retired outside its birth zone.
+    PutEpitaph,
     /// Ask whether its generation still stands, after the fence of this catalog version.
     Vouch(u64),
 }

@@ -74,6 +74,8 @@ pub enum DirectoryNews {
     /// It named `generation` when it was asked after the fence of `catalog_version`.
     #[allow(missing_docs, reason = "the variant describes its fields")]
     Vouched { generation: u32, catalog_version: u64 },
+    /// It has the epitaph of this generation.
+    HasEpitaph(u32),
 }
 
 /// What a sweep asks of one partition, besides checking its leader and members.

@@ -14,6 +14,8 @@ pub(crate) enum Mark {
     Wrong = 16,
     /// The head of a damaged state is being read, to see whether it is sound again.
     RetryDue = 32,
+    /// The state has retired, and the directory has its epitaph.
+    HasEpitaph = 128,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -26,6 +26,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
+use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
     Action, Body, Compare, Condition, Finding, Found, RequestId, Stage, State, Test, Transaction,
     Version, Write,
@@ -38,6 +39,8 @@ use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tom
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
+/// An epitaph's key is this, the partition's ID and the generation.
+const EPITAPH: &[u8] = b"ended/";
 
 /// What the directory holds for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +54,11 @@ impl Entry {
     /// The key of a partition's entry in its directory partition.
     pub fn key(id: PartitionId) -> Bytes {
         Bytes::copy_from_slice(&id.to_bytes())
+    }
+
+    /// Whether this key of a directory partition holds a copy from [`Update::epitaph`].
+    pub fn is_epitaph_key(key: &[u8]) -> bool {
+        key.starts_with(EPITAPH) && key.len() > size_of::<PartitionId>()
     }
 
     pub fn decode(value: &[u8]) -> Option<Self> {
@@ -255,6 +263,19 @@ impl Update {
             false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },
         };
         let write = Write::Transaction(Transaction { conditions, actions: vec![action] });
+        Body::encode(&write).expect("an entry is within the limits")
+    }
+
+    /// The write that keeps a copy of an issued name's tombstone in the directory, where it outlasts
+    /// the registry, until the name's lifetime is surely over. Only the rebuilding of a registry reads it.
+    pub fn epitaph(&self, id: PartitionId, surely_past_ms: u64) -> Body {
+        let floor = &self.entry.floor;
+        let name = Descriptor::of(floor).issued_name().expect("only an issued name has one");
+        let left_ms = name.ends_ms().saturating_sub(surely_past_ms).min(name.lifetime_ms);
+        let key = [EPITAPH, &id.to_bytes(), &floor.ballot.generation.to_be_bytes()].concat().into();
+        let ttl_ms = Some(left_ms.saturating_add(2 * MAX_ID_LEAD_MS));
+        let actions = vec![Action::Put { key, value: self.entry.encode(), ttl_ms }];
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
         Body::encode(&write).expect("an entry is within the limits")
     }
 

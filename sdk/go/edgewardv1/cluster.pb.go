@@ -2053,7 +2053,10 @@ type ListPartitionsResponse struct {
 	// The zones that have ever been fenced, for any keyspace.
 	FencedZones []string `protobuf:"bytes,5,rep,name=fenced_zones,json=fencedZones,proto3" json:"fenced_zones,omitempty"`
 	// The agreed time, if the node has one.
-	AgreedMs      *uint64 `protobuf:"varint,6,opt,name=agreed_ms,json=agreedMs,proto3,oneof" json:"agreed_ms,omitempty"`
+	AgreedMs *uint64 `protobuf:"varint,6,opt,name=agreed_ms,json=agreedMs,proto3,oneof" json:"agreed_ms,omitempty"`
+	// With `with_ended`: the issued names that finished outside their birth zones, and whose lifetimes
+	// may not be over. Each is like the record of a node that knows of the end.
+	Epitaphs      []*InspectPartitionsResponse_Record `protobuf:"bytes,7,rep,name=epitaphs,proto3" json:"epitaphs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2128,6 +2131,13 @@ func (x *ListPartitionsResponse) GetAgreedMs() uint64 {
 		return *x.AgreedMs
 	}
 	return 0
+}
+
+func (x *ListPartitionsResponse) GetEpitaphs() []*InspectPartitionsResponse_Record {
+	if x != nil {
+		return x.Epitaphs
+	}
+	return nil
 }
 
 // One disk of one node.
@@ -4285,7 +4295,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bregistry\x18\x04 \x01(\fR\bregistry\x12\x1d\n" +
 	"\n" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
-	"\askipped\x18\x06 \x03(\rR\askipped\"\x9a\x05\n" +
+	"\askipped\x18\x06 \x03(\rR\askipped\"\xe5\x05\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -4295,7 +4305,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"registries\x18\x04 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\n" +
 	"registries\x12!\n" +
 	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
-	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x1a\xba\x02\n" +
+	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x12I\n" +
+	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x1a\xba\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -4594,78 +4605,79 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
 	55, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
 	55, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	35, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	34, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	63, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	56, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	64, // 19: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	3,  // 20: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	34, // 21: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	63, // 22: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	57, // 23: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	39, // 24: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	4,  // 25: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	58, // 26: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	61, // 27: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	62, // 28: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	31, // 29: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	52, // 30: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	53, // 31: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	64, // 32: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	31, // 33: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	65, // 34: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	60, // 35: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	64, // 36: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	59, // 37: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	64, // 38: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	31, // 39: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	5,  // 40: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 41: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 42: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 43: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 44: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 45: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 46: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 47: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 48: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 49: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 50: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 51: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 52: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	32, // 53: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	36, // 54: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	38, // 55: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	41, // 56: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	43, // 57: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	45, // 58: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	47, // 59: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	49, // 60: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	6,  // 61: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 62: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 63: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 64: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 65: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 66: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 67: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 68: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 69: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 70: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 71: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 72: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 73: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	33, // 74: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	37, // 75: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	40, // 76: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	42, // 77: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	44, // 78: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	46, // 79: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	48, // 80: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	50, // 81: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	61, // [61:82] is the sub-list for method output_type
-	40, // [40:61] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	58, // 15: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	35, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	34, // 17: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	63, // 18: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	56, // 19: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	64, // 20: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	3,  // 21: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	34, // 22: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	63, // 23: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	57, // 24: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	39, // 25: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	4,  // 26: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	58, // 27: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	61, // 28: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	62, // 29: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	31, // 30: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	52, // 31: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	53, // 32: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	64, // 33: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	31, // 34: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	65, // 35: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	60, // 36: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	64, // 37: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	59, // 38: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	64, // 39: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	31, // 40: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	5,  // 41: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 42: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 43: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 44: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 45: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 46: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 47: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 48: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 49: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 50: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 51: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 52: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 53: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	32, // 54: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	36, // 55: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	38, // 56: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	41, // 57: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	43, // 58: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	45, // 59: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	47, // 60: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	49, // 61: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	6,  // 62: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 63: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 64: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 65: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 66: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 67: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 68: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 69: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 70: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 71: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 72: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 73: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 74: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	33, // 75: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	37, // 76: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	40, // 77: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	42, // 78: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	44, // 79: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	46, // 80: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	48, // 81: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	50, // 82: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	62, // [62:83] is the sub-list for method output_type
+	41, // [41:62] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }

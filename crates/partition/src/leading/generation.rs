@@ -8,6 +8,7 @@
 //! 2. **The partition has retired.** A command in the log freezes the state, after which no leader of
 //!    this generation answers anything. Only then is the directory's entry made a tombstone. Any
 //!    leader that finds the state frozen writes that tombstone, and all of them write the same one.
+//!    An issued name that is outside its birth zone leaves an epitaph in the directory first.
 //! 3. **Its zone is fenced.** A partition that was written off with its zone got no warning. So each
 //!    leader there has the directory vouch for its generation before it serves again.
 //!
@@ -27,6 +28,7 @@ use thin_vec::ThinVec;
 use crate::core::Core;
 use crate::effect::{DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
+use crate::marks::Mark;
 use crate::residency;
 
 pub(super) const ASK_AGAIN_AFTER: Duration = ms(1500);
@@ -162,6 +164,16 @@ impl Generation {
         generation == self.number
     }
 
+    /// The directory has the epitaph of `generation`. Returns whether this leader waited for that.
+    pub(super) fn on_epitaph(&mut self, generation: u32, core: &mut Core, now: Instant) -> bool {
+        let is_news =
+            generation == self.number && !core.content_mut().0.set(Mark::HasEpitaph, true);
+        if is_news {
+            self.ask_at = now;
+        }
+        is_news
+    }
+
     /// Takes in what earlier leaders noted as vouched for, and returns the latest that it knows of.
     pub(super) fn merge_vouched(&mut self, noted: u64) -> u64 {
         self.vouched = self.vouched.max(noted);
@@ -228,6 +240,9 @@ impl Generation {
         let task = match fence {
             // The tombstone is made from the head.
             _ if self.stage == Stage::Retired && !residency::load_head(core, env) => return,
+            _ if self.stage == Stage::Retired && lacks_epitaph(core, view) => {
+                DirectoryTask::PutEpitaph
+            }
             _ if self.stage == Stage::Retired => DirectoryTask::PutTombstone,
             Some(fence) if fence.is_settled => DirectoryTask::Vouch(fence.catalog_version),
             None if self.may_confirm(core, view) => DirectoryTask::Publish,
@@ -300,6 +315,16 @@ fn is_short(core: &Core, view: View) -> bool {
     };
     *present != core.intents().floor().configuration
         || present.members().iter().any(|member| is_lost(*member, view)) && can_replace()
+}
+
+/// Whether it is an issued name that a backup could bring back, were its birth zone lost, although it
+/// has finished elsewhere. Its frozen replicas are the lasting record of that until the directory has one.
+fn lacks_epitaph(core: &Core, view: View) -> bool {
+    let Some(name) = core.descriptor().issued_name() else { return false };
+    let birth_zone = view.topology().zone_named(name.zone).map(|zone| zone.id);
+    let mut members = core.leader().configuration().members().iter();
+    (!core.content().has(Mark::HasEpitaph) && name.ends_ms() > view.surely_past_ms())
+        && members.all(|member| view.zone_of(member.node) != birth_zone)
 }
 
 pub(super) fn being_restored() -> Failure {

@@ -11,7 +11,7 @@ use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Address, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Read, RequestId};
-use edgeward_topology::{Topology, Zone};
+use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
 
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
@@ -59,6 +59,16 @@ pub(super) fn home_number(id: PartitionId, topology: &Topology) -> u16 {
     (id.1 % u64::from(topology.file().directory_partitions)) as u16
 }
 
+/// The partitions that keep an issued name's epitaph. With fewer than three zones each of them lives in
+/// one, and the zones take turns, so of two neighbours one is outside the birth zone.
+pub(super) fn epitaph_homes(id: PartitionId, topology: &Topology) -> Vec<u16> {
+    let (own, count) = (home_number(id, topology), topology.file().directory_partitions);
+    let is_whole = |zone: &&Zone| zone.nodes.len() >= Tolerance::REGIONAL.group_size();
+    let is_local = topology.zones().iter().filter(is_whole).count() < Tolerance::REGIONAL.groups();
+    let neighbour = own.checked_sub(1).or((count > 1).then_some(1)).filter(|_| is_local);
+    [own].into_iter().chain(neighbour).collect()
+}
+
 /// Sends a write that changes nothing, or nothing that matters, if it applies twice.
 pub(super) fn write(
     kind: DirectoryRequest,
@@ -78,11 +88,22 @@ pub(super) fn send(
     view: View,
 ) {
     let Some(address) = home(about, view.topology()) else { return };
-    traffic.totals_mut().directory_requests += 1;
     // A registry is created in its zone, and stays there whoever asks it.
     let far_zone = birth_zone(about, view).filter(|zone| zone.id != view.zone());
     let origin = far_zone.and_then(|zone| zone.nodes.first().copied()).unwrap_or(view.me().node);
+    send_to((address, origin), kind, about.id(), operation, traffic, view);
+}
+
+pub(super) fn send_to(
+    (address, origin): (Address, NodeId),
+    kind: DirectoryRequest,
+    about: PartitionId,
+    operation: Operation,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    traffic.totals_mut().directory_requests += 1;
     let request = Request { address, origin, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
-    let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about.id()), request, view.now());
+    let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about), request, view.now());
     traffic.requests_mut().reroute(key);
 }

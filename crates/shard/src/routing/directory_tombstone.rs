@@ -101,9 +101,15 @@ impl Listing {
         directory::home_number(address.id(), topology)
     }
 
-    /// Whether this key of a directory partition is an entry. The others are watch markers.
+    /// Whether this key of a directory partition is an entry. The others are watch markers and epitaphs.
     pub fn is_entry(item: &Item) -> bool {
         item.key.len() == size_of::<PartitionId>()
+    }
+
+    /// If the item is an epitaph: its name, and the tombstone that ended it.
+    pub fn epitaph(item: &Item) -> Option<(Address, Floor)> {
+        let entry = Entry::is_epitaph_key(&item.key).then(|| Entry::decode(&item.value))??;
+        Some((Descriptor::of(entry.floor()).address(), entry.into_floor()))
     }
 
     /// Reads one entry of a directory partition.

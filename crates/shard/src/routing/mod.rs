@@ -402,6 +402,7 @@ impl Router {
             DirectoryRequest::Inquire
             | DirectoryRequest::Publish(_)
             | DirectoryRequest::PutTombstone
+            | DirectoryRequest::PutEpitaph(..)
             | DirectoryRequest::Vouch(_) => {
                 if let Ok(answer) = answer {
                     directory_tasks::finish(kind, id, answer, partitions, traffic, view);

@@ -1,8 +1,8 @@
 //! Issued names: what a birth costs, what it survives, and that a finished name stays finished.
 
-use edgeward_node::{Answer, Failure, Fate, Operation};
+use edgeward_node::{Address, Answer, Failure, Fate, Listing, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation, Way};
-use edgeward_store::{Action, Read, Rejection, Transaction, Version, Write};
+use edgeward_store::{Action, Finding, Read, Rejection, Transaction, Version, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const LOCAL: Tolerance = Tolerance::LOCAL;
@@ -143,6 +143,69 @@ fn a_match_that_has_moved_is_found_while_its_birth_zone_is_dark() -> Result<(), 
     let put = cluster.draw_put(it);
     assert_eq!(repeat(&mut cluster, THIRD, it, &put)?, Version(2));
     cluster.heal();
+    cluster.finish()
+}
+
+/// The zone that leads each partition of the directory which holds an epitaph.
+fn epitaphs(cluster: &mut Cluster) -> Result<Vec<ZoneId>, Violation> {
+    let topology = cluster.node(AWAY).expect("it runs").catalog().topology.clone();
+    let mut zones = Vec::new();
+    for address in (0..topology.file().directory_partitions).map(Address::directory) {
+        let scan =
+            |_: &mut _| Operation::Read(Read::Scan { start: "".into(), end: None, limit: 0 });
+        let Some(Answer::Found(found)) = cluster.ask_system(&address, scan)? else { panic!() };
+        let Finding::Items { items, .. } = found.finding else { panic!() };
+        if items.iter().any(|item| Listing::epitaph(item).is_some())
+            && let Some(Answer::Located(at)) =
+                cluster.ask_system(&address, |_| Operation::Locate)?
+        {
+            zones.extend(topology.node(at.leader).map(|node| node.zone));
+        }
+    }
+    zones.sort();
+    Ok(zones)
+}
+
+#[test]
+fn a_match_that_ends_away_leaves_an_epitaph_that_outlasts_its_birth_zone_but_not_its_lifetime()
+-> Result<(), Violation> {
+    for (zones, is_moved, copies) in [(3, false, 0), (3, true, 1), (2, true, 2)] {
+        let mut plan = Plan::calm([zones, 3, 1], &[LOCAL]);
+        (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 8000);
+        let mut cluster = Cluster::start(plan)?;
+        let it = cluster.issue(LOCAL, HOME, 60_000)?;
+        if is_moved {
+            let site = cluster.node(HOME).expect("it runs").catalog().topology.sites()[3].clone();
+            cluster
+                .ask(HOME, it, Operation::Move { site: site.name, id: None })?
+                .expect("it is up");
+        }
+        cluster.delete(it)?;
+        cluster.wait(20_000)?;
+        assert!(cluster.holders(it).is_empty(), "it has retired");
+        let mut found = epitaphs(&mut cluster)?;
+        found.dedup();
+        assert_eq!(found.len(), copies, "with two zones, each has one");
+        cluster.wait(180_000)?;
+        assert_eq!(epitaphs(&mut cluster)?, []);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn disks_that_are_replaced_in_turn_hand_on_the_end_of_a_match() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, 150_000)?;
+    cluster.delete(it)?;
+    cluster.wait(12_000)?;
+    let zone = cluster.zone(ZoneId(0));
+    for node in zone.iter().chain(zone.iter()) {
+        cluster.wipe(node);
+        cluster.wait(5000)?;
+        cluster.settle()?;
+        assert_eq!(cluster.recorders(it), zone, "nobody told the new disk of {node}");
+    }
     cluster.finish()
 }
 

@@ -194,6 +194,9 @@ fn report(
             _ if is_registry(partition) => {
                 "its matches that neither a backup nor a node has: they have finished".into()
             }
+            Some(saved) if registry_of(partition).is_some() => {
+                format!("writes after {}, and so its end, if it had finished", describe(*saved))
+            }
             Some(saved) => format!("writes after {}", describe(*saved)),
             None if has_finished => "everything: it has finished".into(),
             None => "everything: it starts again empty".into(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use edgeward_client::{Partition, Reason};
+use edgeward_topology::NodeId;
 use serde_json::json;
 
 use super::issued::{HOUR, issue, refusal, seen_by};
@@ -112,34 +113,85 @@ async fn matches_that_ended_since_the_backup_stay_ended_and_hold_nothing_up() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// A match that is born in the zone `born`, is backed up, and then finishes and retires in `ended`.
+/// Another stays where it was born. Returns the two, and the backup.
+async fn one_finished(cluster: &TestCluster, born: &str, ended: &str) -> ([Partition; 2], String) {
+    cluster.run("keyspace create game --result-ttl 5s");
+    let (outside, inside) =
+        (cluster.client().await, cluster.client_at(&format!("{born}-s0")).await);
+    let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
+    let [game, live] = [born_inside().await, born_inside().await];
+    let backup = cluster.back_up("game", "");
+    game.pin(format!("{ended}-s0")).await.unwrap();
+    cluster.until_listed_in(&game, ended);
+    game.delete_partition().await.unwrap();
+    until("the match retires", || names(&cluster.run("ls game")["entries"]) == sorted([&live]));
+    ([game, live], backup)
+}
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "a match that had finished in another zone came back")]
-    async fn a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced() {
-        let cluster = TestCluster::running(3, &[]);
-        cluster.run("keyspace create game --result-ttl 5s");
-        let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
-        let game = seen_by(&outside, &issue(&inside, "game", HOUR).await);
-        let backup = cluster.back_up("game", "");
-        game.pin("z1-s0").await.unwrap();
-        cluster.until_listed_in(&game, "z1");
-        game.delete_partition().await.unwrap();
-        until("the match retires", || names(&cluster.run("ls game")["entries"]).is_empty());
-        let is_whole = || cluster.operator("status --check").output().unwrap().status.success();
-        // All at once, since a new disk is sometimes told of the match's end by its neighbours.
-        for node in cluster.zone("z1") {
-            cluster.kill(node).unwrap();
-            std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
-        }
-        cluster.start_and_wait();
-        until("the repair", is_whole);
-        cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
-
-        let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
-        let restored = cluster.run(&restore);
-        let has_stayed = names(&restored["restored"]) == ["~issued~z2"];
-        assert!(has_stayed, "a match that had finished in another zone came back");
+/// Gives these nodes new disks, all at once.
+fn wipe(cluster: &TestCluster, nodes: &[NodeId]) {
+    for node in nodes {
+        cluster.kill(*node).unwrap();
+        std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
     }
+    nodes.iter().for_each(|node| cluster.start(*node).unwrap());
+    until("the new disks", || nodes.iter().all(|node| cluster.is_ready(*node)));
+}
+
+/// Replaces the disks of a zone, so many at a time, with a whole repair after each.
+fn replace_disks(cluster: &TestCluster, zone: &str, at_once: usize) {
+    for nodes in cluster.zone(zone).chunks(at_once) {
+        wipe(cluster, nodes);
+        until("the repair", || {
+            cluster.operator("status --check").output().unwrap().status.success()
+        });
+    }
+}
+
+async fn check_only_live_is_restored(
+    cluster: &TestCluster,
+    [game, live]: &[Partition; 2],
+    run: &str,
+) {
+    let restored = cluster.run(run);
+    let mut restored = names(&restored["restored"]);
+    restored.retain(|name| !name.starts_with("~issued~"));
+    assert_eq!(restored, sorted([live]), "a match that had finished came back");
+    assert_eq!(read_refusal(game).await, Reason::Finished);
+    assert_eq!(text(live, "gold").await.unwrap(), "1");
+}
+
+async fn lose_the_birth_zone_after_new_disks_where_it_ended(at_once: usize) {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, backup) = one_finished(&cluster, "z2", "z1").await;
+    replace_disks(&cluster, "z1", at_once);
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    check_only_live_is_restored(&cluster, &matches, &restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced_together() {
+    lose_the_birth_zone_after_new_disks_where_it_ended(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced_in_turn() {
+    lose_the_birth_zone_after_new_disks_where_it_ended(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_that_finished_where_it_was_born_stays_so_when_its_registry_loses_two_disks() {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, backup) = one_finished(&cluster, "z2", "z2").await;
+    for node in cluster.zone("z2") {
+        cluster.until_metric(node, "tombstones", |count| count >= 1.0);
+    }
+    replace_disks(&cluster, "z2", 1);
+    wipe(&cluster, &cluster.zone("z2")[1..]);
+    let lost = || names(&cluster.run("lost list z2 --keyspace game")["lost"]).len();
+    until("the leaders resign", || lost() == 2);
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    check_only_live_is_restored(&cluster, &matches, &restore).await;
 }

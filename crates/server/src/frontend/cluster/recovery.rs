@@ -85,7 +85,7 @@ impl Recovery {
         {
             return Err(error.clone());
         }
-        let (mut entries, mut registries) = (Vec::new(), Vec::new());
+        let (mut entries, mut registries, mut epitaphs) = (Vec::new(), Vec::new(), Vec::new());
         let agreed_ms = self.caller.handle.has_agreed_time().then(|| self.caller.handle.unix_ms());
         for (index, start, page) in pages {
             let Ok(Finding::Items { items, next }) = page else {
@@ -93,6 +93,8 @@ impl Recovery {
                 continue;
             };
             next.into_iter().for_each(|next| cursor.resume(index, next));
+            epitaphs
+                .extend(items.iter().filter_map(|it| with_ended.then(|| epitaph(it, &keyspace))?));
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let listing = decode(item)?;
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
@@ -117,6 +119,7 @@ impl Recovery {
             registries,
             fenced_zones,
             agreed_ms,
+            epitaphs,
         })
     }
 
@@ -482,6 +485,16 @@ fn is_listed(listing: &Listing, with_ended: bool, agreed_ms: Option<u64>) -> boo
         true => listing.lost_with.is_some() && !is_over && (with_ended || !listing.is_abandoned),
         false => with_ended || !is_over,
     }
+}
+
+fn epitaph(item: &Item, keyspace: &str) -> Option<api::inspect_partitions_response::Record> {
+    let (address, floor) = Listing::epitaph(item).filter(|(it, _)| **it.keyspace() == *keyspace)?;
+    Some(api::inspect_partitions_response::Record {
+        partition: address.name().clone(),
+        floor: Some(answers::ballot(floor.ballot)),
+        encoded_floor: Listing::encode_record(&floor).0,
+        ..Default::default()
+    })
 }
 
 fn address(keyspace: &str, name: &Bytes) -> Result<Address, Error> {
