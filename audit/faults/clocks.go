@@ -73,9 +73,7 @@ func (d *Director) noAgreedTime() {
 		})
 		agreed()
 		d.Unagreed = append(d.Unagreed, record.Span{Start: start, End: record.Now()})
-		if d.afflict(cluster.NodeFaults{}, nodes...); offset > 0 {
-			d.Load.SpellsAhead.Add(1)
-		}
+		d.afflict(cluster.NodeFaults{}, nodes...)
 	}
 }
 

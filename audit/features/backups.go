@@ -67,11 +67,10 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 		return p.Keyspace != keyspace || p.Kind == load.Flooded
 	})
 	// The first try is killed at some point, which may be after its end.
-	into, limit := r.restoredTo(keyspace), time.Duration(rng.IntN(3000))*time.Millisecond
+	into, limit := keyspace+"-restored", time.Duration(rng.IntN(3000))*time.Millisecond
 	stopPeeking := r.peek(partitions[0], into)
 	defer stopPeeking()
 	if r.outlast(func() error {
-		into = r.restoredTo(keyspace)
 		_, err := r.Layout.Operate(limit, "restore", backup, "--into", into, "--overwrite")
 		limit = load.Patience
 		return err
@@ -81,12 +80,6 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 		})
 		cluster.Must(os.RemoveAll(filepath.Dir(backup)))
 	}
-}
-
-// restoredTo names a new keyspace once a zone has been ahead with no agreed time. docs/clocks.md says that a
-// partition which is restored there refuses every request ID until the true time has caught up.
-func (r *Run) restoredTo(keyspace string) string {
-	return fmt.Sprint(keyspace, "-restored-", r.SpellsAhead.Load())
 }
 
 func (r *Run) readRestored(p *load.Partition, keyspace string, began time.Duration) error {
