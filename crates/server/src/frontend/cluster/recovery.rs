@@ -70,15 +70,9 @@ impl Recovery {
         let mut cursor = DirectoryCursor::decode(&page_token, count)?;
         let is_wanted =
             |(index, ..): &(u16, _, _)| registry.is_some() || !skipped.contains(&(*index).into());
-        let scans =
-            cursor.take_scans().into_iter().filter(is_wanted).map(async |(index, start, scan)| {
-                (
-                    index,
-                    start,
-                    self.read(registry.clone().unwrap_or_else(|| Address::directory(index)), scan)
-                        .await,
-                )
-            });
+        let home = |index| registry.clone().unwrap_or_else(|| Address::directory(index));
+        let scan = async |(index, start, scan)| (index, start, self.read(home(index), scan).await);
+        let scans = cursor.take_scans().into_iter().filter(is_wanted).map(scan);
         let pages = join_all(scans).await;
         if let [(_, _, Err(error)), ..] = &pages[..]
             && pages.iter().all(|(_, _, page)| page.is_err())
@@ -93,8 +87,9 @@ impl Recovery {
                 continue;
             };
             next.into_iter().for_each(|next| cursor.resume(index, next));
-            epitaphs
-                .extend(items.iter().filter_map(|it| with_ended.then(|| epitaph(it, &keyspace))?));
+            epitaphs.extend(
+                items.iter().filter(|_| with_ended).filter_map(|it| epitaph(it, &keyspace)),
+            );
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let listing = decode(item)?;
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
