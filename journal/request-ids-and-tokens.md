@@ -19,10 +19,38 @@ when key and kind change together. A `sub` always had to be unique, but a review
 **Cost.** 24 bytes in each log entry, 1 to 9 in each stored result and 16 in each one in memory, and a second lookup for each write. The disk and wire formats change.
 Two players with `write` access can no longer retry each other's writes.
 
-## What is left
+## A server that repeats another's request
 
-A server that repeats *another* server's write, and whose token has become a player's by then, applies it a second time. Its request looks just like that of a player who tries a server's ID, which must
-learn nothing of the result. `rules::known_issues` in the store shows it. Two fixes are left to try.
+**How it showed.** A review found that a server which repeats *another* server's write, and whose token has become a player's by then, applied it a second time. So did the other order:
+a request that was begun as a player and repeated as a server was applied again by the next server. Each of those also made a second match.
 
-- Remember the result under the second server's private ID too, when it repeats the write as a server. That does not help if none of its attempts as a server arrived.
-- Refuse a player's write, with the fate `unknown`, if a server's result has the same ID and the same fingerprint. That tells a player who can guess both that the server has made that write.
+**Cause.** A result was stored under one ID, with one subject. Nothing recorded that a second subject had claimed it.
+
+**Fix.** [`store/remembered`](../crates/store/src/remembered.rs) has the three rules.
+
+- A repeat copies the result to the ID under which its sender, or another server, would look next. The copy is charged to the budget for results. If it does not fit, a refusal takes its place.
+- If none of the server's attempts arrived, nothing tells it from a stranger. A player's write is therefore refused, with the fate `unknown`, if a server has made the same write under the same ID.
+- A registry cannot compare two births, since each holds its own name and members. A birth instead has the condition that the name which the other kind of token would get is not listed.
+  That entry stays until the match has retired, which is after its result time.
+- The frontend used to send the first write on to that other name unasked, so a caller with the right prefix could write into a match that was not its own, and be told that it had issued it.
+  It now looks up whose the result, or else the birth, is. A first write that is still to be made goes under the ID in the name, where other servers look for it.
+
+Transfers rest on conditions, and move IDs are the same for every kind of token, so neither had this bug.
+
+**What the refusal tells a player.** That a write which it could spell out byte for byte was made under an ID which it knew. It has passed the player's own rules, so it names only keys that the player may read.
+It shows no version, value or outcome, and `Outcome` still finds nothing.
+
+**Tests.** `senders` in the store, which also tries every order of five attempts by three subjects, and `a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothing_twice` with processes.
+The older test of tokens had a stranger repeat a server's very write and expected it to apply, which is the bug as a partition sees it. The stranger now sends another write under that ID.
+
+**Cost.** A second result for each repeat by another server or with another kind of token. One more condition in each birth, and up to two lookups when one is refused.
+A player cannot make a write, or issue a name on the same terms, that a server has just made under the same ID. An SDK retries that until its deadline, in case the token changes back.
+
+## Why a player that comes first cannot count
+
+Take two histories. In one, server A sends a write, which is slow. B repeats it, has a player's token by the time that any of its attempts arrives, and is first. In the other, B is a hostile player
+who has guessed A's ID and write. The cluster receives the same messages, with the same tokens, in the same order. When A's write arrives, the first history asks that it is not applied.
+The second asks that it is, or a player has used up a server's ID: it could make the server's write early, undo it, and so escape it for good. No rule can do both.
+
+The second history needs no fault, and is open to every player, so A's write is applied. B's was a player's own request, which applied once. [The tokens' page](../docs/tokens.md#player-tokens) says so.
+For the same reason `Outcome` shows B nothing of A's result until one of B's attempts has arrived as a server's.

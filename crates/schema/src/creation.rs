@@ -28,8 +28,8 @@ use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, RequestId, Stage, State, Test, Transaction,
-    Version, Write,
+    Action, Body, Compare, Condition, Finding, Found, RequestId, Sender, Stage, State, Test,
+    Transaction, Version, Write,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -277,6 +277,19 @@ impl Update {
         let actions = vec![Action::Put { key, value: self.entry.encode(), ttl_ms }];
         let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
         Body::encode(&write).expect("an entry is within the limits")
+    }
+
+    /// The write for the registry, which must know a retry for one whatever token it comes with. It
+    /// fails if the call has been given the name that it would have had with the other kind of token.
+    pub fn birth_body(&self, address: &Address, sender: Option<Sender>) -> Body {
+        let other = IssuedName::parse(address.name()).zip(sender).map(|(name, sender)| {
+            let name = IssuedName { id: sender.other_id, ..name }.encode();
+            let key = Entry::key(Address::new(address.keyspace().clone(), name).id());
+            Condition { key, test: Test::Absent }
+        });
+        let mut body = self.body(address.id(), other);
+        body.set_sender(sender);
+        body
     }
 
     fn put(entry: Entry, test: Option<Test>) -> Self {

@@ -340,7 +340,9 @@ impl Failure {
             | Self::NotPlaced(_)
             | Self::NoRoom
             | Self::RequestIdFromFuture => Fate::Retry,
-            Self::TimedOut | Self::InDoubt(_) | Self::Rejected(Rejection::RequestIdExpired) => {
+            Self::TimedOut
+            | Self::InDoubt(_)
+            | Self::Rejected(Rejection::RequestIdExpired | Rejection::MadeByAnother) => {
                 Fate::Unknown
             }
             Self::NoSuchKeyspace(_)

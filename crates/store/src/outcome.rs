@@ -133,7 +133,7 @@ pub enum Rejection {
     Malformed,
     #[error("this request ID was already used for a different write")]
     RequestIdReused,
-    /// The only rejection whose outcome is unknown: an earlier attempt may have been applied.
+    /// Its outcome is unknown: an earlier attempt may have been applied.
     #[error("this request ID is older than the results that are kept, so its outcome is unknown")]
     RequestIdExpired,
     #[error("changes before version {} are no longer kept: scan, then watch again", oldest.0)]
@@ -157,6 +157,12 @@ pub enum Rejection {
          end the range before ~transfer/, or finish the transfers and sweep the tickets first"
     )]
     TransferInRange { action: u32 },
+    /// Its outcome is unknown to its sender, whose own attempt that write may have been.
+    #[error(
+        "another subject has made this write under this request ID, so it is not made again: \
+         repeat it with a server's token to learn its result"
+    )]
+    MadeByAnother,
 }
 
 /// Why a part of a restore changed nothing.

@@ -49,15 +49,21 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
     for (first, grant) in clients.iter().zip(GRANTS) {
         let id = RequestId::generate();
         let version = of(first).transact(prize()).request_id(id).await.unwrap().version;
-        for later in &clients {
-            assert!(of(later).outcome(id).await.unwrap().outcome.is_some(), "{grant}");
-            assert_eq!(of(later).transact(prize()).request_id(id).await.unwrap().version, version);
-        }
         // Only servers share their IDs.
         let is_shared = of(&other_server).outcome(id).await.unwrap().outcome.is_some();
         assert_eq!(is_shared, grant == GRANTS[3]);
         assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
-        assert_eq!(of(&bob).transact(prize()).request_id(id).await.unwrap().version, version + 1);
+        // The very write that a server has made might be that server's repeat, which is tested below.
+        let own = if is_shared { Transaction::new().add("gold", 6) } else { prize() };
+        assert_eq!(of(&bob).transact(own).request_id(id).await.unwrap().version, version + 1);
+        for later in &clients {
+            assert!(of(later).outcome(id).await.unwrap().outcome.is_some(), "{grant}");
+            assert_eq!(of(later).transact(prize()).request_id(id).await.unwrap().version, version);
+        }
+        assert!(
+            of(&other_server).outcome(id).await.unwrap().outcome.is_some(),
+            "it was a server last"
+        );
     }
 
     for first in &clients[1..] {
@@ -75,6 +81,57 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
     let id = RequestId::generate();
     let (first, again) = (issue(&clients[3], id).await, issue(&other_server, id).await);
     assert_eq!(first.partition.name(), again.partition.name());
+}
+
+/// Over HTTP, because an SDK would go on retrying until its deadline, in case its token changes back.
+fn refusal(cluster: &TestCluster, subject: &str, method: &str, fields: &str) -> String {
+    let node = cluster.topology().nodes().next().unwrap().client_address.clone();
+    let token = format!("$(edgeward token create {subject} --keyspace local {})", GRANTS[1]);
+    let (ca, json) = (cluster.ca_path(), format!(r#"{{"keyspace":"local",{fields}}}"#));
+    let curl = format!("curl -s --cacert {} -H \"Authorization: Bearer {token}\"", ca.display());
+    let said = shell(cluster, &format!("{curl} https://{node}/v1/{method} -d '{json}'")).stdout;
+    let said: serde_json::Value = serde_json::from_slice(&said).unwrap();
+    format!("{} {}", said["error"]["reason"], said["error"]["fate"])
+}
+
+#[tokio::test]
+async fn a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothing_twice() {
+    const UNKNOWN: &str = r#""request_id_reused" "unknown""#;
+    const PRIZE: &str = r#""actions":[{"add":{"key":"gold","delta":5}}]"#;
+    let cluster = TestCluster::running(1, &[]);
+    let lobby = holder(&cluster, "lobby", GRANTS[3]).await;
+    let (server, player) =
+        (holder(&cluster, "ada", GRANTS[3]).await, holder(&cluster, "ada", GRANTS[1]).await);
+    let pay = async |client: &Client, id| {
+        client.partition("local", "p/bank").transact(prize()).request_id(id).await.unwrap().version
+    };
+    for (round, order) in (1..).zip([[&lobby, &server, &player], [&player, &server, &lobby]]) {
+        let id = RequestId::generate();
+        for client in order {
+            assert_eq!(pay(client, id).await, round);
+        }
+    }
+    let id = RequestId::generate();
+    let first = issue(&lobby, id).await;
+    for client in [&server, &player] {
+        let again = issue(client, id).await;
+        assert_eq!((again.partition.name(), again.written.version), (first.partition.name(), 1));
+    }
+
+    // None of its attempts as a server has arrived, so it could be any player.
+    let id = RequestId::generate();
+    assert_eq!(pay(&lobby, id).await, 3);
+    let write = format!(r#""partition":"p/bank","request_id":"{id}",{PRIZE}"#);
+    assert_eq!(refusal(&cluster, "ada", "transact", &write), UNKNOWN);
+    assert_eq!(pay(&server, id).await, 3);
+    let first = issue(&lobby, id).await;
+    let terms = format!(r#""prefix":"p/","zone":"z0","lifetime_ms":3600000,"request_id":"{id}""#);
+    for actions in [PRIZE, &PRIZE.replace('5', "6")] {
+        let call = format!("{terms},{actions}");
+        assert_eq!(refusal(&cluster, "ada", "issue-partition", &call), UNKNOWN);
+    }
+    assert_eq!(first.partition.get("gold").await.unwrap().version, 1);
+    assert_eq!(issue(&server, id).await.partition.name(), first.partition.name());
 }
 
 #[tokio::test]

@@ -122,7 +122,7 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::NotAnInteger { .. } => Reason::NotAnInteger,
         Rejection::Overflow { .. } => Reason::Overflow,
         Rejection::Malformed => Reason::Malformed,
-        Rejection::RequestIdReused => Reason::RequestIdReused,
+        Rejection::RequestIdReused | Rejection::MadeByAnother => Reason::RequestIdReused,
         Rejection::RequestIdExpired => Reason::RequestIdExpired,
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
         Rejection::Finished => Reason::Finished,

@@ -223,16 +223,9 @@ impl Caller {
         let Some(issued) = &admitted.issued else {
             return self.handle.call_traced(self.client(), request).await;
         };
-        let (mut request, started) = (request, tokio::time::Instant::now());
-        let mut answer = self.handle.call_traced(self.client(), request.clone()).await;
-        if answer.0.result == Err(Failure::Finished)
-            && let Some(address) = issuing::other_name(&request)
-        {
-            let spent_ms = started.elapsed().as_millis() as u32;
-            (request.address, request.timeout_ms) =
-                (address, request.timeout_ms.saturating_sub(spent_ms));
-            answer = self.handle.call_traced(self.client(), request.clone()).await;
-        }
+        let mut request = request;
+        let answer =
+            issuing::send(&mut request, |it| self.handle.call_traced(self.client(), it)).await;
         issued.get_or_init(|| request.address.name().clone());
         answer
     }

@@ -3,10 +3,15 @@
 //! To the node such a call is an ordinary write, to a name that holds the write's own request ID.
 
 use edgeward_api::{self as api, Error, Reason, reply};
-use edgeward_node::{Address, IssuedName, Operation, Request, is_registry};
-use edgeward_topology::Topology;
+use edgeward_node::{
+    Address, Answer, Failure, IssuedName, Operation, Request, Response, is_registry,
+};
+use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender};
+use edgeward_topology::{NodeId, Topology};
+use tokio::time::Instant;
 
 use super::requests;
+use crate::Trace;
 
 /// A tombstone stays on its node for the whole lifetime, so that is limited.
 const MAX_LIFETIME_MS: u64 = 30 * 24 * 60 * 60 * 1000;
@@ -51,13 +56,61 @@ impl Terms {
     }
 }
 
-/// The name that a write which asks for one would have been given with the other kind of token. If
-/// an earlier attempt was given that, the registry refuses this one's, as a name that has finished.
-pub(super) fn other_name(write: &Request) -> Option<Address> {
-    let Operation::Write { body, .. } = &write.operation else { return None };
-    let name =
-        IssuedName { id: body.sender()?.other_id, ..IssuedName::parse(write.address.name())? };
-    Some(Address::new(write.address.keyspace().clone(), name.encode()))
+/// Sends a write that asks for a name, and leaves in it the name that the answer is about.
+///
+/// If an earlier attempt came with the other kind of token, it was given another name. The registry
+/// then refuses this one's, as a name that has finished, and the write belongs in that other partition.
+/// So it does if a server has the other name, whose partition is none of this caller's business.
+pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
+    write: &mut Request,
+    call: impl Fn(Request) -> F,
+) -> (Response, Trace) {
+    let (started, timeout_ms) = (Instant::now(), write.timeout_ms);
+    let call = |request| {
+        let timeout_ms = timeout_ms.saturating_sub(started.elapsed().as_millis() as u32);
+        call(Request { timeout_ms, ..request })
+    };
+    let answer = call(write.clone()).await;
+    let (Err(Failure::Finished), Operation::Write { id, body }) =
+        (&answer.0.result, &mut write.operation)
+    else {
+        return answer;
+    };
+    let (Some(sender), Some(name)) = (body.sender(), IssuedName::parse(write.address.name()))
+    else {
+        return answer;
+    };
+    let (id, mut body, registry) = (*id, body.clone(), name.registry(&write.address));
+    let other_name = IssuedName { id: sender.other_id, ..name }.encode();
+    write.address = Address::new(write.address.keyspace().clone(), other_name);
+
+    let look_up = |address, id| {
+        let operation = Operation::Read(Read::OutcomeFor(id, sender));
+        call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() })
+    };
+    let mut answer = look_up(write.address.clone(), id).await;
+    if has_outcome(&answer.0) == Some(false) {
+        // No request bears this ID, so only the subject's own result under the other ID is found.
+        answer = look_up(registry, RequestId(id.0 ^ 1)).await;
+        // The first write may have yet to be made. It goes under the ID that is in the name, where
+        // other servers would look for it.
+        body.set_sender(Some(Sender { other_id: id, ..sender }));
+        write.operation = Operation::Write { id: sender.other_id, body };
+    }
+    match has_outcome(&answer.0) {
+        Some(true) => return call(write.clone()).await,
+        Some(false) => answer.0.result = Err(Failure::Rejected(Rejection::MadeByAnother)),
+        None => {}
+    }
+    answer
+}
+
+/// `None` if the lookup failed.
+fn has_outcome(response: &Response) -> Option<bool> {
+    match &response.result {
+        Ok(Answer::Found(Found { finding: Finding::Outcome(it), .. })) => Some(it.is_some()),
+        _ => None,
+    }
 }
 
 /// For any other call that changes a partition.

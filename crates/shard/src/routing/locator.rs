@@ -251,8 +251,9 @@ impl Locator {
                 self.on_entry(id, *entry, partitions, traffic, view);
             }
             // The name is still free, but its partition must keep changes from the start.
-            (_, Ok(Answer::Written(put)))
-                if put.failed_condition == Some(directory::UNWATCHED_CONDITION) =>
+            (Stage::Putting(entry), Ok(Answer::Written(put)))
+                if put.failed_condition == Some(directory::UNWATCHED_CONDITION)
+                    && !is_birth(entry.floor()) =>
             {
                 search.is_watched = true;
                 self.create(id, traffic, view);
@@ -491,14 +492,13 @@ impl Locator {
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
-                let (request_id, mut body) = (update.request_id(), update.body(id, unwatched));
-                // The registry must know a retry for one, whatever token it comes with.
-                if let Operation::Write { id, body: first } = traffic.requests()[key].operation()
-                    && *id == request_id
-                {
-                    body.set_sender(first.sender());
-                }
-                let write = Operation::Write { id: request_id, body };
+                let body = match traffic.requests()[key].operation() {
+                    Operation::Write { id, body } if *id == update.request_id() => {
+                        update.birth_body(&search.address, body.sender())
+                    }
+                    _ => update.body(id, unwatched),
+                };
+                let write = Operation::Write { id: update.request_id(), body };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
                 search.stage = Stage::Putting(Box::new(update.into_entry()));
                 // The put is all that a request to create the partition asks for.

@@ -200,23 +200,3 @@ fn the_digest_tells_histories_apart() {
     assert_eq!(digest(["1", "3"]), digest(["1", "3"]));
     assert_ne!(digest(["1", "3"]), digest(["2", "3"]));
 }
-
-mod known_issues {
-    use super::*;
-
-    /// The second server repeats the first one's write, and its token then becomes a player's.
-    #[test]
-    #[should_panic(expected = "it applied twice")]
-    fn a_server_that_repeats_anothers_write_still_finds_its_result_as_a_player() {
-        let mut replica = Replica::new();
-        let [shared, of_first, of_second] = [(); 3].map(|()| replica.next_id());
-        let mut pay = |id, subject, other_id| {
-            let mut body = Body::encode(&actions_only([add("gold", 25)])).unwrap();
-            body.set_sender(Some(Sender { subject, other_id }));
-            replica.send(id, body)
-        };
-        let first = pay(shared, 1, of_first);
-        assert_eq!(pay(shared, 3, of_second), first);
-        assert_eq!(pay(of_second, 3, shared), first, "it applied twice");
-    }
-}

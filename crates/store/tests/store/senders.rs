@@ -1,0 +1,141 @@
+//! One request ID of a client's, sent by several subjects with both kinds of token.
+
+use edgeward_store::limits::*;
+use edgeward_store::*;
+
+use self::Token::{Player, Server};
+use crate::replica::*;
+
+/// With the subject that holds it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Token {
+    Server(u64),
+    Player(u64),
+}
+
+impl Token {
+    fn subject(self) -> u64 {
+        let (Server(subject) | Player(subject)) = self;
+        subject
+    }
+
+    /// What the frontend makes of the one ID that these tests use.
+    fn translate(self) -> (RequestId, Sender) {
+        let subject = self.subject();
+        let [shared, private] =
+            [0, u128::from(subject) << 64].map(|it| RequestId::new(START_MS, it));
+        let (id, other_id) =
+            if self == Server(subject) { (shared, private) } else { (private, shared) };
+        (id, Sender { subject, other_id })
+    }
+
+    fn send(self, replica: &mut Replica, write: &Write) -> Outcome {
+        let (id, sender) = self.translate();
+        let mut body = Body::encode(write)?;
+        body.set_sender(Some(sender));
+        replica.send(id, body)
+    }
+
+    fn pay(self, replica: &mut Replica) -> Outcome {
+        self.send(replica, &actions_only([add("gold", 25)]))
+    }
+
+    fn look_up(self, replica: &mut Replica) -> Result<Option<Outcome>, Rejection> {
+        let (id, sender) = self.translate();
+        match replica.read(&Read::OutcomeFor(id, sender))?.finding {
+            Finding::Outcome(outcome) => Ok(outcome),
+            other => panic!("a lookup gave {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_server_that_repeats_anothers_write_still_finds_its_result_as_a_player() {
+    let mut replica = Replica::new();
+    let first = Server(1).pay(&mut replica);
+    assert_eq!(Server(3).pay(&mut replica), first);
+    replica.reopen();
+    assert_eq!(Player(3).pay(&mut replica), first, "it applied twice");
+    assert_eq!(Player(3).look_up(&mut replica), Ok(Some(first)));
+}
+
+#[test]
+fn a_servers_write_is_not_made_again_by_a_player_who_may_have_been_repeating_it() {
+    let mut replica = Replica::new();
+    let first = Server(1).pay(&mut replica);
+    assert_eq!(Player(3).pay(&mut replica), Err(Rejection::MadeByAnother));
+    assert_eq!(Player(3).look_up(&mut replica), Ok(None));
+    assert_eq!(Server(3).pay(&mut replica), first);
+    // For any other write the ID is still the player's own.
+    let other = Player(5).send(&mut replica, &actions_only([add("gold", 1)]));
+    assert_eq!(other.unwrap().results, [ActionResult::Added { sum: 26 }]);
+}
+
+#[test]
+fn what_a_server_began_as_a_player_is_found_by_other_servers() {
+    let mut replica = Replica::new();
+    let first = Player(3).pay(&mut replica);
+    assert_eq!(Server(3).pay(&mut replica), first);
+    assert_eq!(Server(1).pay(&mut replica), first, "it applied twice");
+}
+
+#[test]
+fn a_player_that_is_first_and_retries_uses_up_nobodys_id() {
+    let mut replica = Replica::new();
+    let first = Player(3).pay(&mut replica);
+    assert_eq!(Player(3).pay(&mut replica), first);
+    for (token, version) in [(Player(5), 2), (Server(1), 3)] {
+        assert_eq!(token.look_up(&mut replica), Ok(None));
+        assert_eq!(token.pay(&mut replica).unwrap().version, Version(version));
+    }
+}
+
+#[test]
+fn a_result_that_does_not_fit_the_budget_twice_still_applies_once() {
+    let write = actions_only([add("gold", 25), get("large")]);
+    for [first, second, third] in
+        [[Server(1), Server(3), Player(3)], [Player(3), Server(3), Server(1)]]
+    {
+        let mut replica = Replica::new();
+        replica.act([put("large", vec![7; MAX_VALUE_BYTES])]);
+        let result = first.send(&mut replica, &write);
+        while replica.write(&actions_only([get("large")])).is_ok() {}
+        assert!(second.send(&mut replica, &write) == result);
+        assert_eq!(third.send(&mut replica, &write), Err(Rejection::MadeByAnother));
+        assert_eq!(third.look_up(&mut replica), Err(Rejection::MadeByAnother));
+        assert!([first, second].iter().all(|it| it.send(&mut replica, &write) == result));
+        assert_eq!(replica.value("gold"), Some(text("25")));
+    }
+}
+
+/// Every order of five attempts by three subjects. An attempt may apply only if no earlier one was a
+/// server's or its own subject's, or if it is a server's and all earlier ones were other subjects' as players.
+#[test]
+fn only_a_write_that_no_earlier_attempt_can_stand_for_is_applied() {
+    let tokens = [Server(1), Player(1), Server(3), Player(3), Server(5), Player(5)];
+    for order in 0..6_usize.pow(5) {
+        let attempts = [0, 1, 2, 3, 4].map(|at| tokens[order / 6_usize.pow(at) % 6]);
+        let (mut replica, mut results) = (Replica::new(), Vec::<(Token, Written)>::new());
+        for (at, token) in attempts.into_iter().enumerate() {
+            let is_repeat = |it: &Token| matches!(it, Server(_)) || it.subject() == token.subject();
+            let (before, is_new) = (replica.state.version(), !attempts[..at].iter().any(is_repeat));
+            let outcome = token.pay(&mut replica);
+            assert_eq!(replica.state.version() > before, is_new, "{at} of {attempts:?}");
+            if order % 7 == at {
+                replica.reopen();
+            }
+            let was_server = attempts[..=at].contains(&Server(token.subject()));
+            let own = results.iter().find(|(by, _)| by.subject() == token.subject());
+            match (outcome, own) {
+                (outcome, Some((_, first))) => {
+                    assert_eq!(outcome.as_ref(), Ok(first), "{attempts:?}")
+                }
+                (Ok(written), None) if is_new || was_server => results.push((token, written)),
+                (outcome, None) => {
+                    assert!(!was_server, "{at} of {attempts:?}");
+                    assert_eq!(outcome, Err(Rejection::MadeByAnother), "{at} of {attempts:?}");
+                }
+            }
+        }
+    }
+}
