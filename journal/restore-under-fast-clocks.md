@@ -11,11 +11,28 @@
 
 **Cost.** An operator whose clock is over a minute behind must correct it first. A restore or an import reads one more page of the directory.
 
+## When the operator's clock is wrong too
+
+That check does not help if the operator's clock is as wrong as the cluster's, if the clocks jump during a run, or for a caller of the cluster service's own methods. A lead of under a minute passes it.
+
+**Cause.** One range stood for two things: the IDs that may have been applied, and all others from before the restore. Only the first must be refused whatever the clocks do. Backups passed the whole range on.
+
+**Fix.** The time of the restore is now kept apart from the ranges, and is in no backup. When a command brings an agreed time that is over a second before it, it moves back to a second before that time.
+So the first new write is taken, and an attempt from before the correction is still refused. Every ID that the partition has applied, or that its backup shows, is in the ranges, and stays refused.
+
+If the clocks were right at the restore and most zones' then go behind, the bound moves back too. That lets in IDs which neither the partition nor its backup has seen, and each applies once.
+One of them may have been applied, after the backup, in the cluster or keyspace that the backup came from. The restored partition has no trace of that write.
+
+**Tests.** `a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected`, in the store and with processes, and `no_write_from_before_a_restore_applies_again_wherever_the_clocks_go`.
+
+**Cost.** 8 bytes in each replica's memory, and 1 to 6 in its head. The disk and wire formats change. The first write after the correction is refused if its ID is over a second old when it reaches the leader,
+and until then `Outcome` calls new IDs expired.
+
 ## What is left
 
-The bug remains if the operator's clock is as wrong as the cluster's, if the clocks jump during a run, or for a caller of the cluster service's own methods. A lead of under a minute
-refuses writes for as long. `stages::known_issues`, in the store's tests, shows it.
+A partition that is *written off* under fast clocks still refuses writes until the wrong time has come. Its lost generation had the same name, and may have applied any ID. The same holds for a match that is restored
+where there is no trace of it, since one that has finished leaves none. No fix is possible in the partition.
+Take two histories. In one the clocks are a day ahead at the write-off, are corrected, and a new ID arrives. In the other they are right, are then set a day back, and the retry of a day-old write arrives,
+which only the lost disks knew of. The partition gets the same commands in both. It must take the first write, and must never apply the second again, so it refuses both.
 
-The partition could accept IDs from before its restore again when the agreed time goes back. We did not build that. It cannot tell clocks that were corrected from clocks that have just
-gone wrong, and in the second case it would accept an ID that really is from before the restore. That is harmless where its own ranges hold all that the name has ever applied, as after a
-rollback in place. After a write-off, or in another cluster, the ID may have been applied already, and must never be again. So a fix would have to tell those cases apart, and could mend only the first.
+`stages::known_issues`, in the store's tests, shows the first history, and the test beside it the second. Only an operator could say which it is, and there is no command for that.

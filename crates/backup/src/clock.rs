@@ -11,8 +11,8 @@ pub(crate) fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// A restore or a write-off refuses every request ID from before the agreed time, for good. If that time
-/// is ahead, so are all new IDs refused until it has come. Only a clock outside the cluster can tell.
+/// If the agreed time is ahead, restored keys expire early, and a write-off refuses all new request IDs
+/// until that time has come. Only a clock outside the cluster can tell.
 pub(crate) fn check_time(agreed_ms: Option<u64>) -> Result<(), Error> {
     let lead_ms = agreed_ms.map_or(0, |agreed_ms| agreed_ms.saturating_sub(unix_ms()));
     if lead_ms <= MAX_LEAD_MS {

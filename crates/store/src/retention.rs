@@ -3,6 +3,9 @@
 //! One high-water mark would do if clocks were always right. But a mark that was set while the
 //! clocks ran a week ahead would refuse every new ID for a week. So a partition keeps a few ranges
 //! of the issue times that it has really seen, and forgets only inside them.
+//!
+//! A restore also refuses every ID from before it. That is such a mark, and so it follows the agreed
+//! time back. No write applies twice by that: those that the partition or its backup has seen are in the ranges.
 
 use std::ops;
 
@@ -15,14 +18,18 @@ use crate::codec::{Cursor, Encode};
 pub(crate) const MAX_RANGES: usize = 8;
 /// An ID that is issued this soon after the end of a range extends that range.
 const MAX_PAUSE_MS: u64 = 10_000;
+/// How far two leaders' agreed times may differ, and how long an ID may take to reach its leader.
+const SKEW_MS: u64 = 1000;
 
 /// The issue times of all IDs whose results were recorded, and which of those are forgotten.
 ///
 /// It is replicated state, which only commands change. Invariants: the ranges are disjoint and
-/// ascending, and an ID that is forgotten stays forgotten.
+/// ascending, and an ID that is forgotten in a range stays forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     ranges: Box<[Range]>,
+    /// IDs from before this are older than the last restore.
+    restored_ms: u64,
 }
 
 /// IDs in `start_ms..kept_ms` are forgotten, and results in `kept_ms..end_ms` are kept.
@@ -44,8 +51,23 @@ impl Retention {
     /// Whether `id` may have had a result that is no longer kept.
     #[inline]
     pub fn has_forgotten(&self, id: RequestId) -> bool {
-        self.ranges.iter().any(|range| (range.start_ms..range.kept_ms).contains(&id.issued_ms()))
+        let is_in = |range: &Range| (range.start_ms..range.kept_ms).contains(&id.issued_ms());
+        (id.issued_ms() < self.restored_ms || self.ranges.iter().any(is_in))
             && id != RequestId::REPEATABLE
+    }
+
+    /// What the requests so far did is being undone, so their results would mislead.
+    pub(crate) fn on_restore(&mut self, now_ms: u64) {
+        self.forget_before(now_ms);
+        self.restored_ms = self.restored_ms.max(now_ms);
+    }
+
+    /// A restore cannot have been later than now. If it seems so, the clocks have been set back.
+    #[inline]
+    pub fn on_agreed_time(&mut self, now_ms: u64) {
+        if now_ms.saturating_add(SKEW_MS) < self.restored_ms {
+            self.restored_ms = now_ms.saturating_sub(SKEW_MS);
+        }
     }
 
     /// Notes that a result is now kept for `id`, which must not be forgotten.
@@ -91,7 +113,7 @@ impl Retention {
         self.insert(from, merged, now_ms);
     }
 
-    /// These hold the time of every ID that was recorded or is refused.
+    /// These hold the time of every ID that was recorded, or that may have been applied unseen.
     pub(crate) fn issue_times(&self) -> Vec<ops::Range<u64>> {
         self.ranges.iter().map(|range| range.start_ms..range.end_ms).collect()
     }
@@ -116,6 +138,7 @@ impl Retention {
     }
 
     pub(crate) fn seal(&self, head: &mut Vec<u8>) {
+        head.number(self.restored_ms);
         head.number(self.ranges.len() as u64);
         for range in &self.ranges {
             head.number(range.start_ms);
@@ -125,12 +148,13 @@ impl Retention {
     }
 
     pub(crate) fn open(head: &mut Cursor) -> Option<Self> {
+        let restored_ms = head.number()?;
         let ranges: Vec<_> = head.list(|head| {
             let start_ms = head.number()?;
             let kept_ms = start_ms.checked_add(head.number()?)?;
             Some(Range { start_ms, kept_ms, end_ms: kept_ms.checked_add(head.number()?)? })
         })?;
-        Some(Self { ranges: ranges.into() })
+        Some(Self { ranges: ranges.into(), restored_ms })
     }
 
     fn kept(&self) -> impl Iterator<Item = &Range> {

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use edgeward_client::Client;
 use edgeward_client::api::{self, Access, Fate, Grant, Reason};
+use edgeward_client::{Client, RequestId};
 use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
@@ -108,6 +108,34 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
     assert_eq!(api::Error::from(restored.unwrap_err()).fate(), Fate::Retry);
     cluster.set_rules(&Rules::harmless()).unwrap();
     until_agreed(&cluster, 0);
+    partition.put("gold", "300").await.unwrap();
+}
+
+/// The cluster service's own method has no operator's clock to compare with.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let (partition, id) = (client.partition("local", "ada"), RequestId::generate());
+    partition.put("gold", "100").request_id(id).await.unwrap();
+    cluster.set_rules(&wrong_by(24 * HOUR_MS, &ZONE)).unwrap();
+    until_agreed(&cluster, 24 * HOUR_MS);
+    let request = api::RestorePartitionRequest {
+        keyspace: "local".into(),
+        partition: "ada".into(),
+        site: "z0-s0".into(),
+        last: true,
+        replaces: api::restore_partition_request::Replaces::Anything.into(),
+        ..Default::default()
+    };
+    let mut service = client.cluster(Some(0)).await.unwrap();
+    while let Err(status) = service.restore_partition(request.clone()).await {
+        assert_ne!(api::Error::from(status).fate(), Fate::Refused);
+    }
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_agreed(&cluster, 0);
+    let retried = partition.put("gold", "100").request_id(id).await.unwrap_err();
+    assert_eq!(retried.reason(), Reason::RequestIdExpired);
     partition.put("gold", "300").await.unwrap();
 }
 

@@ -16,7 +16,7 @@ use crate::results::Results;
 use crate::{Damage, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve

@@ -182,10 +182,13 @@ impl Contents {
     fn begin_restore(&mut self, part: &Restore, pager: &mut Pager) {
         let earlier_marks = self.restore_marks();
         self.keys.clear(pager.ledger);
+        // An issued name that has finished leaves no trace, so nobody knows what it had applied.
+        if self.ends_ms.is_some() && self.version == Version(0) {
+            self.retention.refuse(0..self.now_ms, self.now_ms);
+        }
         // Every key gets this version. Keeping their old ones would make those go back.
         self.version = Version(self.version.max(part.source.version).0 + 1);
-        // What the requests so far did is being undone, so their results would mislead.
-        self.retention.refuse(0..self.now_ms, self.now_ms);
+        self.retention.on_restore(self.now_ms);
         (self.stage, self.deleted, self.deadline) = (Stage::Restoring, false, None);
         self.restores = Some(Box::new(Restores { mark: part.mark, parts: 0, earlier_marks }));
     }

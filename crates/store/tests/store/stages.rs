@@ -4,6 +4,7 @@ use edgeward_store::*;
 
 use crate::replica::*;
 
+const DAY_MS: u64 = 86_400_000;
 const SOURCE: Summary = Summary {
     version: Version(70),
     expires_at_ms: None,
@@ -181,18 +182,96 @@ fn a_restore_that_has_finished_is_known_again_after_another() {
         .expect("it was overtaken, and never finished");
 }
 
+#[test]
+fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {
+    let mut replica = Replica::new();
+    replica.now_ms = START_MS + DAY_MS;
+    replica.write(&part(1, 0, true, Replaces::Empty)).unwrap();
+    replica.now_ms = START_MS + 60_000;
+    replica.tick(1);
+    let outcome = replica.write(&actions_only([add("gold", 1)]));
+    assert!(outcome.is_ok(), "writes have not resumed: {outcome:?}");
+
+    // Its backup does not pass the wrong time on, and nothing is refused when that time comes.
+    let mut copy = Replica::new();
+    copy.now_ms = replica.now_ms + 1;
+    restore_backup(&mut replica, &mut copy);
+    for mut replica in [replica, copy] {
+        for now_ms in [START_MS + 70_000, START_MS + DAY_MS - 500, START_MS + DAY_MS + 1] {
+            replica.now_ms = now_ms;
+            replica.act([add("gold", 1)]);
+            replica.reopen();
+        }
+    }
+}
+
+#[test]
+fn no_write_from_before_a_restore_applies_again_wherever_the_clocks_go() {
+    let write = actions_only([add("gold", 1)]);
+    let (mut original, mut copy) = (Replica::new(), Replica::new());
+    let mut ids = Vec::new();
+    for now_ms in [START_MS, START_MS + 3_600_000, START_MS + DAY_MS] {
+        original.now_ms = now_ms;
+        ids.push(original.next_id());
+        original.write_as(ids[ids.len() - 1], &write).unwrap();
+    }
+    (original.now_ms, copy.now_ms) = (START_MS + DAY_MS + 1, START_MS + DAY_MS + 1);
+    restore_backup(&mut original, &mut copy);
+    original.write(&part(2, 0, true, Replaces::Anything)).unwrap();
+    for mut replica in [original, copy] {
+        // An attempt that was on its way during the restore, which the clocks' correction does not let in.
+        let held_up = RequestId::new(START_MS + 5000, 1);
+        replica.now_ms = START_MS + 10_000;
+        assert_eq!(replica.write_as(held_up, &write), Err(Rejection::RequestIdExpired));
+        for now_ms in [START_MS - DAY_MS].into_iter().chain(ids.iter().map(|id| id.issued_ms())) {
+            replica.now_ms = now_ms;
+            for id in &ids {
+                assert_eq!(replica.write_as(*id, &write), Err(Rejection::RequestIdExpired));
+            }
+            replica.reopen();
+        }
+    }
+}
+
+#[test]
+fn only_an_agreed_time_moves_a_restore_back() {
+    let mut replica = Replica::new();
+    replica.write(&part(1, 0, true, Replaces::Empty)).unwrap();
+    replica.now_ms -= DAY_MS;
+    let (id, write) = (replica.next_id(), actions_only([add("gold", 1)]));
+    assert_eq!(replica.write_without_agreed_time(id, &write), Err(Rejection::RequestIdExpired));
+}
+
+/// The generation that was lost may have applied any ID, and nobody knows which.
+fn written_off_at(now_ms: u64) -> Replica {
+    let mut replica = Replica::new();
+    replica.state = State::awaiting_restore(Version(0), Retention::refusing_before(now_ms));
+    replica.now_ms = now_ms;
+    replica.write(&part(1, 0, true, Replaces::Unfinished)).unwrap();
+    replica
+}
+
+#[test]
+fn clocks_that_go_back_let_in_no_id_from_before_a_write_off_or_a_finished_match() {
+    let mut game = Replica::new();
+    game.state = game.state.ending_at(Some(START_MS + DAY_MS));
+    game.write(&part(1, 0, true, Replaces::Empty)).unwrap();
+    for mut replica in [written_off_at(START_MS), game] {
+        replica.now_ms -= DAY_MS;
+        let outcome = replica.write(&actions_only([add("gold", 1)]));
+        assert_eq!(outcome, Err(Rejection::RequestIdExpired));
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    /// The commands prevent this, unless the operator's clock is as wrong as the cluster's.
+    /// The partition is sent just what the test above sends it, a day later.
     #[test]
     #[should_panic(expected = "writes have not resumed: Err(RequestIdExpired)")]
-    fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {
-        let mut replica = Replica::new();
-        replica.now_ms = START_MS + 86_400_000;
-        replica.write(&part(1, 0, true, Replaces::Empty)).unwrap();
-        replica.now_ms = START_MS + 60_000;
-        replica.tick(1);
+    fn a_partition_that_was_written_off_under_fast_clocks_takes_writes_once_they_are_corrected() {
+        let mut replica = written_off_at(START_MS + DAY_MS);
+        replica.now_ms -= DAY_MS;
         let outcome = replica.write(&actions_only([add("gold", 1)]));
         assert!(outcome.is_ok(), "writes have not resumed: {outcome:?}");
     }
