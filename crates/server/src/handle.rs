@@ -199,7 +199,7 @@ impl NodeHandle {
         lateness
     }
 
-    /// The agreed time in milliseconds since 1970, or this machine's until there is one.
+    /// The agreed time in milliseconds since 1970. Until there is one, this machine's or the time reached.
     pub fn unix_ms(&self) -> u64 {
         self.shared.unix_ms()
     }
@@ -321,7 +321,9 @@ impl Shared {
     }
 
     fn unix_ms(&self) -> u64 {
-        time_by(&self.agreed_offset_ms).unwrap_or_else(|| self.wall_ms())
+        // An ID from a clock that is behind the time reached would be forgotten at once.
+        let guess = || self.wall_ms().max(time_by(&self.reached_offset_ms).unwrap_or(0));
+        time_by(&self.agreed_offset_ms).unwrap_or_else(guess)
     }
 
     pub(crate) fn wall_ms(&self) -> u64 {

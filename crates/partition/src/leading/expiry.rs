@@ -52,6 +52,7 @@ impl Expiry {
         if !self.is_due(env.view()) {
             self.set_timer(env);
         } else if !env.view().is_time_agreed() {
+            forget_large_results(generation, core, env);
             env.wake(env.now() + ms(1000));
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             expire_or_retire(generation, core, env);
@@ -84,6 +85,19 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
         generation.propose(&Command::Retire(clock), core, env);
     } else {
         env.wake(env.now() + ASK_AGAIN_AFTER);
+    }
+}
+
+/// With no agreed time nothing expires, but results go once they are old by a time that has surely come.
+fn forget_large_results(generation: &mut Generation, core: &mut Core, env: &mut Env) {
+    let (view, now_ms) = (env.view(), env.view().agreed_ms());
+    let past_ms = view.reached_ms().unwrap_or(0).min(now_ms);
+    if large_results_expiry_ms(core, view).is_some_and(|at| at <= past_ms)
+        && generation.may_propose(core)
+    {
+        let horizon_ms = past_ms.saturating_sub(result_ttl_ms(core, view));
+        let tick = Command::Tick(Clock { now_ms, horizon_ms, is_agreed: false });
+        generation.propose(&tick, core, env);
     }
 }
 

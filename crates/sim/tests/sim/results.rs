@@ -1,11 +1,11 @@
 //! Transactions that read large values, whose results every replica must remember.
 
 use bytes::Bytes;
-use edgeward_node::{Answer, Failure, Operation};
+use edgeward_node::{Answer, Failure, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{Action, Body, Rejection, RequestId, Transaction, Write};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const LEADER: NodeId = NodeId(0);
 const RESULT_TTL_MS: u64 = 20_000;
@@ -14,7 +14,11 @@ const KEY: Bytes = Bytes::from_static(b"k00");
 
 /// Each partition is led by [`LEADER`], and has one value of 1 MiB.
 fn with_large_values(partitions: usize) -> Result<Cluster, Violation> {
-    let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
+    with_large_values_in(1, partitions)
+}
+
+fn with_large_values_in(zones: usize, partitions: usize) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([zones, 3, 1], &vec![Tolerance::LOCAL; partitions]);
     (plan.result_ttl_ms, plan.settings.placement.follow) = (RESULT_TTL_MS, false);
     (plan.settings.cache_bytes, plan.settings.checkpoint_bytes) = (1 << 30, 128 << 20);
     let mut cluster = Cluster::start(plan)?;
@@ -101,5 +105,57 @@ fn a_burst_over_many_partitions_is_refused_before_it_is_proposed() -> Result<(),
     assert!((64..=128).contains(&(total? / MIB)));
     let get = transaction(&mut cluster, Action::Get { key: KEY });
     assert!(cluster.ask(LEADER, 7, get)?.is_ok(), "the reservations were not released");
+    cluster.finish()
+}
+
+/// The leader's zone restarts while it is cut off, and so has no agreed time.
+fn without_agreed_time(error_ms: i64) -> Result<Cluster, Violation> {
+    let mut cluster = with_large_values_in(3, 1)?;
+    let zone = cluster.zone(ZoneId(0));
+    // A checkpoint holds the time, which a server also logs every 20 s.
+    zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
+    cluster.inflict(Harm::ClockJump(error_ms).on(zone));
+    cluster.isolate(zone);
+    cluster.inflict_for(Harm::Kill.on(zone), 100);
+    let serves = |it: &Cluster, id| it.node(id).is_some_and(|node| *node.phase() == Phase::Serving);
+    cluster.wait_until(|cluster| zone.iter().all(|id| serves(cluster, id)))?;
+    cluster.wait(3000)?;
+    Ok(cluster)
+}
+
+/// The budget holds over three times what is read in one result time.
+#[test]
+fn a_zone_with_no_agreed_time_goes_on_reading_in_transactions() -> Result<(), Violation> {
+    for error_ms in [0, 604_800_000, -604_800_000] {
+        let mut cluster = without_agreed_time(error_ms)?;
+        let mut sent = Vec::new();
+        for second in 0..100_usize {
+            let get = transaction(&mut cluster, Action::Get { key: KEY });
+            let answer = cluster.ask(LEADER, 0, get.clone())?;
+            assert!(answer.is_ok(), "after {second} s: {answer:?}");
+            sent.push((get, answer));
+            cluster.wait(1000)?;
+        }
+        let (get, first) = sent.swap_remove(85);
+        assert!(cluster.ask(LEADER, 0, get)? == first, "it was forgotten within its time");
+        let expired = Err(Failure::Rejected(Rejection::RequestIdExpired));
+        assert!(cluster.ask(LEADER, 0, sent.swap_remove(0).0)? == expired);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_zone_with_no_agreed_time_forgets_large_results_that_no_write_follows() -> Result<(), Violation>
+{
+    let mut cluster = without_agreed_time(604_800_000)?;
+    assert!(cluster.try_put(LEADER, 0)?.is_ok());
+    start_reading(&mut cluster, 0, 24);
+    cluster.wait(RESULT_TTL_MS - 1000)?;
+    assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 24);
+    cluster.wait(RESULT_TTL_MS)?;
+    assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 0);
+    cluster.heal();
     cluster.finish()
 }

@@ -55,7 +55,7 @@ impl Replica {
     }
 
     pub(crate) fn write_without_agreed_time(&mut self, id: RequestId, write: &Write) -> Outcome {
-        let clock = Clock::for_write(id, self.now_ms, false, RETENTION_MS);
+        let clock = Clock::for_write(id, (self.now_ms, 0), false, RETENTION_MS);
         self.apply(&Command::Write { id, body: Body::encode(write)?, clock })
             .expect("it is a write")
     }

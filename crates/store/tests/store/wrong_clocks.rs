@@ -82,7 +82,8 @@ fn check_history(seed: u64, counts: &mut Counts) {
             is_agreed = random.random();
         }
         let [leader_ms, client_ms] = errors_ms.map(|error| now_ms.saturating_add_signed(error));
-        let stamp = |id| Clock::for_write(id, leader_ms, is_agreed, RETENTION_MS);
+        let times_ms = (leader_ms, if is_agreed { leader_ms } else { 0 });
+        let stamp = |id| Clock::for_write(id, times_ms, is_agreed, RETENTION_MS);
         let new = RequestId::new(client_ms, step);
         let id = match random.random_range(0..200) {
             0 => {
