@@ -25,7 +25,7 @@ One of them may have been applied, after the backup, in the cluster or keyspace 
 
 **Tests.** `a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected`, in the store and with processes, and `no_write_from_before_a_restore_applies_again_wherever_the_clocks_go`.
 
-**Cost.** 8 bytes in each replica's memory, and 1 to 6 in its head. The disk and wire formats change. The first write after the correction is refused if its ID is over a second old when it reaches the leader,
+**Cost.** 8 bytes in each replica that was restored, and 1 to 6 in each descriptor. The disk and wire formats change. The first write after the correction is refused if its ID is over a second old when it reaches the leader,
 and until then `Outcome` calls new IDs expired.
 
 ## What is left

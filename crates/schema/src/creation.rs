@@ -223,6 +223,7 @@ impl Update {
                 retention,
                 lost_with,
                 restore_marks,
+                restore_time: state.restore_time(),
                 ..Descriptor::of(floor)
             };
             let entry = Entry::tombstone(floor.ballot, &next);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Blob, Configuration, Floor};
-use edgeward_store::{Retention, State, Version};
+use edgeward_store::{RequestId, RestoreTime, Retention, State, Version};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub struct Descriptor<'a> {
     pub is_abandoned: bool,
     /// The marks of the last restores that earlier generations took, which must not be loaded again.
     pub restore_marks: Vec<u64>,
+    /// When the last of those began.
+    pub restore_time: RestoreTime,
     /// If the name was watched while it was absent, the generation keeps its changes from the start,
     /// until this time at least. Otherwise this is zero.
     pub keep_changes_until_ms: u64,
@@ -42,6 +44,7 @@ impl<'a> Descriptor<'a> {
             lost_with: None,
             is_abandoned: false,
             restore_marks: Vec::new(),
+            restore_time: RestoreTime::default(),
             keep_changes_until_ms,
         }
     }
@@ -67,6 +70,12 @@ impl<'a> Descriptor<'a> {
         IssuedName::parse(self.name)
     }
 
+    /// Whether the generation will refuse `id` as expired. `now_ms` is zero while no time is agreed.
+    pub fn has_forgotten(&self, id: RequestId, now_ms: u64) -> bool {
+        let restored = if now_ms > 0 { self.restore_time.as_of(now_ms) } else { self.restore_time };
+        self.retention.has_forgotten(id) || restored.refuses(id)
+    }
+
     pub fn first_state(&self) -> State {
         let (version, retention) = (self.version, self.retention.clone());
         let ends_ms = self.issued_name().map(|name| name.ends_ms());
@@ -75,7 +84,7 @@ impl<'a> Descriptor<'a> {
             true => State::awaiting_restore(version, retention),
             false => State::new(version, retention).keeping_changes(self.keep_changes_until_ms),
         };
-        state.ending_at(ends_ms).restored_by(&self.restore_marks)
+        state.ending_at(ends_ms).restored_by(&self.restore_marks, self.restore_time)
     }
 }
 

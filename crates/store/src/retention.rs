@@ -4,8 +4,8 @@
 //! clocks ran a week ahead would refuse every new ID for a week. So a partition keeps a few ranges
 //! of the issue times that it has really seen, and forgets only inside them.
 //!
-//! A restore also refuses every ID from before it. That is such a mark, and so it follows the agreed
-//! time back. No write applies twice by that: those that the partition or its backup has seen are in the ranges.
+//! A restore also refuses every ID from before it. That is such a mark, so it is kept apart, and follows the
+//! agreed time back. No write applies twice by that: those that the partition or its backup has seen are in the ranges.
 
 use std::ops;
 
@@ -21,15 +21,33 @@ const MAX_PAUSE_MS: u64 = 10_000;
 /// How far two leaders' agreed times may differ, and how long an ID may take to reach its leader.
 const SKEW_MS: u64 = 1000;
 
+/// When a partition was last restored, or zero. It refuses the IDs from before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreTime(pub(crate) u64);
+
+impl RestoreTime {
+    /// Whether `id` is from before the restore.
+    pub fn refuses(self, id: RequestId) -> bool {
+        id.issued_ms() < self.0 && id != RequestId::REPEATABLE
+    }
+
+    /// A restore cannot have been later than the agreed time. If it seems so, the clocks have been set back.
+    pub fn as_of(self, now_ms: u64) -> Self {
+        if now_ms.saturating_add(SKEW_MS) < self.0 {
+            Self(now_ms.saturating_sub(SKEW_MS))
+        } else {
+            self
+        }
+    }
+}
+
 /// The issue times of all IDs whose results were recorded, and which of those are forgotten.
 ///
 /// It is replicated state, which only commands change. Invariants: the ranges are disjoint and
-/// ascending, and an ID that is forgotten in a range stays forgotten.
+/// ascending, and an ID that is forgotten stays forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     ranges: Box<[Range]>,
-    /// IDs from before this are older than the last restore.
-    restored_ms: u64,
 }
 
 /// IDs in `start_ms..kept_ms` are forgotten, and results in `kept_ms..end_ms` are kept.
@@ -51,23 +69,8 @@ impl Retention {
     /// Whether `id` may have had a result that is no longer kept.
     #[inline]
     pub fn has_forgotten(&self, id: RequestId) -> bool {
-        let is_in = |range: &Range| (range.start_ms..range.kept_ms).contains(&id.issued_ms());
-        (id.issued_ms() < self.restored_ms || self.ranges.iter().any(is_in))
+        self.ranges.iter().any(|range| (range.start_ms..range.kept_ms).contains(&id.issued_ms()))
             && id != RequestId::REPEATABLE
-    }
-
-    /// What the requests so far did is being undone, so their results would mislead.
-    pub(crate) fn on_restore(&mut self, now_ms: u64) {
-        self.forget_before(now_ms);
-        self.restored_ms = self.restored_ms.max(now_ms);
-    }
-
-    /// A restore cannot have been later than now. If it seems so, the clocks have been set back.
-    #[inline]
-    pub fn on_agreed_time(&mut self, now_ms: u64) {
-        if now_ms.saturating_add(SKEW_MS) < self.restored_ms {
-            self.restored_ms = now_ms.saturating_sub(SKEW_MS);
-        }
     }
 
     /// Notes that a result is now kept for `id`, which must not be forgotten.
@@ -113,7 +116,7 @@ impl Retention {
         self.insert(from, merged, now_ms);
     }
 
-    /// These hold the time of every ID that was recorded, or that may have been applied unseen.
+    /// These hold the time of every ID that was recorded or is refused.
     pub(crate) fn issue_times(&self) -> Vec<ops::Range<u64>> {
         self.ranges.iter().map(|range| range.start_ms..range.end_ms).collect()
     }
@@ -138,7 +141,6 @@ impl Retention {
     }
 
     pub(crate) fn seal(&self, head: &mut Vec<u8>) {
-        head.number(self.restored_ms);
         head.number(self.ranges.len() as u64);
         for range in &self.ranges {
             head.number(range.start_ms);
@@ -148,13 +150,12 @@ impl Retention {
     }
 
     pub(crate) fn open(head: &mut Cursor) -> Option<Self> {
-        let restored_ms = head.number()?;
         let ranges: Vec<_> = head.list(|head| {
             let start_ms = head.number()?;
             let kept_ms = start_ms.checked_add(head.number()?)?;
             Some(Range { start_ms, kept_ms, end_ms: kept_ms.checked_add(head.number()?)? })
         })?;
-        Some(Self { ranges: ranges.into(), restored_ms })
+        Some(Self { ranges: ranges.into() })
     }
 
     fn kept(&self) -> impl Iterator<Item = &Range> {

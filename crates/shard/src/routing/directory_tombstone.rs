@@ -155,17 +155,13 @@ impl Listing {
 
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
-/// `now_ms` is zero while no time is agreed.
 pub(super) fn answer(
     Request { address, origin, operation, .. }: &Request,
     tombstone: Option<&Floor>,
     may_be_issued: bool,
     now_ms: u64,
 ) -> Option<Result<Answer, Failure>> {
-    let mut descriptor = tombstone.map(Descriptor::of);
-    if let Some(descriptor) = descriptor.as_mut().filter(|_| now_ms > 0) {
-        descriptor.retention.on_agreed_time(now_ms);
-    }
+    let descriptor = tombstone.map(Descriptor::of);
     let version = descriptor.as_ref().map_or(Version(0), |descriptor| descriptor.version);
     let issued = IssuedName::parse(address.name());
     let finding = match operation {
@@ -176,7 +172,7 @@ pub(super) fn answer(
         | Operation::Read(Read::Outcome(id) | Read::OutcomeFor(id, _))
             if descriptor
                 .as_ref()
-                .is_some_and(|descriptor| descriptor.retention.has_forgotten(*id)) =>
+                .is_some_and(|descriptor| descriptor.has_forgotten(*id, now_ms)) =>
         {
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }

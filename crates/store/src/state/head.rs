@@ -13,7 +13,7 @@ use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
-use crate::{Damage, Retention, Sealed, Version};
+use crate::{Damage, RestoreTime, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
 const FORMAT: u8 = 5;
@@ -67,6 +67,7 @@ impl Contents {
         head.push(self.stage as u8);
         head.push(self.restores.is_some().into());
         if let Some(restores) = &self.restores {
+            head.number(restores.time.0);
             head.number(restores.mark);
             head.number(restores.parts.into());
             head.push(restores.earlier_marks.len() as u8);
@@ -96,6 +97,7 @@ impl Contents {
             restores: match head.byte()? {
                 0 => None,
                 _ => Some(Box::new(Restores {
+                    time: RestoreTime(head.number()?),
                     mark: head.number()?,
                     parts: head.number()?.try_into().ok()?,
                     earlier_marks: (0..head.byte()?)

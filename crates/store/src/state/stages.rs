@@ -13,8 +13,8 @@ use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
-    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Retention, Summary,
-    Version, Written,
+    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, RestoreTime, Retention,
+    Summary, Version, Written,
 };
 
 /// How many finished restores a partition knows again, so that running one again undoes nothing.
@@ -56,6 +56,7 @@ pub(super) struct Restores {
     pub(super) parts: u32,
     /// Of those that finished before it, oldest first.
     pub(super) earlier_marks: Vec<u64>,
+    pub(super) time: RestoreTime,
 }
 
 impl State {
@@ -66,9 +67,10 @@ impl State {
         state
     }
 
-    /// The same state, as if the restores with these marks had finished.
-    pub fn restored_by(mut self, marks: &[u64]) -> Self {
-        let restores = || Box::new(Restores { earlier_marks: marks.into(), ..Restores::default() });
+    /// The same state, as if the restores with these marks had finished, the last at `time`.
+    pub fn restored_by(mut self, marks: &[u64], time: RestoreTime) -> Self {
+        let restores =
+            || Box::new(Restores { earlier_marks: marks.into(), time, ..Restores::default() });
         self.contents.restores = (!marks.is_empty()).then(restores);
         self
     }
@@ -76,6 +78,11 @@ impl State {
     /// The marks of the last few restores that have finished, oldest first.
     pub fn restore_marks(&self) -> Vec<u64> {
         self.contents.restore_marks()
+    }
+
+    /// When the last restore began.
+    pub fn restore_time(&self) -> RestoreTime {
+        self.contents.restores.as_ref().map(|it| it.time).unwrap_or_default()
     }
 
     /// Whether it takes requests.
@@ -152,7 +159,7 @@ impl Contents {
     }
 
     fn restore_marks(&self) -> Vec<u64> {
-        let Some(Restores { mark, parts, earlier_marks }) = self.restores.as_deref() else {
+        let Some(Restores { mark, parts, earlier_marks, .. }) = self.restores.as_deref() else {
             return Vec::new();
         };
         let last = (*parts > 0 && self.stage != Stage::Restoring).then_some(mark);
@@ -188,9 +195,11 @@ impl Contents {
         }
         // Every key gets this version. Keeping their old ones would make those go back.
         self.version = Version(self.version.max(part.source.version).0 + 1);
-        self.retention.on_restore(self.now_ms);
+        // What the requests so far did is being undone, so their results would mislead.
+        self.retention.forget_before(self.now_ms);
+        let time = RestoreTime(self.restores.as_ref().map_or(0, |it| it.time.0).max(self.now_ms));
         (self.stage, self.deleted, self.deadline) = (Stage::Restoring, false, None);
-        self.restores = Some(Box::new(Restores { mark: part.mark, parts: 0, earlier_marks }));
+        self.restores = Some(Box::new(Restores { mark: part.mark, parts: 0, earlier_marks, time }));
     }
 
     fn load(&mut self, part: &Restore, pager: &mut Pager) -> Result<(), Damage> {
