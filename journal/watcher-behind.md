@@ -10,3 +10,17 @@
 
 **Cost.** A partition keeps changes for about 4 minutes longer after its last watcher has left, and if it is deleted it retires that much later.
 Two stories waited for the old 120 s to pass before they looked for leftovers. Each now waits the 250 s longer. So does the one that must outlast its first marker, which had gone on passing without a renewal.
+
+## When the time jumps
+
+**How it showed.** The audit set most zones' clocks ahead by over 5 minutes, and watchers that were under a second behind were told `changes_gone`. One zone's fast clocks did the same once it had restarted while cut off.
+
+**Cause.** Changes were aged by the time on each command, even if it was a guess. A state cannot tell a jump from a long pause between writes.
+
+**Fix.** A node can, by its monotonic clock. For as long as a renewal lasts after its agreed time has jumped ahead, it marks its commands. Those drop no change for its age, and it retires no watched partition.
+A start that finds the time over a minute beyond its disk's counts as a jump. A time that is only a guess ages nothing.
+
+**Tests.** The two stories in `clocks` that begin with `a_watcher_misses_nothing_`.
+
+**Cost.** Changes are kept about six minutes longer after a jump or a long stop, and up to their limit of 64 MiB while there is no agreed time.
+A leader on a new disk knows of no earlier jump, and the marker of a watched name that has no partition yet still expires by the agreed time.

@@ -21,6 +21,8 @@ const POLL_EVERY: Duration = ms(10_000);
 const POLL_IN_DOUBT_EVERY: Duration = ms(2000);
 /// Two times that differ by no more than this count as the same.
 const TOLERANCE_MS: u64 = 1000;
+/// A longer gap between the last time on the disk and the first agreed one may hide a jump.
+const BRIEF_RESTART_MS: u64 = 60_000;
 
 /// One node's estimate of the cluster's time.
 pub(crate) struct AgreedTime {
@@ -31,6 +33,9 @@ pub(crate) struct AgreedTime {
     poll: Option<Poll>,
     /// The least that the offset can be, by the last agreed time on this disk or on a peer's.
     least_offset_ms: Option<i64>,
+    jumped_at: Option<Instant>,
+    /// The offset when it was last agreed, or else the disk's, and by how much it may grow unremarked.
+    steady: Option<(i64, u64)>,
 }
 
 enum Standing {
@@ -62,11 +67,29 @@ impl AgreedTime {
     pub(crate) fn new(me: NodeId, now: Now) -> Self {
         let standing = Standing::Guessed { since: now.instant };
         let offset_ms = offset_ms(now.unix_ms, now.instant);
-        Self { me, offset_ms, standing, poll: None, least_offset_ms: None }
+        Self {
+            me,
+            offset_ms,
+            standing,
+            poll: None,
+            least_offset_ms: None,
+            jumped_at: None,
+            steady: None,
+        }
+    }
+
+    /// Takes the last time that this node's disk has.
+    pub(crate) fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
+        self.on_reached(reached_ms, now);
+        self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
+    }
+
+    pub(crate) fn jumped_at(&self) -> Option<Instant> {
+        self.jumped_at
     }
 
     /// Takes a disk's or a peer's word that a time has come.
-    pub(crate) fn on_reached(&mut self, reached_ms: Option<u64>, now: Instant) {
+    fn on_reached(&mut self, reached_ms: Option<u64>, now: Instant) {
         self.least_offset_ms = self.least_offset_ms.max(reached_ms.map(|it| offset_ms(it, now)));
     }
 
@@ -117,7 +140,7 @@ impl AgreedTime {
         let polled = poll.zones.iter().flatten().copied();
         let silent = polled.filter(|node| !poll.wall_clocks.contains_key(node)).collect();
         // In a cluster of one node, there is no reply to wait for.
-        self.follow_majority();
+        self.follow_majority(at);
         silent
     }
 
@@ -137,14 +160,20 @@ impl AgreedTime {
         if let Some(agreed_ms) = reply.agreed_ms.filter(|_| !self.is_agreed()) {
             self.move_into(Bounds::of_reading(agreed_ms, asked_at, now));
         }
-        self.follow_majority();
+        self.follow_majority(now);
     }
 
-    fn follow_majority(&mut self) {
+    fn follow_majority(&mut self, now: Instant) {
         let Some(poll) = &self.poll else { return };
         let of_node = |node| poll.wall_clocks.get(node).copied().unwrap_or(Bounds::UNKNOWN);
         let zones = poll.zones.iter().map(|nodes| Bounds::of_majority(nodes.iter().map(of_node)));
         self.move_into(Bounds::of_majority(zones));
+        if self.is_agreed()
+            && let Some((before_ms, slack_ms)) = self.steady.replace((self.offset_ms, TOLERANCE_MS))
+            && self.offset_ms > before_ms.saturating_add_unsigned(slack_ms)
+        {
+            self.jumped_at = Some(now);
+        }
     }
 
     fn move_into(&mut self, Bounds { least, most }: Bounds) {

@@ -69,7 +69,7 @@ impl Cluster {
         let reached_ms = past.reached_ms();
         let mut known =
             Knowledge::new(settings, (me, run_id), found, catalog, past.into_watermarks(), now);
-        known.time_mut().on_reached(reached_ms, now.instant);
+        known.time_mut().on_restart(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
         Self {
             known,

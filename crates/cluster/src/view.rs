@@ -66,6 +66,12 @@ impl<'a> View<'a> {
         self.known.time.is_agreed()
     }
 
+    /// When the agreed time last jumped ahead, or may have.
+    #[inline]
+    pub fn time_jumped_at(self) -> Option<Instant> {
+        self.known.time.jumped_at()
+    }
+
     /// The agreed time, or else one that had come by this node's disk or by a peer's.
     pub fn reached_ms(self) -> Option<u64> {
         self.known.time.reached_ms(self.now)

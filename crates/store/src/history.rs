@@ -101,6 +101,8 @@ struct Stretch {
 pub(crate) struct History {
     /// It is dropped when the state's clock gets here.
     pub(crate) until_ms: u64,
+    /// Whether the time of the present command tells how old changes are. Each command sets it, so it is not sealed.
+    pub(crate) may_age: bool,
     /// It holds every change after this version.
     oldest: Version,
     size: u64,
@@ -109,7 +111,7 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new(version: Version) -> Self {
-        Self { until_ms: 0, oldest: version, size: 0, stretches: VecDeque::new() }
+        Self { until_ms: 0, may_age: false, oldest: version, size: 0, stretches: VecDeque::new() }
     }
 
     pub(crate) fn oldest(&self) -> Version {
@@ -168,7 +170,7 @@ impl History {
         (stretch.last, stretch.last_at_ms, stretch.size) = (version, now_ms, size);
         while let Some(old) = self.stretches.pop_front_if(|old| {
             self.size > MAX_HISTORY_BYTES
-                || now_ms.saturating_sub(old.last_at_ms) > MAX_HISTORY_AGE_MS
+                || self.may_age && now_ms.saturating_sub(old.last_at_ms) > MAX_HISTORY_AGE_MS
         }) {
             self.oldest = old.last;
             self.size -= old.size;
@@ -250,6 +252,6 @@ impl History {
             Some(Stretch { last, last_at_ms, size, chunk: Paged::open(head, ledger)? })
         })?;
         let size = stretches.iter().map(|stretch| stretch.size).sum();
-        Some(Self { until_ms, oldest, size, stretches })
+        Some(Self { until_ms, may_age: false, oldest, size, stretches })
     }
 }

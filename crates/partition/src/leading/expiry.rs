@@ -7,6 +7,7 @@ use edgeward_schema::Descriptor;
 use edgeward_store::{Clock, Command, Stage, State};
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
+use super::watchers::has_time_jumped;
 use crate::core::Core;
 use crate::env::Env;
 use crate::residency;
@@ -69,7 +70,8 @@ impl Expiry {
 
 fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
-    let clock = Clock::agreed(now_ms, result_ttl_ms(core, view));
+    let has_jumped = has_time_jumped(view);
+    let clock = Clock { has_jumped, ..Clock::agreed(now_ms, result_ttl_ms(core, view)) };
     if retirement_ms(core, env).is_none_or(|at| at > now_ms) {
         let has_old_results = large_results_expiry_ms(core, view).is_some_and(|at| at <= now_ms);
         let horizon_ms = if has_old_results { clock.horizon_ms } else { 0 };
@@ -79,9 +81,10 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     // an issued name find out by themselves once its lifetime is over.
     let (leader, is_issued) =
         (core.leader(), Descriptor::of(core.intents().floor()).issued_name().is_some());
-    if is_issued
-        || leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none()
-    {
+    let has_told =
+        || leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none();
+    let is_watched = core.content().cached().is_some_and(|it| it.changes_kept_until_ms() > 0);
+    if (is_issued || has_told()) && !(has_jumped && is_watched) {
         generation.propose(&Command::Retire(clock), core, env);
     } else {
         env.wake(env.now() + ASK_AGAIN_AFTER);
@@ -96,7 +99,7 @@ fn forget_large_results(generation: &mut Generation, core: &mut Core, env: &mut 
         && generation.may_propose(core)
     {
         let horizon_ms = past_ms.saturating_sub(result_ttl_ms(core, view));
-        let tick = Command::Tick(Clock { now_ms, horizon_ms, is_agreed: false });
+        let tick = Command::Tick(Clock { now_ms, horizon_ms, ..Clock::default() });
         generation.propose(&tick, core, env);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::{Answer, Failure, Operation};
 use edgeward_store::limits::MAX_HISTORY_AGE_MS;
 use edgeward_store::{Changes, Command, Stage};
@@ -141,6 +141,12 @@ fn answer(
     result.iter().for_each(|answer| large.note(answer, env));
     generation.answer(key, result, core, env);
     true
+}
+
+/// Whether changes that a watcher may still want could seem old, since the agreed time has jumped ahead.
+#[inline]
+pub(super) fn has_time_jumped(view: View) -> bool {
+    view.time_jumped_at().is_some_and(|at| view.now() - at < ms(KEEP_CHANGES_MS))
 }
 
 /// Has the state keep its changes for a while longer, if it would soon stop.

@@ -2,7 +2,9 @@
 
 use edgeward_node::{Answer, Failure, Fate, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
-use edgeward_store::{Action, Finding, Found, Read, Rejection, RequestId, Transaction, Write};
+use edgeward_store::{
+    Action, Finding, Found, Read, Rejection, RequestId, Transaction, Version, Write,
+};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const WEEK_MS: i64 = 7 * 86_400_000;
@@ -281,4 +283,55 @@ fn names_can_be_created_when_the_true_time_reaches_that_of_clocks_that_were_ahea
         cluster.wait(2000)?;
     }
     Ok(())
+}
+
+fn changes_after(cluster: &mut Cluster, after: Version) -> Result<(usize, Version), Violation> {
+    match cluster.ask(HOME, LOCAL, Operation::Changes { after, prefix: "".into() })? {
+        Ok(Answer::Changes(it)) => Ok((it.changes.len(), it.through)),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The changes are large enough to be dropped one by one.
+fn check_watcher(
+    jump: impl Fn(&mut Cluster, Nodes) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
+    let write = |cluster: &mut Cluster| {
+        let put = Action::Put { key: "k99".into(), value: vec![b'.'; 20_000].into(), ttl_ms: None };
+        let put = Write::Transaction(Transaction { conditions: vec![], actions: vec![put] });
+        let put = cluster.identify(&put);
+        cluster.ask(HOME, LOCAL, put).map(|answer| assert!(answer.is_ok(), "{answer:?}"))
+    };
+    zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
+    let (_, mark) = changes_after(&mut cluster, Operation::FROM_NOW)?;
+    write(&mut cluster)?;
+    jump(&mut cluster, zone)?;
+    write(&mut cluster)?;
+    cluster.wait(240_000)?;
+    write(&mut cluster)?;
+    assert_eq!(changes_after(&mut cluster, mark)?.0, 3);
+    Ok(())
+}
+
+#[test]
+fn a_watcher_misses_nothing_when_the_time_jumps_ahead() -> Result<(), Violation> {
+    let jump = |cluster: &mut Cluster| cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+    check_watcher(|cluster, _| {
+        jump(cluster);
+        cluster.wait(15_000)
+    })?;
+    check_watcher(|cluster, _| {
+        jump(cluster);
+        restart(cluster, cluster.all())
+    })
+}
+
+#[test]
+fn a_watcher_misses_nothing_by_a_time_that_is_a_guess() -> Result<(), Violation> {
+    check_watcher(|cluster, zone| {
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(zone));
+        cluster.isolate(zone);
+        restart(cluster, zone)
+    })
 }
