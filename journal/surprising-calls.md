@@ -13,3 +13,9 @@ in a partition that has no transfer under way. Calls of several steps copy their
 **Tests.** `a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of`, and those of each SDK: "a limit of zero", "has copied its arrays" and "a refusal stays one".
 
 **Cost.** A leftover ticket blocks an open range delete until it is swept.
+
+## Arguments that were missing
+
+A later review found two more in TypeScript. `removeRange({ prefix })` removed every key if `prefix` was `undefined`, as did a promise that was not awaited. `pin(site)` lifted the pin if `site` was.
+On the wire a missing bound is no bound, and a pin with no site is an unpin. Both now throw a `TypeError`, and `removeRange({})` still means all keys. The other SDKs' types rule these out, or they threw already.
+The test is "a prefix or a site that is missing removes no key and no pin". The cost is that a range whose bounds are all `undefined` must be given as `{}`.

@@ -55,6 +55,7 @@ type step struct {
 	MaxWait                        *uint32 `json:"max_wait_ms"`
 	MinTime                        *uint32 `json:"min_time_ms"`
 	Calls                          uint64
+	Placement                      bool
 }
 
 type scriptedError struct{ pb.Error }
@@ -99,6 +100,8 @@ type world struct {
 	// Both are by the name of the calls.
 	calls      map[string][]*started
 	unexpected map[string][]attempt
+	// The label of the call that has each.
+	moveIDs sync.Map
 }
 
 type started struct {
@@ -211,6 +214,10 @@ func (w *world) start(ctx context.Context, s step) {
 			_, err = p.changes(unlimited, limit, label, nil)
 		case "move":
 			_, err = p.Move(ctx, label)
+		case "pin":
+			_, err = w.client.Partition("local", label).Pin(ctx, "s1")
+		case "unpin":
+			_, err = w.client.Partition("local", label).Unpin(ctx)
 		default:
 			panic("there is no operation " + s.Op)
 		}
@@ -221,14 +228,17 @@ func (w *world) start(ctx context.Context, s step) {
 }
 
 func (w *world) record(a attempt) {
-	label := string(a.call.GetGet().GetKey()) + string(a.call.GetWatch().GetPrefix()) + a.call.GetMove().GetSite()
+	label := string(a.call.GetGet().GetKey()) + string(a.call.GetWatch().GetPrefix()) + a.call.GetMove().GetSite() + string(a.call.GetPin().GetPartition())
 	if write := a.call.GetTransact(); write != nil {
 		if label = string(write.Actions[0].GetPut().Key); len(write.RequestId) == 0 {
 			w.t.Errorf("%s has no request ID", label)
 		}
 	}
-	if move := a.call.GetMove(); move != nil && move.MoveId == 0 {
-		w.t.Errorf("%s has no move ID", label)
+	if a.call.GetMove() != nil || a.call.GetPin() != nil {
+		id := a.call.GetMove().GetMoveId() | a.call.GetPin().GetMoveId()
+		if owner, _ := w.moveIDs.LoadOrStore(id, label); id == 0 || owner != label {
+			w.t.Errorf("%s has no move ID of its own", label)
+		}
 	}
 	name, digits, _ := strings.Cut(label, "/")
 	number, _ := strconv.Atoi(digits)
@@ -278,7 +288,7 @@ func (w *world) checkOutcome(s step) error {
 		if failure := new(Error); isRight && call.err != nil {
 			isRight = errors.As(call.err, &failure) &&
 				failure.Reason == Reason(s.Error.Reason) && failure.Fate == Fate(s.Error.Fate) &&
-				(failure.RequestID != "") == (failure.Fate == ErrUnknownOutcome)
+				(failure.RequestID != "") == (failure.Fate == ErrUnknownOutcome && !s.Placement)
 		}
 		if !isRight {
 			return fmt.Errorf("has it ended: %t, with %#v", call.hasEnded, call.err)

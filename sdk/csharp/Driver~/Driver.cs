@@ -104,6 +104,9 @@ namespace Edgeward.Conformance
                 case "move":
                     await timed.MoveAsync(order["new_site"].Text);
                     return "";
+                case "garble":
+                    await timed.MoveAsync("\ud800");
+                    return "";
                 case "retries":
                     return Count(client.Statistics.Retries + client.Statistics.Hedges);
                 case "flood":

@@ -61,7 +61,7 @@ namespace Edgeward.Tests
                 case "close": nodes.ForEach(node => node.Close(step["error"])); break;
                 case "outcome":
                     world.Run(1);
-                    foreach (Task task in world.Calls(call)) CheckOutcome(task, step["state"].Text, step["error"]);
+                    foreach (Task task in world.Calls(call)) CheckOutcome(task, step["state"].Text, step["error"], !step["placement"].IsNull);
                     break;
                 case "streams": Assert.Sequence(string.Join(" ", nodes.Select(node => node.Id)), world.OpenStreams); break;
                 case "demand": Assert.Equal(step["calls"].Integer, nodes.Sum(node => node.Demand)); break;
@@ -79,13 +79,13 @@ namespace Edgeward.Tests
             }
         }
 
-        private static void CheckOutcome(Task task, string state, Json error)
+        private static void CheckOutcome(Task task, string state, Json error, bool isPlacement)
         {
             Assert.Equal(state, !task.IsCompleted ? "pending" : task.IsFaulted ? "failed" : "succeeded");
             if (error.IsNull) return;
             Fate fate = ScriptedNode.ParseEnum<Fate>(error["fate"]);
             EdgewardException failure = Assert.Fails(ScriptedNode.ParseEnum<ErrorReason>(error["reason"]), fate, task);
-            Assert.Equal(fate == Fate.Unknown, failure.RequestId != null);
+            Assert.Equal(fate == Fate.Unknown && !isPlacement, failure.RequestId != null);
         }
 
         private static bool IsWithin(long value, Json bounds) => bounds.Items[0].Integer <= value && value <= bounds.Items[1].Integer;

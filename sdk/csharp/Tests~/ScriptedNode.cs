@@ -11,15 +11,16 @@ namespace Edgeward.Tests
     {
         public Attempt(int node, ProtoReader call)
         {
-            RequestType type = new[] { RequestType.Put, RequestType.Get, RequestType.Move, RequestType.Watch }.Single(it => call.Find((int)it).IsPresent);
+            RequestType type = new[] { RequestType.Put, RequestType.Get, RequestType.Move, RequestType.Pin, RequestType.Watch }.Single(it => call.Find((int)it).IsPresent);
             ProtoReader request = call.Find((int)type).Message();
             Assert.True(type != RequestType.Put || request.Find(3).Text() != "", "a write has no request ID");
-            Assert.True(type != RequestType.Move || request.Find(4).Integer != 0, "a move has no ID");
+            if (type == RequestType.Move || type == RequestType.Pin) MoveId = request.Find(4).Integer;
+            Assert.True(MoveId != 0, "a move or pin has no ID");
             Node = node;
             Tag = call.Find(1).Integer;
             TimeoutMs = call.Find(2).Integer;
             Request = call.Find((int)type).Blob();
-            Label = request.Find(type == RequestType.Put ? 4 : 3).Text();
+            Label = request.Find(type == RequestType.Put ? 4 : type == RequestType.Pin ? 2 : 3).Text();
             Name = Label.Split('/')[0];
         }
 
@@ -30,6 +31,8 @@ namespace Edgeward.Tests
         public long TimeoutMs { get; }
 
         public Bytes Request { get; }
+
+        public long? MoveId { get; }
 
         /// <summary>The call's name and number.</summary>
         public string Label { get; }

@@ -90,12 +90,15 @@ namespace Edgeward.Tests
             if (!_calls.ContainsKey(name)) _calls[name] = new List<Task>();
             string label = $"{name}/{_calls[name].Count}";
             Partition partition = Client.GetPartition("local", partitionName).WithTimeout(TimeSpan.FromMilliseconds(timeoutMs));
+            Partition labelled = Client.GetPartition("local", label).WithTimeout(TimeSpan.FromMilliseconds(timeoutMs));
             Task task;
             switch (op)
             {
                 case "put": task = partition.PutAsync(label, "", cancellationToken: token); break;
                 case "get": task = partition.GetAsync(label, token); break;
                 case "move": task = partition.MoveAsync(label, token); break;
+                case "pin": task = labelled.PinAsync("s1", token); break;
+                case "unpin": task = labelled.UnpinAsync(token); break;
                 case "watch": task = partition.WatchStepAsync(label, null, token); break;
                 default: throw new NotSupportedException(op);
             }
@@ -142,6 +145,7 @@ namespace Edgeward.Tests
         {
             Attempt first = _attempts.Find(earlier => earlier.Label == attempt.Label) ?? attempt;
             Assert.True(first.Request == attempt.Request, "two attempts have different requests");
+            Assert.True(attempt.MoveId == null || _attempts.Find(other => other.MoveId == attempt.MoveId && other.Label != attempt.Label) == null, "two calls have one move ID");
             _attempts.Add(attempt);
             Untaken.Add(attempt);
         }

@@ -196,7 +196,7 @@ export class Partition {
   }
 
   async unpin(options?: CallOptions): Promise<Location> {
-    return this.#call<"location">("placement", requests.pin(this), options);
+    return this.#call<"location">("placement", requests.unpin(this), options);
   }
 
   /**

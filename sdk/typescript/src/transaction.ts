@@ -81,7 +81,8 @@ export const max = (key: Bytes, value: Integer): Action<"max"> => ({ kind: "max"
 
 /**
  * Removes the lowest keys of a range, at most `limit` or 1,000, and gives whether more remain. A
- * transaction with a limit below 1 throws a `RangeError`.
+ * transaction with a limit below 1 throws a `RangeError`. `{}` is all keys, but a range whose only
+ * bounds are `undefined`, or a promise of a range, throws a `TypeError`.
  */
 export function removeRange(range: Range & { limit?: number }): Action<"removeRange"> {
   // Anything else has no bounds, and would pass for all keys.
@@ -89,5 +90,9 @@ export function removeRange(range: Range & { limit?: number }): Action<"removeRa
     throw new TypeError("expected a range, such as { prefix }");
   }
   const { prefix, start, end, limit } = range;
+  const namesBound = ["prefix", "start", "end", "then"].some((name) => name in range);
+  if (namesBound && [prefix, start, end].every((bound) => bound === undefined)) {
+    throw new TypeError("the range's bounds are undefined: give {} to remove all keys");
+  }
   return { kind: "removeRange", prefix, start, end, limit };
 }

@@ -20,7 +20,7 @@ interface Steps {
   reply: { call: string; attempt?: number; leader?: number; error?: Failure };
   set: { nodes: number[]; silent?: boolean; room?: number; refuse?: Partial<Failure> };
   close: { nodes: number[]; error?: Failure };
-  outcome: { call: string; state: string; error?: Failure };
+  outcome: { call: string; state: string; error?: Failure; placement?: boolean };
   streams: { nodes: number[] };
   demand: { nodes: number[]; calls: number };
 }
@@ -62,7 +62,7 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
       else listeners.onClose("it was reset");
     }
   },
-  async outcome(world, { call, state, error: expected }) {
+  async outcome(world, { call, state, error: expected, placement }) {
     await world.run(1);
     for (const { state: actual, error } of world.calls.get(call)!) {
       assert.equal(actual, state, `it is ${actual}: ${error}`);
@@ -71,7 +71,7 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
         [error!.reason, error!.fate],
         [expected.reason, expected.fate].map(plainName),
       );
-      assert.equal(error!.requestId !== undefined, error!.fate === "unknown");
+      assert.equal(error!.requestId !== undefined, error!.fate === "unknown" && !placement);
     }
   },
   streams: (world, { nodes }) => assert.deepEqual(world.openStreams, nodes),

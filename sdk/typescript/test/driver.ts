@@ -25,7 +25,7 @@ type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
   | { do: "transfer" | "begin"; key: string; to: Place }
   | { do: "finish"; dawdle_ms: number }
   | { do: "flood"; writers: number; width: number; duration_ms: number }
-  | { do: "watch" | "snapshot" | "sweep" | "retries" }
+  | { do: "watch" | "snapshot" | "garble" | "sweep" | "retries" }
 );
 
 const [routesJson, ...sites] = process.argv.slice(2);
@@ -91,6 +91,9 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
       return { count: (await partition.snapshot()).items.size };
     case "move":
       await partition.moveTo(order.new_site, { timeoutMs });
+      return {};
+    case "garble":
+      await partition.moveTo("\ud800", { timeoutMs });
       return {};
     case "transfer":
       await partition.transfer(order.key, client.partition(...order.to), untilTimeout());

@@ -246,6 +246,21 @@ test("a range or an option is not lost for being a getter, and a prefix alone is
   assert.deepEqual(await keysOf(ada.scan()), ["gold"]);
 });
 
+test("a prefix or a site that is missing removes no key and no pin", async () => {
+  const [partition, missing] = [local("unset"), undefined as never];
+  await partition.put("gold", "5");
+  const { site } = await partition.pin((await partition.locate()).site);
+  for (const range of [{ prefix: missing }, { end: missing }, Promise.resolve({ prefix: "a" })]) {
+    assert.throws(() => removeRange(range as never), TypeError);
+  }
+  await assert.rejects(partition.pin(missing), TypeError);
+  assert.equal((await partition.locate()).pinned, site);
+  await partition.transact([removeRange({ prefix: "bag/", start: missing })]);
+  assert.deepEqual(await keysOf(partition.scan()), ["gold"]);
+  await partition.transact([removeRange({})]);
+  assert.deepEqual(await keysOf(partition.scan()), []);
+});
+
 test("a call of several steps has copied its arrays by the time that it returns", async () => {
   const [ada, bob] = [local("careless"), local("careful")];
   await ada.transact([put("a/sword", "+2"), put("b/secret", "x")]);

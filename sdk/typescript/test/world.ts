@@ -64,6 +64,8 @@ export class World implements Platform {
   topology = { catalog_version: 1, zones: structuredClone(TABLE.zones) };
   client!: Client;
   #session!: Session;
+  /** The label of the call that has each. */
+  readonly #moveIds = new Map<string, string>();
   #now = 0;
   #seed = 0;
   readonly #timers = new Set<{ at: number; run(): void }>();
@@ -166,6 +168,8 @@ export class World implements Platform {
       put: () => partition.put(label, "", options),
       get: () => partition.get(label, options),
       move: () => partition.moveTo(label, options),
+      pin: () => this.client.partition("local", label).pin("s1", options),
+      unpin: () => this.client.partition("local", label).unpin(options),
       watch: () =>
         this.#session.call(
           "watch",
@@ -229,9 +233,18 @@ export class World implements Platform {
     { tag, timeout_ms, ...request }: ReturnType<typeof decode>,
   ): void {
     assert(!request.put || request.put.request_id.length > 0, "a write has a request ID");
-    assert(!request.move || Number(request.move.move_id) > 0, "a move has an ID");
     const label =
-      request.put?.key ?? request.get?.key ?? request.watch?.prefix ?? request.move.site;
+      request.put?.key ??
+      request.get?.key ??
+      request.watch?.prefix ??
+      request.pin?.partition ??
+      request.move.site;
+    if (request.move ?? request.pin) {
+      const moveId = (request.move ?? request.pin).move_id;
+      assert(Number(moveId) > 0, "a move or pin has an ID");
+      assert.equal(this.#moveIds.get(moveId) ?? String(label), String(label), "of its own");
+      this.#moveIds.set(moveId, String(label));
+    }
     const [name, number] = String(label).split("/") as [string, string];
     const { attempts } = this.calls.get(name)![Number(number)]!;
     if (attempts[0]) assert.deepEqual(request, attempts[0].request);

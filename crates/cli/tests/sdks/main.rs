@@ -4,6 +4,7 @@
 //!
 //! `SDKS=rust,go` picks some SDKs, `SDK_ROUNDS` makes the run longer, and `SDK_SEED` picks other faults.
 
+mod bad_text;
 mod faults;
 mod history;
 mod market;

@@ -73,6 +73,8 @@ enum Step {
         call: String,
         state: String,
         error: Option<Failure>,
+        #[serde(default)]
+        placement: bool,
     },
     Streams {
         nodes: Vec<u32>,
@@ -186,9 +188,10 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
                 world.dispatcher.handle_closed(world.now, id, why.clone());
             }
         }
-        Step::Outcome { call, state, error } => {
+        Step::Outcome { call, state, error, placement } => {
             world.run(1);
-            check_outcome(world, call, state, error.as_ref().and_then(Failure::error).as_ref())?;
+            let expected = error.as_ref().and_then(Failure::error);
+            check_outcome(world, call, state, expected.as_ref(), *placement)?;
         }
         Step::Streams { nodes } => {
             let open = world.nodes.iter().filter(|(_, it)| it.stream.is_some() && it.has_opened);
@@ -234,7 +237,13 @@ fn set(world: &mut World, settings: &Settings) {
     }
 }
 
-fn check_outcome(world: &World, name: &str, state: &str, expected: Option<&Error>) -> Result<()> {
+fn check_outcome(
+    world: &World,
+    name: &str,
+    state: &str,
+    expected: Option<&Error>,
+    is_placement: bool,
+) -> Result<()> {
     for call in &world.calls[name] {
         match (state, &*call.outcome.lock().unwrap(), expected) {
             ("pending", None, _) | ("succeeded", Some(Ok(_)), _) => {}
@@ -242,7 +251,7 @@ fn check_outcome(world: &World, name: &str, state: &str, expected: Option<&Error
                 if (error.reason, error.fate) == (expected.reason, expected.fate) =>
             {
                 ensure!(
-                    error.request_id.is_empty() == (error.fate() != Fate::Unknown),
+                    error.request_id.is_empty() == (error.fate() != Fate::Unknown || is_placement),
                     "{error:?}"
                 );
             }

@@ -6,7 +6,8 @@ use std::task::Waker;
 
 use bytes::Buf;
 use edgeward_api::{
-    Call, CallBatch, GetRequest, MoveRequest, PutRequest, WatchRequest, WriteResponse, call,
+    Call, CallBatch, GetRequest, MoveRequest, PinRequest, PutRequest, WatchRequest, WriteResponse,
+    call,
 };
 
 use prost::Message;
@@ -24,6 +25,8 @@ pub(super) struct World {
     pub(super) calls: BTreeMap<String, Vec<Started>>,
     /// The name and node of each attempt that no step has expected yet, and its timeout.
     pub(super) unexpected: Vec<(String, u32, u32)>,
+    /// The label of the call that has each.
+    move_ids: BTreeMap<u64, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -54,8 +57,9 @@ impl World {
     pub(super) fn new(topology: &Topology, site: &str, seed: u64) -> Self {
         let now = Instant::now();
         let dispatcher = Dispatcher::new(now, topology, site, 10_000, seed).unwrap();
-        let (nodes, calls, unexpected) = Default::default();
-        let mut world = Self { now, next_tick: now, dispatcher, nodes, calls, unexpected };
+        let (nodes, calls, unexpected, move_ids) = Default::default();
+        let mut world =
+            Self { now, next_tick: now, dispatcher, nodes, calls, unexpected, move_ids };
         world.run(10);
         world
     }
@@ -100,6 +104,10 @@ impl World {
             }
             "move" => {
                 call::Request::Move(MoveRequest { partition, site: label, ..Default::default() })
+            }
+            "pin" | "unpin" => {
+                let site = (op == "pin").then(|| "s1".into());
+                call::Request::Pin(PinRequest { partition: key, site, ..Default::default() })
             }
             other => panic!("there is no operation {other}"),
         };
@@ -170,10 +178,19 @@ impl World {
             call::Request::Get(GetRequest { key, .. })
             | call::Request::Watch(WatchRequest { prefix: key, .. }) => key,
             call::Request::Move(request) if request.move_id != 0 => request.site.as_bytes(),
+            call::Request::Pin(request) if request.move_id != 0 => &request.partition,
             other => panic!("no step starts {other:?}"),
         };
         let (name, number) = str::from_utf8(label).unwrap().split_once('/').unwrap();
         self.unexpected.push((name.into(), node, call.timeout_ms));
+        if let Some(
+            call::Request::Move(MoveRequest { move_id, .. })
+            | call::Request::Pin(PinRequest { move_id, .. }),
+        ) = call.request
+        {
+            let owner = self.move_ids.entry(move_id).or_insert_with(|| label.to_vec());
+            assert_eq!(owner, label, "no two calls have one move ID");
+        }
         let started = &mut self.calls.get_mut(name).unwrap()[number.parse::<usize>().unwrap()];
         let is_same = |(_, earlier): &(u32, Call)| earlier.request == call.request;
         assert!(started.attempts.iter().all(is_same), "every attempt has the same request");

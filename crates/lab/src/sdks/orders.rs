@@ -70,6 +70,9 @@ pub enum Task {
     Move {
         new_site: String,
     },
+    /// Asks for a move to a site whose name is not Unicode: a lone surrogate, or a byte that is not UTF-8.
+    /// A language whose strings can hold neither gives U+FFFD.
+    Garble,
     /// Moves an item to the same key in another partition.
     Transfer {
         key: String,

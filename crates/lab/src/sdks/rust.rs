@@ -99,6 +99,7 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
         }
         Task::Snapshot => answer.count = at.snapshot("").await?.items.len() as u64,
         Task::Move { new_site } => drop(at.move_to(new_site).timeout(limit).await?),
+        Task::Garble => drop(at.move_to("\u{fffd}").timeout(limit).await?),
         Task::Transfer { key, to } => {
             timeout(limit, at.transfer(key.clone(), &partition(to), key)).await??;
         }

@@ -159,6 +159,9 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 	case "move":
 		_, err := at.Move(ctx, o.NewSite)
 		tell(answer{}, err)
+	case "garble":
+		_, err := at.Move(ctx, "\xff")
+		tell(answer{}, err)
 	case "transfer":
 		tell(answer{}, at.Transfer(ctx, o.Key, to, o.Key))
 	case "begin":

@@ -102,10 +102,10 @@ const newMoveId = () => 1 + Math.floor(Math.random() * 2 ** 52);
 export const move = (at: Address, site: string) =>
   request(14, at, (to) => to.bytes(3, text(site)).uint(4, newMoveId()));
 
-export const pin = (at: Address, site?: string) =>
-  request(15, at, (to) =>
-    to.optionalBytes(3, site === undefined ? site : text(site)).uint(4, newMoveId()),
-  );
+export const pin = (at: Address, site: string) =>
+  request(15, at, (to) => to.bytes(3, text(site)).uint(4, newMoveId()));
+
+export const unpin = (at: Address) => request(15, at, (to) => to.uint(4, newMoveId()));
 
 export const hello = (token: string, site: string, inParts: boolean) =>
   encode((to) => to.bytes(1, token).bytes(2, site).bool(3, inParts));
