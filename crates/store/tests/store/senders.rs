@@ -139,3 +139,15 @@ fn only_a_write_that_no_earlier_attempt_can_stand_for_is_applied() {
         }
     }
 }
+
+/// Replicas drop forgotten results at different times, and would differ in what they found there.
+#[test]
+fn an_other_id_from_another_time_is_ignored() {
+    let mut replica = Replica::new();
+    Server(1).pay(&mut replica).unwrap();
+    replica.tick(2 * RETENTION_MS);
+    let mut body = Body::encode(&actions_only([add("gold", 25)])).unwrap();
+    body.set_sender(Some(Player(3).translate().1));
+    let id = replica.next_id();
+    assert_eq!(replica.send(id, body).unwrap().version, Version(2));
+}
