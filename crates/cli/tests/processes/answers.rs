@@ -8,7 +8,7 @@ use edgeward_client::{Client, Fate, Issued, Reason, RequestId, Transaction};
 use futures_util::future::join_all;
 
 use crate::clients::{run, shell};
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, until};
 
 /// The kinds of token that one subject may hold in turn. The last is a server's.
 const GRANTS: [&str; 4] = [
@@ -83,15 +83,43 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
     assert_eq!(first.partition.name(), again.partition.name());
 }
 
-/// Over HTTP, because an SDK would go on retrying until its deadline, in case its token changes back.
-fn refusal(cluster: &TestCluster, subject: &str, method: &str, fields: &str) -> String {
-    let node = cluster.topology().nodes().next().unwrap().client_address.clone();
-    let token = format!("$(edgeward token create {subject} --keyspace local {})", GRANTS[1]);
-    let (ca, json) = (cluster.ca_path(), format!(r#"{{"keyspace":"local",{fields}}}"#));
-    let curl = format!("curl -s --cacert {} -H \"Authorization: Bearer {token}\"", ca.display());
+/// One attempt over HTTP, to which no SDK adds an ID or a retry.
+fn post(cluster: &TestCluster, token: &str, method: &str, fields: &str) -> serde_json::Value {
+    let node = &cluster.topology().nodes().next().unwrap().client_address;
+    let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H "Authorization: Bearer {token}""#);
+    let json = format!(r#"{{"keyspace":"local","timeout_ms":{},{fields}}}"#, PATIENCE.as_millis());
     let said = shell(cluster, &format!("{curl} https://{node}/v1/{method} -d '{json}'")).stdout;
-    let said: serde_json::Value = serde_json::from_slice(&said).unwrap();
-    format!("{} {}", said["error"]["reason"], said["error"]["fate"])
+    serde_json::from_slice(&said).unwrap()
+}
+
+/// Like [`post`], until the answer is not one that a busy machine could cause.
+fn insist(cluster: &TestCluster, token: &str, method: &str, fields: &str) -> serde_json::Value {
+    let mut said = serde_json::Value::Null;
+    until("a final answer", || {
+        said = post(cluster, token, method, fields);
+        said["error"]["fate"] != "retry" && said["error"]["reason"] != "timed_out"
+    });
+    said
+}
+
+/// Of a player's call.
+fn refusal(cluster: &TestCluster, subject: &str, method: &str, fields: &str) -> String {
+    let token = format!("$(edgeward token create {subject} --keyspace local {})", GRANTS[1]);
+    let error = &insist(cluster, &token, method, fields)["error"];
+    format!("{} {}", error["reason"], error["fate"])
+}
+
+#[test]
+fn a_repeat_undoes_no_later_move_or_unpin_that_came_without_an_id() {
+    let cluster = TestCluster::running(1, &[]);
+    let call = |method, fields: &str| insist(&cluster, "$EDGEWARD_TOKEN", method, fields);
+    for (name, method, later) in [("a", "pin", ""), ("b", "move", r#","site":"z0-s2""#)] {
+        run(&cluster, 0, &format!("edgeward put local/{name} k v --site z0-s0"));
+        let first = format!(r#""partition":"{name}","site":"z0-s1","move_id":7"#);
+        assert_eq!(call(method, &first)["site"], "z0-s1");
+        assert_eq!(call(method, &format!(r#""partition":"{name}"{later}"#)).get("error"), None);
+        assert_eq!(call(method, &first)["error"]["reason"], "overtaken", "{method}");
+    }
 }
 
 #[tokio::test]

@@ -65,12 +65,12 @@ pub(super) fn operation(
         Request::Locate(_) => return Ok(Operation::Locate),
         Request::CreatePartition(it) => return Ok(Operation::Create { site: site(it.site)? }),
         Request::Move(it) => {
-            return Ok(Operation::Move { site: site(it.site)?, id: NonZeroU64::new(it.move_id) });
+            return Ok(Operation::Move { site: site(it.site)?, id: move_id(it.move_id) });
         }
         Request::Pin(it) => {
             return Ok(Operation::Pin {
                 site: it.site.map(site).transpose()?,
-                id: NonZeroU64::new(it.move_id),
+                id: move_id(it.move_id),
             });
         }
         Request::Put(api::PutRequest { request_id, key, value, ttl_ms, .. }) => {
@@ -94,6 +94,11 @@ pub(super) fn operation(
         false => request_id(&id)?,
     };
     Ok(Operation::Write { id, body: Body::encode(&write).map_err(|it| rejection(&it))? })
+}
+
+/// A call that has none is given one, or a late copy of an earlier call could undo it.
+fn move_id(given: u64) -> Option<NonZeroU64> {
+    NonZeroU64::new(given).or_else(|| Some(rand::random()))
 }
 
 fn request_id(bytes: &[u8]) -> Result<RequestId, Error> {
