@@ -128,7 +128,7 @@ fn only_a_write_that_no_earlier_attempt_can_stand_for_is_applied() {
             let own = results.iter().find(|(by, _)| by.subject() == token.subject());
             match (outcome, own) {
                 (outcome, Some((_, first))) => {
-                    assert_eq!(outcome.as_ref(), Ok(first), "{attempts:?}")
+                    assert_eq!(outcome.as_ref(), Ok(first), "{attempts:?}");
                 }
                 (Ok(written), None) if is_new || was_server => results.push((token, written)),
                 (outcome, None) => {

@@ -247,7 +247,7 @@ fn written_off_at(now_ms: u64) -> Replica {
     let mut replica = Replica::new();
     replica.state = State::awaiting_restore(Version(0), Retention::refusing_before(now_ms));
     replica.now_ms = now_ms;
-    replica.write(&part(1, 0, true, Replaces::Unfinished)).unwrap();
+    replica.write(&part(1, 0, true, Replaces::Unfinished)).expect("it awaits a restore");
     replica
 }
 
