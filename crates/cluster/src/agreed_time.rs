@@ -25,7 +25,7 @@ const TOLERANCE_MS: u64 = 1000;
 const BRIEF_RESTART_MS: u64 = 60_000;
 
 /// One node's estimate of the cluster's time.
-pub(crate) struct AgreedTime {
+pub struct AgreedTime {
     me: NodeId,
     /// Added to the monotonic clock, this gives milliseconds since 1970.
     offset_ms: i64,
@@ -84,7 +84,8 @@ impl AgreedTime {
         self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
     }
 
-    pub(crate) fn jumped_at(&self) -> Option<Instant> {
+    /// When the agreed time last jumped ahead, or may have.
+    pub fn jumped_at(&self) -> Option<Instant> {
         self.jumped_at
     }
 
@@ -95,7 +96,7 @@ impl AgreedTime {
 
     /// The agreed time, or else the last one from before the start and what has passed since the
     /// start. Slow wall clocks cannot set it back, so a token that has expired stays so.
-    pub(crate) fn reached_ms(&self, now: Instant) -> Option<u64> {
+    pub fn reached_ms(&self, now: Instant) -> Option<u64> {
         let offset_ms = if self.is_agreed() { self.offset_ms } else { self.least_offset_ms? };
         Some((now.0 / 1000).saturating_add_signed(offset_ms))
     }

@@ -41,6 +41,7 @@ pub mod timeouts;
 mod view;
 mod watermarks;
 
+pub use agreed_time::AgreedTime;
 pub use cluster::Cluster;
 pub use lifecycle::Room;
 pub use limits::Limits;

@@ -66,15 +66,10 @@ impl<'a> View<'a> {
         self.known.time.is_agreed()
     }
 
-    /// When the agreed time last jumped ahead, or may have.
+    /// What else is known of the time of day.
     #[inline]
-    pub fn time_jumped_at(self) -> Option<Instant> {
-        self.known.time.jumped_at()
-    }
-
-    /// The agreed time, or else one that had come by this node's disk or by a peer's.
-    pub fn reached_ms(self) -> Option<u64> {
-        self.known.time.reached_ms(self.now)
+    pub fn time(self) -> &'a AgreedTime {
+        &self.known.time
     }
 
     /// A time that has surely come. It is zero until there is an agreed time, so nothing ends early.
@@ -296,7 +291,7 @@ impl<'a> View<'a> {
             watermarks: self.known.watermarks.all(),
             catalog: self.catalog().encode(),
             incarnations: self.peers().incarnations().all(),
-            reached_ms: self.reached_ms(),
+            reached_ms: self.time().reached_ms(self.now),
         }
     }
 }

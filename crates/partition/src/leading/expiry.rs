@@ -94,7 +94,7 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
 /// With no agreed time nothing expires, but results go once they are old by a time that has surely come.
 fn forget_large_results(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
-    let past_ms = view.reached_ms().unwrap_or(0).min(now_ms);
+    let past_ms = view.time().reached_ms(view.now()).unwrap_or(0).min(now_ms);
     if large_results_expiry_ms(core, view).is_some_and(|at| at <= past_ms)
         && generation.may_propose(core)
     {
