@@ -237,10 +237,10 @@ Calls that did not end, and watches that stopped.
 - [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.
 - [A starved node answered after the deadline](late-answers.md): calls that were sent too late, and four tries at knowing when a node is well again.
-- [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, and took no notice of the clients' window.
+- [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, work that took no notice of the clients' window, and shifted load that was taken for a spike.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
-- [A short burst can be taken for excess load](short-bursts.md), which is still open.
+- [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 
 ## Bugs: tests and checks
 

@@ -23,7 +23,7 @@ partitions that are settled. A slowdown lasts until the node is back at 95% of i
 failed 0, 1,355 and 14,019 at 7,500, 9,000 and 10,000 writes a second. Later both were overloaded from the outage on: at 8,500, the final code failed 40,499 after the return and the old code 36,933. A trace showed the busiest nodes still replacing a node of their own zone, which the scenario kills at its start. That repair becomes urgent after 40 s,
 just as the zone returns in a run of 45 s, and it gives way to nothing. A run of the city must show what is left. One run of `slow-site` at 3,000 writes a second failed no request. We did not run `slow-node`.
 
-## What is left
+## What that left
 
 A review taught the simulator's overload mode to cut off a neighbouring zone and bring it back. Its four nodes are four times as slow as usual, and repairs begin after 5 s and not 20.
 
@@ -38,4 +38,41 @@ They had waited for credit until their cutoff. Three kinds of work give way to n
 - At the return, every leader sends its `Collect` to the members that missed it. One node that led 933 partitions got 4,900 answers in a second and a half.
 
 We did not slow the first two, since partitions are down or in danger until they are done. The third could be paced, and we had no time to try it.
-`overload::known_issues::a_busy_zone_fails_no_request_when_its_neighbour_returns` is expected to fail.
+
+## The second attempt
+
+We counted each node's messages, its time in each class of background work, and each verdict of excess, in the simulator and in the city.
+
+**Causes in the city.** In one run, 19,728 of the 19,734 `overloaded` failures came from four verdicts of excess. One verdict fails every call that has waited for over 200 ms, so it can fail thousands.
+Three came a second after the return, on streams whose usual rate was under 20 calls a period and whose demand was now 600 to 1,300. The fourth came during the outage, at 3,087 against a usual 809.
+Nobody was sending more. The load had moved to those streams, just when their nodes were busy with the aftermath. Whether a run fails none or 20,000 is therefore
+largely chance, and we found nothing that points to the earlier fixes. That machine was crowded, and over half of its cores' time went to other programs, so these runs show causes and no figures.
+
+**Causes in the simulator.** There no stream was judged, and calls waited for credit until their cutoff. The two nodes that follow most partitions had turns of 100 to 190 ms. Besides the elections, they were busy with:
+
+- Checkpoints, for about a tenth of their time. A few late turns make a node count as short of CPU, which cut its window of log to an eighth at once, and so made nearly every partition overdue.
+- Sweeps that only counted, for nearly as much.
+- A commit for each election, to record it, and another in the directory.
+- Up to 256 handoffs each, to replace members that were only silent.
+
+**Fix.** A node tells its streams when it is [recovering](../docs/flow-control.md#stall-or-excess), and they then wait as after a stall. The work above, and the elections that no request waits for,
+[give way](../docs/flow-control.md#background-work-gives-way). The window of log shrinks over 30 s. Nothing gives way on a node that has a lost disk to replace.
+
+**Attempts that failed.** The figures are the failed requests of five seeds of the simulator's story, against 172 to 1,950 before.
+
+1. Pacing the publications, the repairs and the `Collect`s gave 0 to 888. But the replicas of the returned zone then asked for their floors with pre-votes, which cost more than the `Collect`s had. Those are not paced.
+2. Spreading the elections as well gave 27 to 637, and spreading them from the first moment gave 421 to 1,088. The zone had too little to spare, until the checkpoints, the sweeps and the records gave way too.
+3. With those, and with the elections as they were, 6 seeds of 15 still failed 1 to 843. With both, none of 15 failed any.
+
+**Tests.** `overload::a_busy_zone_fails_no_request_when_its_neighbour_returns`, which now allows no failure before the return either; `the_load_that_a_zones_return_brings_waits_and_is_not_refused`;
+`the_elections_that_give_way_to_clients_are_still_won_within_ten_seconds`; `giving_way::the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent`; and
+`load_that_a_recovery_brings_is_excess_only_after_twelve_seconds` in `flow`.
+
+**Cost.** On a node whose delay is over 20 ms:
+
+- An idle `regional` partition of a silent zone may have no leader, and its data in one zone only, for up to 7.5 s longer. Its first request then waits for the election.
+- A silent member is replaced more slowly between 20 and 40 s of its silence.
+- The directory's hints and a partition's list of moves follow an election later: by up to 40 s for each thousand partitions on the node.
+
+A real spike that meets a recovery is refused at its calls' cutoff, or after twelve seconds, and not within one. A zone that has too little to spare still fails the calls that wait until their cutoff:
+with an outage of 3 s in the same story, one seed of five failed 5.

@@ -40,7 +40,7 @@ The table gives the median, and the worst run in brackets. Times are in ms, and 
 
 **Losing a zone looks worse.** After the zone's return the new code failed 1,097, 0 and 23,468 requests (seeds 2745858319, 633004202 and 158023225), and the old code none (1786506992, 241706694 and 1875760621).
 Bystanders, and clients in other zones, waited longer too. We did not keep the errors, and have not traced the cause. Code older than `d9b77cb` [failed thousands](the-city-after-the-rewrite.md) at the same point,
-so three runs do not prove that the fixes are to blame. But they give no sign that [the fix for a returning zone](returning-zone.md) helps in the city. It is a [known issue](../README.md#known-issues).
+so three runs do not prove that the fixes are to blame. But they give no sign that [the fix for a returning zone](returning-zone.md) helps in the city. It was [traced and fixed later](returning-zone.md#the-second-attempt).
 
 In all six runs the zone was back, after 29 s, before the repair had finished. So the return fell among the repairs, and the target for repair was not shown.
 

@@ -94,6 +94,11 @@ impl Credit {
         self.refused += 1;
     }
 
+    /// The node is busy with what a failure or a return has left to do, and will catch up afterwards.
+    pub fn on_recovering(&mut self) {
+        self.excess.note_recovery();
+    }
+
     /// This stream's window, given the node's. A node that may be starved takes old calls a few at a
     /// time. All at once they would starve it again, and get no answer by their deadlines. Those
     /// that it has read are not limited, since they may only be waiting for another zone.

@@ -8,6 +8,8 @@
 const PERIOD_US: u64 = 250_000;
 /// A burst is shorter than this many periods.
 const BURST_PERIODS: u32 = 2;
+/// It may begin at the very end of the first, so it is also timed from when the stream fell behind.
+const BURST_US: u64 = BURST_PERIODS as u64 * PERIOD_US;
 /// A stream that has been behind for this long is in excess, whatever the cause.
 const LONGEST_STALL_US: u64 = 12_000_000;
 /// The calls that have piled up in a slowdown of this length have little time left.
@@ -48,11 +50,22 @@ pub(crate) struct Excess {
     periods_outrun: u32,
     /// By how much the demand was ahead before the first of those periods.
     usual_lead: i64,
+    /// When the stream fell behind, or else when it was last seen to keep up. `None` if it was idle
+    /// then, and so may have stayed idle for any time.
+    behind_since_us: Option<u64>,
+    /// Whether the node has been recovering from a failure in this period.
+    is_recovering: bool,
 }
 
 impl Excess {
     pub(crate) fn new(now_us: u64) -> Self {
         Self { period_start_us: now_us, kept_up_us: now_us, ..Self::default() }
+    }
+
+    /// The node counts as slowed in this period, whatever the rates are. A failure or a return moves
+    /// load between streams, so their usual rates say little about it.
+    pub(crate) fn note_recovery(&mut self) {
+        self.is_recovering = true;
     }
 
     /// Takes the stream's totals, and returns whether the load is in excess.
@@ -68,6 +81,13 @@ impl Excess {
             // The node has caught up, so whatever comes next is a new burst.
             self.periods_outrun = 0;
         }
+        if self.periods_outrun == 0
+            && lead(demand, taken) <= self.usual_lead.max(lead(self.demand, self.taken))
+        {
+            self.behind_since_us = is_waiting.then_some(now_us);
+        } else {
+            self.behind_since_us.get_or_insert(now_us);
+        }
         let elapsed_us = now_us.saturating_sub(self.period_start_us);
         if elapsed_us >= PERIOD_US {
             if self.periods_outrun == 0 {
@@ -80,7 +100,13 @@ impl Excess {
             (self.period_start_us, self.demand, self.taken) = (now_us, demand, taken);
             self.was_waiting = is_waiting;
         }
+        self.is_in_excess()
+    }
+
+    /// The time is counted to the end of the last period, since the burst may have ended after that.
+    fn is_in_excess(&self) -> bool {
         self.periods_outrun >= BURST_PERIODS
+            && self.behind_since_us.is_some_and(|since| self.period_start_us >= since + BURST_US)
     }
 
     /// Whether the node has served the stream slowly for so long that its calls are near their deadlines.
@@ -99,7 +125,8 @@ impl Excess {
         // has not read the client's demand either.
         let elapsed_us = now_us - self.period_start_us;
         let stood_still = self.was_waiting && elapsed_us > 2 * PERIOD_US;
-        if stood_still || has_slowed && !is_spike && self.periods_outrun < BURST_PERIODS {
+        let is_recovering = std::mem::take(&mut self.is_recovering) && is_behind;
+        if stood_still || (has_slowed && !is_spike || is_recovering) && !self.is_in_excess() {
             let slowed_us = if stood_still { elapsed_us } else { PERIOD_US };
             self.excused_until_us = (self.excused_until_us + slowed_us).max(now_us) + slowed_us;
             self.excused_until_us = self.excused_until_us.min(now_us + LONGEST_STALL_US / 2);
@@ -186,16 +213,39 @@ mod tests {
         assert_eq!(verdicts(&[(100, 30); 51]), ".".repeat(49) + "xx");
     }
 
-    mod known_issues {
-        use super::*;
+    /// The stream was all but idle until its zone came back, or its node took partitions over.
+    #[test]
+    fn load_that_a_recovery_brings_is_excess_only_after_twelve_seconds() {
+        let mut excess = Excess::new(0);
+        (1..=80).for_each(|at| assert!(!excess.update(at * 12, at * 12, true, at * PERIOD_US)));
+        let is_excess = |at: &u64| {
+            excess.note_recovery();
+            excess.update(960 + at * 700, 960 + at * 200, true, (80 + at) * PERIOD_US)
+        };
+        assert_eq!((1..99).find(is_excess), Some(50));
+    }
 
-        #[test]
-        #[should_panic(expected = "in excess after 260 ms")]
-        fn a_burst_gets_its_half_second_wherever_in_a_period_it_begins() {
-            let mut excess = Excess::new(0);
-            assert!(!excess.update(0, 0, false, PERIOD_US - 10_000));
-            assert!(!excess.update(150, 50, true, PERIOD_US));
-            assert!(!excess.update(300, 150, true, 2 * PERIOD_US), "in excess after 260 ms");
+    #[test]
+    fn a_burst_gets_its_half_second_wherever_in_a_period_it_begins() {
+        let mut excess = Excess::new(0);
+        assert!(!excess.update(0, 0, false, PERIOD_US - 10_000));
+        assert!(!excess.update(150, 50, true, PERIOD_US));
+        assert!(!excess.update(300, 150, true, 2 * PERIOD_US), "in excess after 260 ms");
+    }
+
+    /// An idle stream is not looked at, and a busy one is every 10 ms.
+    #[test]
+    fn a_flood_is_excess_after_half_a_second_and_within_three_quarters() {
+        for (start_ms, usual) in (5000..5250).step_by(10).flat_map(|ms| [(ms, 0), (ms, 10)]) {
+            let (mut excess, mut totals) = (Excess::new(0), (0, 0));
+            let mut is_excess_at = |ms: &u64| {
+                let (demand, taken) = if *ms > start_ms { (900, 300) } else { (usual, usual) };
+                totals = (totals.0 + demand, totals.1 + taken);
+                (demand > 0 || ms.is_multiple_of(250))
+                    && excess.update(totals.0, totals.1, demand > 0, ms * 1000)
+            };
+            let after_ms = (0..9000).step_by(10).find(&mut is_excess_at).unwrap() - start_ms;
+            assert!((500..=750).contains(&after_ms), "{after_ms} ms after {start_ms}, at {usual}");
         }
     }
 }

@@ -86,6 +86,7 @@ pub(crate) struct Shared {
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
     window: AtomicU32,
+    is_recovering: AtomicBool,
     /// As of the node's last turn, and when its next is due.
     lateness: Mutex<(Lateness, u64)>,
 }
@@ -108,6 +109,7 @@ impl NodeHandle {
             metrics: Metrics::default(),
             activity: Activity::default(),
             window: AtomicU32::new(Window::default().size()),
+            is_recovering: AtomicBool::new(false),
             lateness: Mutex::new((Lateness::default(), u64::MAX)),
         });
         let (sender, submissions) = mpsc::unbounded_channel();
@@ -190,6 +192,11 @@ impl NodeHandle {
     /// How much unanswered work each stream may have at present.
     pub(crate) fn window(&self) -> u32 {
         self.shared.window.load(Relaxed)
+    }
+
+    /// Whether the node is busy with what a failure or a return has left to do.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.shared.is_recovering.load(Relaxed)
     }
 
     /// How starved the node's thread is. After a pause a connection may run before the node does.
@@ -295,8 +302,11 @@ impl NodePort {
         self.shared.stopping.send_replace(true);
     }
 
-    /// Tells streams how much unanswered work each may have.
-    pub(crate) fn publish_window(&self, window: u32) {
+    /// Tells streams how much unanswered work each may have, and whether a recovery is the reason.
+    pub(crate) fn publish_window(&self, (window, is_recovering): (u32, bool)) {
+        if self.shared.is_recovering.load(Relaxed) != is_recovering {
+            self.shared.is_recovering.store(is_recovering, Relaxed);
+        }
         if self.shared.window.load(Relaxed) != window {
             self.shared.window.store(window, Relaxed);
         }

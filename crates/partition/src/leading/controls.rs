@@ -25,6 +25,8 @@ pub(super) struct Controls {
     waiting: ThinVec<(RequestKey, Option<ReadRound>)>,
     /// From whom and why this node took over, until that is written in the note.
     arrival: Option<(NodeId, Reason)>,
+    /// Whether the shard has given it a turn to do that.
+    has_had_turn: bool,
     /// Whether the leader has read the note since it became current.
     has_read_note: bool,
 }
@@ -76,7 +78,19 @@ impl Controls {
     }
 
     pub(super) fn set_arrival(&mut self, arrival: Option<(NodeId, Reason)>) {
-        self.arrival = arrival;
+        (self.arrival, self.has_had_turn) = (arrival, false);
+    }
+
+    pub(super) fn on_collected(&self, env: &mut Env) {
+        if self.arrival.is_some() && !self.has_had_turn {
+            env.push(Effect::WantsNewsTurn);
+        }
+    }
+
+    /// Returns whether the arrival is now to be recorded.
+    pub(super) fn on_news_turn(&mut self, core: &Core) -> bool {
+        self.has_had_turn = true;
+        self.is_arrival_due(core)
     }
 
     #[inline]
@@ -112,13 +126,14 @@ impl Controls {
     }
 
     /// Recording an arrival takes a commit. After an election that nobody waits for, it is put off
-    /// until the old intents are collected. That waits for the snapshots, which are paced, so the
-    /// commits after a wave of failovers are paced too.
+    /// until the old intents are collected. It then waits for a turn, so that the commits after a
+    /// wave of failovers give way to clients.
     fn is_arrival_due(&self, core: &Core) -> bool {
         match self.arrival {
             None => false,
             Some((_, Reason::Elected)) if self.waiting.is_empty() => {
-                core.leader().has_collected() || core.leader().has_stopped_collecting()
+                let leader = core.leader();
+                leader.has_collected() && self.has_had_turn || leader.has_stopped_collecting()
             }
             Some(_) => true,
         }

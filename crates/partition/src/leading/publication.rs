@@ -21,13 +21,26 @@ const ANNOUNCED_ZONES: usize = 24;
 pub(super) struct Publication {
     ballot_since: Instant,
     publish_at: Option<Instant>,
+    urgency: Urgency,
     /// Whether the other zones have yet to hear that the partition has come to this one.
     is_unannounced: bool,
 }
 
+/// A failure has thousands of leaders publish together, so those wait for a turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    /// It publishes as soon as it is due to.
+    Prompt,
+    /// It will then ask for a turn.
+    Routine,
+    /// It has asked.
+    Queued,
+}
+
 impl Publication {
     pub(super) fn new(is_new_to_zone: bool, now: Instant) -> Self {
-        Self { ballot_since: now, publish_at: None, is_unannounced: is_new_to_zone }
+        let urgency = Urgency::Routine;
+        Self { ballot_since: now, publish_at: None, urgency, is_unannounced: is_new_to_zone }
     }
 
     pub(super) fn next_at(&self) -> Option<Instant> {
@@ -36,7 +49,7 @@ impl Publication {
 
     /// There is nothing to publish until the new ballot is the floor.
     pub(super) fn on_new_ballot(&mut self, now: Instant) {
-        (self.ballot_since, self.publish_at) = (now, None);
+        (self.ballot_since, self.publish_at, self.urgency) = (now, None, Urgency::Routine);
     }
 
     /// The leader's ballot has become the floor. This node has led since `led_since`.
@@ -51,6 +64,7 @@ impl Publication {
         if has_moved(core) {
             let was_handed = led_since == self.ballot_since && core.leader().ballot().hop > 0;
             self.publish_at = Some(if was_handed { now } else { now + PUBLISH_AFTER });
+            self.urgency = if was_handed { Urgency::Prompt } else { Urgency::Routine };
         }
         env.wake_now();
     }
@@ -59,23 +73,41 @@ impl Publication {
     /// are being removed. So it is published again whenever the topology changes.
     pub(super) fn republish(&mut self, core: &Core, env: &mut Env) {
         if core.leader().has_collected() && has_moved(core) {
-            self.publish_at = Some(env.now());
+            (self.publish_at, self.urgency) = (Some(env.now()), Urgency::Prompt);
             env.wake_now();
         }
     }
 
     pub(super) fn on_published(&mut self) {
-        self.publish_at = None;
+        (self.publish_at, self.urgency) = (None, Urgency::Routine);
     }
 
     /// Publishing would confirm a creation, which only the generation may decide to do.
     pub(super) fn on_timer(&mut self, is_confirmed: bool, env: &mut Env) {
-        if self.publish_at.is_some_and(|at| at <= env.now()) {
-            self.publish_at = Some(env.now() + PUBLISH_AGAIN_AFTER);
-            if is_confirmed {
-                env.push(Effect::Directory(DirectoryTask::Publish));
-            }
+        if self.publish_at.take_if(|at| *at <= env.now()).is_none() {
+            return;
         }
+        if !is_confirmed {
+            self.publish_at = Some(env.now() + PUBLISH_AGAIN_AFTER);
+        } else if self.urgency == Urgency::Prompt {
+            self.publish(env);
+        } else {
+            self.urgency = Urgency::Queued;
+            env.push(Effect::WantsNewsTurn);
+        }
+    }
+
+    pub(super) fn on_turn(&mut self, env: &mut Env) {
+        if self.urgency == Urgency::Queued {
+            self.publish(env);
+        }
+    }
+
+    fn publish(&mut self, env: &mut Env) {
+        let again_at = env.now() + PUBLISH_AGAIN_AFTER;
+        (self.publish_at, self.urgency) = (Some(again_at), Urgency::Routine);
+        env.wake(again_at);
+        env.push(Effect::Directory(DirectoryTask::Publish));
     }
 }
 

@@ -66,6 +66,15 @@ impl Background {
         self.stats().at_risk.endangered > 0 && view.peers().own_pauses().is_starved(view.now())
     }
 
+    /// Whether the elections that no request waits for had better wait for the clients.
+    pub(crate) fn must_give_way(&self) -> bool {
+        self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
+    }
+
+    pub(crate) fn is_after_failure(&self, now: Instant) -> bool {
+        self.sweeper.is_after_failure(now)
+    }
+
     /// Pages have been read for the partition at `index`.
     pub(crate) fn on_pages_read(
         &mut self,
@@ -120,7 +129,7 @@ impl Background {
         self.may_scrub = has_time;
     }
 
-    /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn.
+    /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn to hand off.
     pub(crate) fn place(
         &mut self,
         is_calm: bool,
@@ -129,7 +138,19 @@ impl Background {
         view: View,
     ) -> bool {
         let is_calm = is_calm && !self.must_put_repairs_first(view);
-        self.placements.step(is_calm, partitions, traffic, view)
+        let (is_urgent, has_lost_disks) =
+            (self.sweeper.has_urgent_repairs(), self.sweeper.has_found_lost_disks());
+        self.placements.step((is_calm, is_urgent), partitions, traffic, view)
+            | self.placements.spread_news(has_lost_disks, partitions, traffic, view)
+    }
+
+    pub(crate) fn sweep(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        self.sweeper.step(self.must_give_way(), partitions, traffic, view)
     }
 
     pub(crate) fn checkpoint(

@@ -1,10 +1,14 @@
-//! Makes the handoffs that can wait give way to clients.
+//! Makes the work that can wait give way to clients.
 //!
 //! Handoffs add to the delay that sets the clients' window. If only the clients were held back by
 //! that delay, a wave of handoffs would keep its pace and the clients would fail. So the number
-//! that may be under way falls with the window, and faster than it does.
+//! that may be under way falls with the window, and faster than it does. The rest of the work that a
+//! failure leaves behind follows the same limit.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use edgeward_cluster::ms;
 
 /// Some always go on, or a pin or a drain would stay undone for as long as the load lasts.
 const LIMITS: RangeInclusive<f32> = 2.0..=64.0;
@@ -16,6 +20,10 @@ const GROWTH_PER_TICK: f32 = 0.25;
 /// follows, if there are any. So its limit falls less far.
 const FEW_REQUESTS: f32 = 100.0;
 const LEAST_WITH_FEW_REQUESTS: f32 = 16.0;
+/// At the most limit, this allows as many as if their disks were lost.
+const REPAIRS_PER_ROUTINE: u32 = 4;
+/// At the least limit. At the most, 1,600 partitions have a turn each second.
+const LONGEST_NEWS_SPACING: Duration = ms(20);
 
 /// Routine handoffs start while fewer than this many are under way.
 pub(super) struct RoutineLimit(f32);
@@ -29,6 +37,21 @@ impl Default for RoutineLimit {
 impl RoutineLimit {
     pub(super) fn get(&self) -> u32 {
         self.0 as u32
+    }
+
+    /// Whether the node has many requests, and its delay has lately been over 20 ms.
+    pub(super) fn is_low(&self) -> bool {
+        self.0 < LEAST_WITH_FEW_REQUESTS
+    }
+
+    /// The limit for replacing members that are only silent.
+    pub(super) fn for_silent_members(&self) -> u32 {
+        REPAIRS_PER_ROUTINE * self.get()
+    }
+
+    /// The time between two partitions' turns to pass on their news.
+    pub(super) fn news_spacing(&self) -> Duration {
+        LONGEST_NEWS_SPACING.mul_f32(LIMITS.start() / self.0)
     }
 
     /// `rate` is the requests a second that the node has lately served.

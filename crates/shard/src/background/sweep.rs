@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, ms};
+use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_repair_urgent, ms};
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::Reach;
 use edgeward_schema::issued::IssuedName;
@@ -20,11 +20,15 @@ use crate::traffic::Traffic;
 
 /// A lazy sweep is one that only counts or tidies. They are at least this far apart.
 const LAZY_GAP: Duration = ms(500);
+/// The same while the node holds its clients back.
+const BUSY_GAP: Duration = ms(3000);
 /// A lazy sweep takes this long for each partition. At full speed it would keep the thread busy
 /// throughout, and every request would wait for it at each of its hops.
 const LAZY_PACE: Duration = Duration::from_micros(20);
 /// State that nobody has used between two tidying sweeps leaves memory.
 const TIDY_EVERY: Duration = ms(15_000);
+/// By then the elections that follow a failure have begun, and so have the moves after a return.
+const CHANGE_LASTS: Duration = ms(10_000);
 const WORTH_TIDYING_BYTES: usize = 1 << 20;
 const CHECKS_PER_TIDY: u32 = 32;
 
@@ -35,10 +39,15 @@ pub(crate) struct Sweeper {
     next: Option<Purpose>,
     /// Times at which a peer will have been down, or up, for long enough to act on.
     reviews: BTreeSet<Instant>,
-    lazy_at: Instant,
+    /// When the last pass ended.
+    ended_at: Instant,
     tidy_at: Instant,
     check_from: u32,
     stats: Stats,
+    /// Whether the last pass found a leader with a member that has been silent for too long.
+    has_urgent_repairs: bool,
+    /// Until then a peer's failure or return is recent.
+    change_lasts_until: Instant,
 }
 
 struct Pass {
@@ -47,6 +56,7 @@ struct Pass {
     lazy_since: Option<Instant>,
     at: usize,
     stats: Stats,
+    has_urgent_repairs: bool,
 }
 
 /// What a pass does at each partition, besides counting it and letting it check its members.
@@ -73,6 +83,24 @@ impl Sweeper {
         &self.stats
     }
 
+    /// Whether the last pass, or this one so far, has found a partition with a disk to replace.
+    pub(super) fn has_found_lost_disks(&self) -> bool {
+        let mut counts = self.pass.iter().map(|pass| &pass.stats).chain([&self.stats]);
+        counts.any(|stats| stats.at_risk.endangered > 0)
+    }
+
+    /// Whether a repair must give way to nothing. A member that stays silent may well have lost its disk.
+    pub(super) fn has_urgent_repairs(&self) -> bool {
+        self.has_found_lost_disks()
+            || self.has_urgent_repairs
+            || self.pass.as_ref().is_some_and(|pass| pass.has_urgent_repairs)
+    }
+
+    /// Whether a member of some partition is down, or a peer has lately failed, slowed or returned.
+    pub(super) fn is_after_failure(&self, now: Instant) -> bool {
+        self.stats.at_risk.exposed > 0 || now < self.change_lasts_until
+    }
+
     /// Has a pass made as soon as possible.
     pub(crate) fn hurry(&mut self) {
         self.next();
@@ -84,6 +112,7 @@ impl Sweeper {
 
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
         self.hurry();
+        self.change_lasts_until = view.now() + CHANGE_LASTS;
         if change.up
             && view.is_near(change.node)
             && !view.is_slow(change.node)
@@ -105,8 +134,9 @@ impl Sweeper {
     }
 
     /// Visits a few partitions, and returns whether more are due.
-    pub(crate) fn step(
+    pub(super) fn step(
         &mut self,
+        must_give_way: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -116,7 +146,7 @@ impl Sweeper {
             self.next();
         }
         if self.pass.is_none() {
-            self.begin(partitions, view);
+            self.begin(if must_give_way { BUSY_GAP } else { LAZY_GAP }, partitions, view);
         }
         let Some(pass) = &mut self.pass else { return false };
         let is_early = |since| view.now() < since + LAZY_PACE * pass.at as u32;
@@ -128,6 +158,7 @@ impl Sweeper {
             pass.visit_next(partitions, traffic, view);
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
+        self.has_urgent_repairs = pass.has_urgent_repairs;
         self.end(pass.stats, partitions, view);
         traffic.note_sweep_ended(view);
         self.next.is_some()
@@ -137,13 +168,14 @@ impl Sweeper {
         self.next.get_or_insert_default()
     }
 
-    fn begin(&mut self, partitions: &mut Partitions, view: View) {
+    fn begin(&mut self, gap: Duration, partitions: &mut Partitions, view: View) {
         let has_issued_names = partitions.table().has_issued_names();
         let (now, count, usage) = (view.now(), partitions.table().len(), partitions.usage_mut());
         // With little cached and nothing new, only the monitoring of passing peers is left to relax.
         let has_work = usage.cached_bytes() > WORTH_TIDYING_BYTES || count < 10_000;
         let tidy = now >= self.tidy_at && (has_work || has_issued_names);
-        if self.next.is_none() && !tidy && !(usage.stats_are_stale() && now >= self.lazy_at) {
+        let must_count = usage.stats_are_stale() && now >= self.ended_at + gap;
+        if self.next.is_none() && !tidy && !must_count {
             return;
         }
         let lazy_since = self.next.is_none().then_some(now);
@@ -156,7 +188,7 @@ impl Sweeper {
         usage.set_stats_stale(false);
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats });
+        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs: false });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
@@ -167,7 +199,7 @@ impl Sweeper {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.stats = stats;
-        self.lazy_at = view.now() + LAZY_GAP;
+        self.ended_at = view.now();
     }
 }
 
@@ -183,6 +215,7 @@ impl Pass {
         if count(&partitions.table()[index], &mut self.stats, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
+        self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
         self.stats.at_risk.behind += u64::from(is_behind(index, partitions, view));
         // A drain waits for every replica that missed its partition's end, so those cannot take turns.
         let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
@@ -221,6 +254,12 @@ fn wind_up(
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }
     has_finished && partitions.forget(index, traffic, view)
+}
+
+fn needs_urgent_repair(partition: &Partition, view: View) -> bool {
+    let mut members =
+        partition.replica().leader().into_iter().flat_map(|it| it.configuration().members());
+    members.any(|member| is_repair_urgent(*member, view))
 }
 
 /// Whether the replica has yet to catch up since the node started.

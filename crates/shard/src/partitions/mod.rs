@@ -324,8 +324,16 @@ impl Partitions {
     }
 
     /// Lets one partition begin its election, and says whether any was waiting.
-    pub(crate) fn give_election_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
+    pub(crate) fn give_election_turn(
+        &mut self,
+        must_give_way: bool,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
         let Some((index, won)) = self.elections.pop() else { return false };
+        if must_give_way {
+            self.handle(index, Input::GiveWay, traffic, view);
+        }
         self.handle(index, Input::ElectionTurn(won), traffic, view);
         true
     }
@@ -467,6 +475,18 @@ impl Partitions {
         }
         self.effects = effects;
     }
+}
+
+/// Lets one partition pass on its news, and says whether any was waiting.
+pub(crate) fn give_news_turn(
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> bool {
+    let Some(index) = partitions.queues.pop_news() else { return false };
+    partitions.table.entry_mut(index).1.leave_news();
+    partitions.handle(index, Input::NewsTurn, traffic, view);
+    true
 }
 
 /// Takes what a neighbour holds of a partition, of which an old disk may have lost the record.

@@ -27,6 +27,7 @@ pub(crate) struct Queues {
     unsaved: Vec<Index>,
     awaiting: Awaiting,
     placements: Lines,
+    news: VecDeque<Index>,
     snapshots: SnapshotQueue,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
     /// The names that the node may have forgotten and is asking about, each with the peers whose
@@ -48,6 +49,7 @@ pub(super) struct Places {
     in_unflushed: bool,
     in_unsaved: bool,
     in_awaiting: bool,
+    in_news: bool,
     /// Whether the partition has been forgotten, so that another may take its place in the table.
     is_vacant: bool,
     in_placements: InLines,
@@ -55,8 +57,9 @@ pub(super) struct Places {
 
 impl Default for Places {
     fn default() -> Self {
-        let (in_unflushed, in_unsaved, in_awaiting, is_vacant, in_placements) = Default::default();
-        Self { due: UNSET, in_unflushed, in_unsaved, in_awaiting, is_vacant, in_placements }
+        let (in_unflushed, in_unsaved, in_awaiting, in_news) = Default::default();
+        let (due, is_vacant, in_placements) = (UNSET, false, InLines::default());
+        Self { due, in_unflushed, in_unsaved, in_awaiting, in_news, is_vacant, in_placements }
     }
 }
 
@@ -90,6 +93,10 @@ impl Places {
         self.in_awaiting = false;
     }
 
+    pub(super) fn leave_news(&mut self) {
+        self.in_news = false;
+    }
+
     pub(super) fn leave_placements(&mut self, line: Priority) {
         self.in_placements.leave(line);
     }
@@ -114,6 +121,7 @@ impl Queues {
             Effect::Flush if joins(&mut places.in_unflushed) => self.unflushed.push(index),
             Effect::Unsaved if joins(&mut places.in_unsaved) => self.unsaved.push(index),
             Effect::AwaitsAnswers if joins(&mut places.in_awaiting) => self.awaiting.join(index),
+            Effect::WantsNewsTurn if joins(&mut places.in_news) => self.news.push_back(index),
             Effect::WantsPlacementTurn(line) => {
                 self.placements.join(line, index, &mut places.in_placements);
             }
@@ -123,7 +131,8 @@ impl Queues {
             Effect::SnapshotCharge(to, bytes) => self.snapshots.charge(to, bytes, view),
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.
-            Effect::Wake(_) | Effect::Flush | Effect::Unsaved | Effect::AwaitsAnswers => {}
+            Effect::Wake(_) | Effect::Flush | Effect::Unsaved => {}
+            Effect::AwaitsAnswers | Effect::WantsNewsTurn => {}
             other => return Some(other),
         }
         None
@@ -154,6 +163,10 @@ impl Queues {
 
     pub(super) fn pop_placement(&mut self, least: Priority) -> Option<(Priority, Index)> {
         self.placements.next(least)
+    }
+
+    pub(super) fn pop_news(&mut self) -> Option<Index> {
+        self.news.pop_front()
     }
 
     pub(crate) fn snapshots(&mut self) -> &mut SnapshotQueue {
@@ -191,5 +204,6 @@ impl Queues {
     pub(super) fn shrink(&mut self) {
         self.timers.shrink_to_fit();
         self.unsaved.shrink_to_fit();
+        self.news.shrink_to_fit();
     }
 }

@@ -118,10 +118,13 @@ impl Stream {
     /// The batch to send now, if there is anything to say.
     pub(super) fn take_batch(
         &mut self,
-        window: u32,
+        (window, is_recovering): (u32, bool),
         lateness: Lateness,
         now: Micros,
     ) -> Option<ReplyBatch> {
+        if is_recovering {
+            self.credit.on_recovering();
+        }
         let (window, min_time_ms) =
             (self.credit.window(window, || lateness), lateness.min_time_ms());
         let (is_owed, pong) =

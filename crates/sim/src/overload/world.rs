@@ -44,6 +44,8 @@ pub struct Overload {
     pub trouble: Trouble,
     /// How long the trouble lasts.
     pub trouble_ms: u64,
+    /// What is added to the load for a second when it ends, as by players who have waited for that.
+    pub surge_per_s: u64,
     /// How long the load goes on afterwards.
     pub after_ms: u64,
     /// A mistake for every node to make.
@@ -76,6 +78,7 @@ impl Overload {
             requests_per_s: 10_000,
             trouble,
             trouble_ms,
+            surge_per_s: 0,
             after_ms: 4000,
             #[cfg(feature = "mistakes")]
             node_mistake: None,
@@ -122,8 +125,12 @@ impl Overload {
     }
 
     fn rate_at(&self, now: Micros) -> u64 {
+        let end = self.trouble_span().end;
         match self.trouble {
             Trouble::Spike(rate) if self.trouble_span().contains(&now) => rate,
+            _ if (end..self.load_span().end.min(end + SECOND)).contains(&now) => {
+                self.requests_per_s + self.surge_per_s
+            }
             _ if self.load_span().contains(&now) => self.requests_per_s,
             _ => 0,
         }

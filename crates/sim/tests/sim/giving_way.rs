@@ -1,16 +1,20 @@
-//! A delay that closes the clients' window also holds back routine handoffs, but no repair.
+//! A delay that closes the clients' window also holds back routine handoffs, but no repair of a lost disk.
+
+use std::time::Duration;
 
 use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_topology::{NodeId, Tolerance};
 
 const PARTITIONS: usize = 400;
+const WAIT: Duration = Duration::from_secs(3);
 const LEADER: NodeId = NodeId(0);
 
 /// One node leads all partitions, under load. Gives the follower that has most of them.
-fn led_by_one() -> Result<(Cluster, NodeId), Violation> {
+fn led_by_one(adjust: impl FnOnce(&mut Plan)) -> Result<(Cluster, NodeId), Violation> {
     let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]);
     plan.settings.placement.follow = false;
+    adjust(&mut plan);
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..PARTITIONS {
         cluster.put(partition)?;
@@ -49,7 +53,7 @@ fn most_at_once(cluster: &mut Cluster) -> Result<usize, Violation> {
 
 #[test]
 fn a_drain_gives_way_to_clients() -> Result<(), Violation> {
-    let (mut cluster, follower) = led_by_one()?;
+    let (mut cluster, follower) = led_by_one(|_| {})?;
     cluster.drain(follower)?;
     close_the_window(&mut cluster)?;
     let most = most_at_once(&mut cluster)?;
@@ -59,10 +63,21 @@ fn a_drain_gives_way_to_clients() -> Result<(), Violation> {
 
 #[test]
 fn the_repair_of_a_lost_disk_does_not() -> Result<(), Violation> {
-    let (mut cluster, follower) = led_by_one()?;
+    let (mut cluster, follower) = led_by_one(|_| {})?;
     close_the_window(&mut cluster)?;
     cluster.wipe(follower);
     let most = most_at_once(&mut cluster)?;
     assert!(most > 128, "{most} handoffs were under way");
+    Ok(())
+}
+
+#[test]
+fn the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one(|plan| plan.settings.placement.repair_after = WAIT)?;
+    close_the_window(&mut cluster)?;
+    cluster.inflict(Harm::Kill.on(follower));
+    cluster.wait(WAIT.as_millis() as u64)?;
+    let [early, late] = [most_at_once(&mut cluster)?, most_at_once(&mut cluster)?];
+    assert!((8..128).contains(&early) && late > 128, "{early}, and then {late}, were under way");
     Ok(())
 }

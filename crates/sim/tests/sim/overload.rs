@@ -211,19 +211,27 @@ fn the_moves_back_to_a_zone_that_returns_delay_few_requests() {
     assert!(outcome.late_share_from(15) < 0.1, "{outcome}");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The zone serves this load promptly before the outage. It is still behind with it, from
-    /// taking the partitions over, when their repair begins and when their own zone returns.
-    #[test]
-    #[should_panic(expected = "requests failed after the zone's return")]
-    fn a_busy_zone_fails_no_request_when_its_neighbour_returns() {
-        for seed in 0..3 {
-            let outcome = Story(Overload { seed, ..outage(2500, 3300, 5500) }, USUAL).run();
-            assert_eq!(outcome.unanswered, 0);
-            let failed: u64 = outcome.seconds[6..].iter().map(|second| second.failed).sum();
-            assert!(failed == 0, "{failed} requests failed after the zone's return");
-        }
+/// The zone has little to spare, and is still busy with taking the partitions over when their repair
+/// begins and when their own zone returns.
+#[test]
+fn a_busy_zone_fails_no_request_when_its_neighbour_returns() {
+    for seed in 0..3 {
+        let outcome = Story(Overload { seed, ..outage(2500, 3300, 5500) }, USUAL).run();
+        assert_eq!(outcome.unanswered, 0);
+        assert_eq!(outcome.failed(), 0);
     }
+}
+
+/// The surge is several times each stream's usual rate, and at any other time would be refused as excess.
+#[test]
+fn the_load_that_a_zones_return_brings_waits_and_is_not_refused() {
+    let story = Overload { surge_per_s: 6000, ..outage(1000, 1000, 3000) };
+    assert_eq!(Story(story, USUAL).run().failed(), 0);
+}
+
+#[test]
+fn the_elections_that_give_way_to_clients_are_still_won_within_ten_seconds() {
+    let story = Overload { after_ms: 0, ..outage(2500, 3300, 9500) };
+    let outcome = Story(story, USUAL).run();
+    assert!(outcome.elections >= 2500 && outcome.seconds.len() <= 10, "{outcome}");
 }
