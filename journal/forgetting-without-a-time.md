@@ -25,4 +25,4 @@ We did not forget results by elapsed time alone. IDs from a zone's fast clocks w
 **Tests.** The two stories in `results` that begin with `a_zone_with_no_agreed_time_`. `clocks::a_zone_with_no_agreed_time_forgets_no_result` still shows that wrong clocks forget nothing.
 
 **Cost.** The time reached stands still while the whole zone is down, so results are kept that much longer, and a partition that reads much can still meet `results_full` after a long outage.
-A zone cannot tell an hour's outage from clocks that are an hour ahead.
+A zone cannot tell an hour's outage from clocks that are an hour ahead. `results::known_issues` shows it.

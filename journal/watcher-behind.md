@@ -20,7 +20,7 @@ Two stories waited for the old 120 s to pass before they looked for leftovers. E
 **Fix.** A node can, by its monotonic clock. For as long as a renewal lasts after its agreed time has jumped ahead, it marks its commands. Those drop no change for its age, and it retires no watched partition.
 A start that finds the time over a minute beyond its disk's counts as a jump. A time that is only a guess ages nothing.
 
-**Tests.** The two stories in `clocks` that begin with `a_watcher_misses_nothing_`.
+**Tests.** The two stories in `clocks` that begin with `a_watcher_misses_nothing_`, and one in `absent_watches`.
 
 **Cost.** Changes are kept about six minutes longer after a jump or a long stop, and up to their limit of 64 MiB while there is no agreed time.
-A leader on a new disk knows of no earlier jump, and the marker of a watched name that has no partition yet still expires by the agreed time.
+Every partition that is created meanwhile keeps its changes that long, since the jump may have expired a watch marker. A node on a new disk knows of no earlier jump.

@@ -145,7 +145,7 @@ fn answer(
 
 /// Whether changes that a watcher may still want could seem old, since the agreed time has jumped ahead.
 #[inline]
-pub(super) fn has_time_jumped(view: View) -> bool {
+pub fn has_time_jumped(view: View) -> bool {
     view.time().jumped_at().is_some_and(|at| view.now() - at < ms(KEEP_CHANGES_MS))
 }
 

@@ -1,7 +1,7 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
 use edgeward_cluster::{Placer, View, may_be_false_alarm, too_few_nodes};
-use edgeward_partition::{KEEP_CHANGES_MS, RequestKey};
+use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, has_time_jumped};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
@@ -58,6 +58,8 @@ pub(super) fn plan_creation(
         return Ok(Creation::At(leader));
     }
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
+    // A jump of the time may have expired the name's watch marker.
+    let is_watched = is_watched || has_time_jumped(view);
     let keep_changes_until_ms = if is_watched { view.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();

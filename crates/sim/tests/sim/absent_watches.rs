@@ -103,6 +103,18 @@ fn a_watcher_that_is_away_for_almost_five_minutes_is_given_the_first_writes()
     cluster.finish()
 }
 
+#[test]
+fn a_watcher_is_given_the_first_writes_although_a_jump_of_the_time_expired_its_marker()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.wait(70_000)?;
+    cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+    assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 1);
+    Ok(())
+}
+
 /// The creation begins before the watch, after it, or between its lookup and its marker.
 #[test]
 fn a_watch_that_races_a_creation_misses_nothing() -> Result<(), Violation> {

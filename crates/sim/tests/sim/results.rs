@@ -109,14 +109,15 @@ fn a_burst_over_many_partitions_is_refused_before_it_is_proposed() -> Result<(),
 }
 
 /// The leader's zone restarts while it is cut off, and so has no agreed time.
-fn without_agreed_time(error_ms: i64) -> Result<Cluster, Violation> {
+fn without_agreed_time(error_ms: i64, down_ms: u64) -> Result<Cluster, Violation> {
     let mut cluster = with_large_values_in(3, 1)?;
     let zone = cluster.zone(ZoneId(0));
     // A checkpoint holds the time, which a server also logs every 20 s.
     zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
     cluster.inflict(Harm::ClockJump(error_ms).on(zone));
     cluster.isolate(zone);
-    cluster.inflict_for(Harm::Kill.on(zone), 100);
+    cluster.inflict_for(Harm::Kill.on(zone), down_ms);
+    cluster.wait(down_ms)?;
     let serves = |it: &Cluster, id| it.node(id).is_some_and(|node| *node.phase() == Phase::Serving);
     cluster.wait_until(|cluster| zone.iter().all(|id| serves(cluster, id)))?;
     cluster.wait(3000)?;
@@ -127,7 +128,7 @@ fn without_agreed_time(error_ms: i64) -> Result<Cluster, Violation> {
 #[test]
 fn a_zone_with_no_agreed_time_goes_on_reading_in_transactions() -> Result<(), Violation> {
     for error_ms in [0, 604_800_000, -604_800_000] {
-        let mut cluster = without_agreed_time(error_ms)?;
+        let mut cluster = without_agreed_time(error_ms, 100)?;
         let mut sent = Vec::new();
         for second in 0..100_usize {
             let get = transaction(&mut cluster, Action::Get { key: KEY });
@@ -149,7 +150,7 @@ fn a_zone_with_no_agreed_time_goes_on_reading_in_transactions() -> Result<(), Vi
 #[test]
 fn a_zone_with_no_agreed_time_forgets_large_results_that_no_write_follows() -> Result<(), Violation>
 {
-    let mut cluster = without_agreed_time(604_800_000)?;
+    let mut cluster = without_agreed_time(604_800_000, 100)?;
     assert!(cluster.try_put(LEADER, 0)?.is_ok());
     start_reading(&mut cluster, 0, 24);
     cluster.wait(RESULT_TTL_MS - 1000)?;
@@ -158,4 +159,19 @@ fn a_zone_with_no_agreed_time_forgets_large_results_that_no_write_follows() -> R
     assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 0);
     cluster.heal();
     cluster.finish()
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "ResultsFull")]
+    fn a_zone_that_was_down_for_long_and_is_cut_off_goes_on_reading_in_transactions() {
+        let mut cluster = without_agreed_time(0, 120_000).unwrap();
+        for _ in 0..100 {
+            let get = transaction(&mut cluster, Action::Get { key: KEY });
+            cluster.ask(LEADER, 0, get).unwrap().unwrap();
+            cluster.wait(1000).unwrap();
+        }
+    }
 }
