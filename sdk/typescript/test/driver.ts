@@ -93,7 +93,7 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
       await partition.moveTo(order.new_site, { timeoutMs });
       return {};
     case "garble":
-      await partition.moveTo("\ud800", { timeoutMs });
+      await partition.moveTo("\udcff", { timeoutMs });
       return {};
     case "transfer":
       await partition.transfer(order.key, client.partition(...order.to), untilTimeout());
