@@ -205,6 +205,7 @@ Tokens that had ended, and clients that could stop a node.
 - [Strangers delayed those who had a token](strangers-delayed-others.md): pages of metrics, bursts of requests, and one line for all.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
+- [One player could take every name, and all of the disks](players-shares.md): rates bound nothing that is kept for good.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
 - [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.

@@ -32,8 +32,6 @@ every value that the transaction named into memory at once, for up to 64 slots. 
 Replicas compute something new, so it is part of disk format 7. A transaction over the limit is refused, even if one of its conditions would
 have failed. A row of transactions on cold large values waits for the disk once for each. Players get fewer large transactions for their rate.
 
-## What is left
+## What was left
 
-A player whose token has `write` for a prefix may create partitions under names that it chooses, and the directory keeps those for good. No price
-bounds that, since nothing is ever given back. It needs a count for each subject that is kept with the directory, or else such a rule must stop allowing what
-it is documented to allow. We did neither. `hostile::known_issues` in `crates/server/tests/frontend` shows that no such count refuses a player. It does not fill a real directory.
+No price could keep a player from filling the directory with chosen names, since nothing is ever given back. That needed [a share for each subject](players-shares.md).

@@ -359,9 +359,11 @@ impl Cluster {
     pub fn header(&mut self, load: Load) -> Header {
         let (view, me) = (self.view(), self.view().me().node);
         let (busy_us, is_slow) = (view.load(me).busy_us, view.is_slow(me));
-        let is_low_on_room = self.known.lifecycle().room() != Room::Ample;
+        let room = self.known.lifecycle().room();
+        let (is_tight_on_room, is_low_on_room) = (room >= Room::Tight, room >= Room::Low);
         let is_congested = view.peers().own_pauses().is_congested();
-        let load = Load { busy_us, is_slow, is_congested, is_low_on_room, ..load };
+        let load =
+            Load { busy_us, is_slow, is_congested, is_tight_on_room, is_low_on_room, ..load };
         *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;

@@ -14,8 +14,10 @@ const LINGER: Duration = ms(300);
 /// How much of its reserve a node's disk has left, from the most to the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Room {
-    /// All of it.
+    /// All of it, and as much again.
     Ample,
+    /// All of it. What it has besides is kept for servers: to a player's writes it is low.
+    Tight,
     /// The node goes on, but writes that grow the state must find their quorum without it.
     Low,
     /// The same, but it steps aside while the zone can do without it and has nothing to delete.

@@ -35,6 +35,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::issued::IssuedName;
+use crate::shares::{Claim, Player, Shortage};
 use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
@@ -146,6 +147,8 @@ pub struct Update {
     test: Option<Test>,
     /// Whether the name is left with no entry, in place of this one.
     is_removal: bool,
+    /// If it adds an entry for a player.
+    claim: Option<Claim>,
 }
 
 impl Update {
@@ -229,7 +232,7 @@ impl Update {
             let entry = Entry::tombstone(floor.ballot, &next);
             // The mark must outlast the name, or its restore would bring it back if it were run again.
             let is_removal = is_issued_generation(floor) && next.restore_marks.is_empty();
-            Self { test: Some(is_below(entry.floor.ballot)), entry, is_removal }
+            Self { test: Some(is_below(entry.floor.ballot)), entry, is_removal, claim: None }
         })
     }
 
@@ -238,6 +241,20 @@ impl Update {
     pub fn write_off(ballot: Ballot, entry_version: Version, next: &Descriptor<'_>) -> Self {
         let test = Test::Version(Compare::Equal, entry_version);
         Self::put(Entry::tombstone(ballot, next), Some(test))
+    }
+
+    /// The same creation, within a player's share.
+    pub fn claimed_by(self, claim: Claim) -> Self {
+        assert!(self.test == Some(Test::Absent), "only a new entry takes room");
+        Self { claim: Some(claim), ..self }
+    }
+
+    /// If the directory's `answer` refuses the player who asked, who that is and why. `has_further` is
+    /// whether [`Self::body`] was given a further condition.
+    pub fn refusal(&self, answer: &Answer, has_further: bool) -> Option<(Player, Shortage)> {
+        let (Answer::Written(put), Some(claim)) = (answer, &self.claim) else { return None };
+        let at = (put.failed_condition? as usize).checked_sub(1 + usize::from(has_further))?;
+        Some((claim.player(), claim.shortage(at)))
     }
 
     /// The ID under which it must be sent. Only a birth needs one that is remembered.
@@ -251,6 +268,10 @@ impl Update {
         self.entry.rank()
     }
 
+    pub fn entry(&self) -> &Entry {
+        &self.entry
+    }
+
     pub fn into_entry(self) -> Entry {
         self.entry
     }
@@ -258,12 +279,14 @@ impl Update {
     /// The write for the directory partition of `id`. A `further` condition comes after its own.
     pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
         let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
-        let conditions = own.into_iter().chain(further).collect();
+        let claimed = self.claim.iter().flat_map(Claim::conditions);
+        let conditions = own.into_iter().chain(further).chain(claimed).collect();
         let action = match self.is_removal {
             true => Action::Delete { key: Entry::key(id) },
             false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },
         };
-        let write = Write::Transaction(Transaction { conditions, actions: vec![action] });
+        let actions = [action].into_iter().chain(self.claim.as_ref().map(Claim::receipt)).collect();
+        let write = Write::Transaction(Transaction { conditions, actions });
         Body::encode(&write).expect("an entry is within the limits")
     }
 
@@ -294,7 +317,7 @@ impl Update {
     }
 
     fn put(entry: Entry, test: Option<Test>) -> Self {
-        Self { entry, test, is_removal: false }
+        Self { entry, test, is_removal: false, claim: None }
     }
 }
 

@@ -3,7 +3,7 @@
 //! These types have an encoding and no behaviour. Encodings are positional, so a change to any of
 //! them must raise [`WIRE_VERSION`] or the disk's format version.
 //!
-//! The exceptions are [`creation`] and [`issued`], the rules that routers and leaders must both keep.
+//! The exceptions are [`creation`], [`issued`] and [`shares`], the rules that routers and leaders must both keep.
 //! They live with the directory's entries, because their conditions compare those encodings.
 
 #![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
@@ -15,6 +15,7 @@ mod frame;
 pub mod issued;
 mod record;
 mod request;
+pub mod shares;
 mod timing;
 
 pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE, best_tolerance};

@@ -10,6 +10,7 @@ use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, V
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::shares::{Player, Shortage};
 use crate::{Catalog, SYSTEM_KEYSPACE};
 
 /// A partition's full name.
@@ -81,6 +82,8 @@ pub struct Request {
     /// Any node at the client's site, or the node that was asked if the client did not say.
     /// Partitions are created near it and follow it. [`NodeId::NOBODY`] neither creates nor draws one.
     pub origin: NodeId,
+    /// Who sent it, if a player did. Players get only a [share](crate::shares) of names and of disks.
+    pub player: Option<Player>,
     /// How long the node may keep trying before it answers with a failure.
     pub timeout_ms: u32,
     /// What to do.
@@ -321,6 +324,8 @@ pub enum Failure {
     InDoubt(Box<Failure>),
     #[error("the partition's nodes are low on disk space, and take only reads and deletes")]
     NoRoom,
+    #[error(transparent)]
+    NoName(Shortage),
 }
 
 impl Failure {
@@ -352,6 +357,7 @@ impl Failure {
             | Self::CannotPlace(_)
             | Self::Overtaken
             | Self::Pinned(_)
+            | Self::NoName(_)
             | Self::Rejected(_) => Fate::Refused,
         }
     }

@@ -349,6 +349,7 @@ impl Cluster {
             () if has(Harm::LowDisk) || has(Harm::FullDisk) => Room::Exhausted,
             () if has(Harm::HalfReserve) => Room::Scarce,
             () if has(Harm::InReserve) => Room::Low,
+            () if has(Harm::NearReserve) => Room::Tight,
             () => Room::Ample,
         };
         let is_leaving = self.faults.has(id, Harm::Leave);

@@ -36,7 +36,8 @@ pub struct Plan {
     pub(crate) link_bytes_per_second: Option<u64>,
     /// Whether the load also issues names, and plays in those partitions.
     pub(crate) has_matches: bool,
-    pub(crate) directory_partitions: u16,
+    /// How many partitions the directory has.
+    pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
     pub(crate) zone_step_ms: u32,
     pub(crate) weather: Weather,

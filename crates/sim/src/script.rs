@@ -1,6 +1,7 @@
 //! The steps of which stories are made, whether a seed tells them or a test.
 
-use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Node, Operation, Settings};
+use edgeward_node::shares::Player;
+use edgeward_node::{Address, Answer, Catalog, Failure, Fate, Keyspace, Node, Operation, Settings};
 use edgeward_paxos::Replica;
 use edgeward_storage::Summary;
 use edgeward_store::{Finding, Found, Read, Write};
@@ -115,6 +116,26 @@ impl Cluster {
         operation: Operation,
     ) -> Result<Result<Answer, Failure>, Violation> {
         self.call(node, Some(partition), operation)
+    }
+
+    /// Likewise for a player or a server, about any name. It is left out of the history.
+    pub fn ask_as(
+        &mut self,
+        player: Option<Player>,
+        node: NodeId,
+        address: &Address,
+        operation: Operation,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        self.clients.unrecorded = address.clone();
+        let call = Call::new(None, operation, self.site_of(node));
+        let number = self.begin_call(Call { player, via: Some(node), ..call }, 0);
+        self.wait_until(|cluster| cluster.clients.calls[number].result.is_some())?;
+        Ok(self.clients.calls[number].result.clone().expect("it has just come"))
+    }
+
+    /// The full name of a partition.
+    pub fn address(&self, partition: usize) -> &Address {
+        &self.addresses[partition]
     }
 
     /// Asks one node, once, to put a new value.

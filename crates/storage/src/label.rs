@@ -8,7 +8,7 @@ use crate::Error;
 use crate::files::{Files, publish};
 
 /// The format of the disks that this program writes and reads.
-pub const FORMAT_VERSION: u32 = 7;
+pub const FORMAT_VERSION: u32 = 8;
 
 pub(crate) const FILE: &str = "label";
 const MAGIC: &[u8] = b"edgeward";

@@ -115,6 +115,8 @@ pub(crate) enum TestView<'a> {
     Version(Compare, Version),
     Value(Compare, &'a [u8]),
     Integer(Compare, i64),
+    FewerKeys(u64),
+    Room(u64),
 }
 
 #[derive(Deserialize)]

@@ -131,6 +131,10 @@ pub enum Test {
     Value(Compare, Bytes),
     /// Compares the value as decimal text, or zero if the key is absent. Fails for other text.
     Integer(Compare, i64),
+    /// Fewer than this many keys begin with the key. Only the cluster's own writes ask this.
+    FewerKeys(u64),
+    /// The partition may grow by this many bytes yet, whatever the key. Likewise.
+    Room(u64),
 }
 
 /// How what is stored (on the left) must relate to what is given (on the right).

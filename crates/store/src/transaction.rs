@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::body::{ActionView, TestView};
 use crate::deadline::Deadline;
-use crate::key_range::KeyRange;
+use crate::key_range::{KeyRange, past_prefix};
 use crate::keys::{Keys, weight};
 use crate::leaf::Value;
 use crate::limits::{
@@ -92,6 +92,11 @@ pub(crate) fn failed_condition(
             TestView::Integer(compare, given) => record
                 .map_or(Some(0), |record| integer(record.value))
                 .is_some_and(|stored| compare.holds(&stored, &given)),
+            TestView::FewerKeys(limit) => {
+                let end = past_prefix(key);
+                keys.count(KeyRange { start: key, end: end.as_deref() }, pager)? < limit
+            }
+            TestView::Room(bytes) => keys.room() >= bytes,
             TestView::Value(compare, given) => match record.map(|record| record.value) {
                 Some(Value::Small(stored)) => compare.holds(stored, given),
                 Some(Value::Large { size, .. }) if !needs_value(compare, given, size as usize) => {

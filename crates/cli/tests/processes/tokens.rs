@@ -3,8 +3,9 @@
 use std::fs;
 use std::time::Instant;
 
-use edgeward_client::{Client, Reason};
+use edgeward_client::{Client, Fate, Reason};
 use edgeward_topology::NodeId;
+use futures_util::{StreamExt, stream};
 
 use crate::clients::{check, run, shell};
 use crate::support::{PATIENCE, TestCluster, grid, until};
@@ -153,4 +154,30 @@ async fn only_a_partitions_owner_creates_and_attracts_it() {
         visited.put("k", "v").await.unwrap();
     }
     assert_eq!(ada.locate().await.unwrap().zone, "z0");
+}
+
+/// The directory keeps every chosen name for good, so no rate bounds what a player takes of it.
+#[tokio::test]
+async fn a_player_who_may_write_a_prefix_gets_only_a_share_of_the_directory() {
+    let cluster = TestCluster::create(grid(1), &[]);
+    cluster.start_and_wait();
+    let site = &cluster.topology().sites()[0].name.clone();
+    let rules = "--access write --partition-prefix m";
+    let eve = player(&cluster, site, rules).await;
+    let put = async |client: &Client, number| {
+        client.partition("local", format!("m{number}")).put("k", "v").await
+    };
+    let mut refusals = stream::iter(0..2000)
+        .map(async |number| put(&eve, number).await.err().map(|error| (number, error)))
+        .buffered(16)
+        .filter_map(std::future::ready);
+    let (number, error) =
+        refusals.next().await.expect("one player was given every name that it asked for");
+    drop(refusals);
+    assert_eq!((error.reason(), error.fate()), (Reason::PartitionFull, Fate::Refused), "{error}");
+    let renewed = player(&cluster, site, rules).await;
+    assert_eq!(put(&renewed, number).await.unwrap_err().reason(), Reason::PartitionFull);
+    put(&renewed, 0).await.unwrap();
+    put(&cluster.client().await, number).await.unwrap();
+    put(&renewed, number).await.unwrap();
 }

@@ -95,7 +95,13 @@ impl Host {
     /// Enters a request in the table, and gives it to nobody.
     pub(crate) fn admit(&mut self, operation: Operation) -> RequestKey {
         let origin = self.cluster.view().me().node;
-        self.requests.0.insert(Request { address: address(), origin, timeout_ms: 5000, operation })
+        self.requests.0.insert(Request {
+            address: address(),
+            origin,
+            player: None,
+            timeout_ms: 5000,
+            operation,
+        })
     }
 
     pub(crate) fn request(&mut self, operation: Operation) -> RequestKey {

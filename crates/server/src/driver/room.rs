@@ -11,6 +11,7 @@ pub(super) fn judge(free_bytes: u64, reserve_bytes: u64, before: Room) -> Room {
         (Room::Exhausted, WORKING_BYTES.min(reserve_bytes / 4).max(1)),
         (Room::Scarce, reserve_bytes / 2),
         (Room::Low, reserve_bytes),
+        (Room::Tight, 2 * reserve_bytes),
     ];
     let is_below =
         |(room, line): &(Room, u64)| free_bytes < line + if before >= *room { line / 4 } else { 0 };
@@ -23,11 +24,12 @@ mod tests {
 
     #[test]
     fn each_level_is_left_a_quarter_above_its_line() {
-        use Room::{Ample, Exhausted, Low, Scarce};
+        use Room::{Ample, Exhausted, Low, Scarce, Tight};
         let mut room = Ample;
-        let steps = [(256, Ample), (255, Low), (127, Scarce), (15, Exhausted), (19, Exhausted)];
-        let back = [(20, Scarce), (159, Scarce), (160, Low), (319, Low), (320, Ample)];
-        for (free_mb, expected) in steps.into_iter().chain(back) {
+        let top = [(512, Ample), (511, Tight), (639, Tight), (640, Ample)];
+        let steps = [(256, Tight), (255, Low), (127, Scarce), (15, Exhausted), (19, Exhausted)];
+        let back = [(20, Scarce), (159, Scarce), (160, Low), (319, Low), (320, Tight)];
+        for (free_mb, expected) in top.into_iter().chain(steps).chain(back) {
             room = judge(free_mb << 20, 256 << 20, room);
             assert_eq!(room, expected, "at {free_mb} MiB");
         }

@@ -103,6 +103,7 @@ fn reason(failure: &Failure) -> Reason {
         Failure::CannotPlace(_) => Reason::CannotPlace,
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
+        Failure::NoName(_) => Reason::PartitionFull,
         Failure::Rejected(it) => rejection(it).reason(),
         Failure::InDoubt(it) => reason(it),
     }

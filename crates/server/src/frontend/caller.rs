@@ -202,7 +202,7 @@ impl Caller {
             Asked::Question if self.is_observer || is_registry(address.name()) => NodeId::NOBODY,
             _ => self.origin,
         };
-        let mut request = Request { address, origin, timeout_ms, operation };
+        let mut request = Request { address, origin, player: None, timeout_ms, operation };
         self.token().inspect(|token| request_ids::assign(&mut request.operation, token));
         if let Some((player, role)) = self.player().zip(role) {
             player.confine(&mut request, role, &self.handle)?;

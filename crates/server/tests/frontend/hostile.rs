@@ -316,25 +316,3 @@ async fn a_flood_of_forged_tokens_takes_turns_with_other_connections() {
     let waiting = flood.iter().filter(|request| !request.is_finished()).count();
     assert!(waiting > 700, "{} forged tokens were checked first", 1000 - waiting);
 }
-
-mod known_issues {
-    use super::*;
-
-    /// The directory keeps every chosen name for good, so no rate bounds what a player takes of it.
-    #[tokio::test]
-    #[should_panic(expected = "one player was given every name that it asked for")]
-    async fn a_player_who_may_write_a_prefix_gets_only_a_share_of_the_directory() {
-        let server = Server::start().await;
-        let (sender, token) = (server.connect().await, creator_token(1_000_000));
-        for number in 0..2000 {
-            let request = hyper::Request::put(format!("http://node/v1/kv/local/m{number}/k"))
-                .header("authorization", format!("Bearer {token}"));
-            let response =
-                sender.clone().send_request(request.body(Empty::<Bytes>::new()).unwrap());
-            if error_of(response.await.unwrap()).await.is_some() {
-                return;
-            }
-        }
-        panic!("one player was given every name that it asked for");
-    }
-}

@@ -27,7 +27,7 @@ impl Doubts {
         self.0 += 1;
     }
 
-    /// The handoff that it had joined was called off before it was declared.
+    /// The handoff that it had joined was called off before it was declared, or its creation refused for good.
     pub(crate) fn on_withdrawn(&mut self) {
         self.0 = self.0.saturating_sub(1);
     }

@@ -29,10 +29,10 @@ pub(super) fn cancel(
     entry: &Entry,
     traffic: &mut Traffic,
     view: View,
-) -> Entry {
+) -> Update {
     let (address, update) = (Descriptor::of(entry.floor()).address(), Update::cancel(entry));
     directory::update(kind, &address, &update, traffic, view);
-    update.into_entry()
+    update
 }
 
 /// If the entry is the directory tombstone of a cancelled creation, and that is news, tells its

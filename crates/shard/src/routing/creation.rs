@@ -5,6 +5,7 @@ use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, has_time_jumped};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
+use edgeward_schema::shares::Claim;
 use edgeward_schema::{Failure, Operation, Pace};
 use edgeward_topology::NodeId;
 
@@ -60,20 +61,26 @@ pub(super) fn plan_creation(
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
     // A jump of the time may have expired the name's watch marker.
     let is_watched = is_watched || has_time_jumped(view);
+    // A name that has a tombstone has its entry already.
+    let player = pending.request().player.filter(|_| tombstone.is_none());
     let keep_changes_until_ms = if is_watched { view.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));
     undecided.iter().for_each(|member| traffic.monitor(member.node, Pace::Fast, view));
-    Ok(if !undecided.is_empty() || !view.peers().knows_disks(&configuration, &[]) {
-        Creation::Later
-    } else if is_birth {
+    if !undecided.is_empty() || !view.peers().knows_disks(&configuration, &[]) {
+        return Ok(Creation::Later);
+    }
+    let update = if is_birth {
         let leader =
             (view.peers().member(leader), view.peers().run_id(leader).unwrap_or(view.runs().own()));
-        Creation::Here(Box::new(Update::issue(address, leader, configuration)))
+        Update::issue(address, leader, configuration)
     } else {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
-        let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);
-        Creation::Here(Box::new(update))
-    })
+        Update::create(address, tombstone, members, keep_changes_until_ms, now_ms)
+    };
+    Ok(Creation::Here(Box::new(match player {
+        Some(player) => update.claimed_by(Claim::new(player, address, view.catalog())),
+        None => update,
+    })))
 }

@@ -103,7 +103,8 @@ pub(super) fn send_to(
     view: View,
 ) {
     traffic.totals_mut().directory_requests += 1;
-    let request = Request { address, origin, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
+    let request =
+        Request { address, origin, player: None, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
     let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about), request, view.now());
     traffic.requests_mut().reroute(key);
 }

@@ -101,7 +101,7 @@ impl Listing {
         directory::home_number(address.id(), topology)
     }
 
-    /// Whether this key of a directory partition is an entry. The others are watch markers and epitaphs.
+    /// Whether this key of a directory partition is an entry. The others are watch markers, epitaphs and receipts.
     pub fn is_entry(item: &Item) -> bool {
         item.key.len() == size_of::<PartitionId>()
     }

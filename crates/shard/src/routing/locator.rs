@@ -6,8 +6,9 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, founding_floors, ms, registrars, timeouts};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
-use edgeward_schema::creation::{Entry, is_birth, took_effect};
+use edgeward_schema::creation::{Entry, Update, is_birth, took_effect};
 use edgeward_schema::issued::IssuedName;
+use edgeward_schema::shares::{Player, Shortage};
 use edgeward_schema::{
     Address, Answer, Failure, Hint, Operation, PeerMessage, Request, Response, SYSTEM_KEYSPACE,
     is_directory_tombstone,
@@ -64,8 +65,8 @@ enum Stage {
         until: Instant,
     },
     Looking,
-    /// A first floor is being written, or the tombstone that takes an abandoned one back.
-    Putting(Box<Entry>),
+    /// A first floor is being written for this request, or the tombstone that takes an abandoned one back.
+    Putting(Box<Update>, Option<RequestKey>),
     /// The name is free, and its creation will be tried again.
     Resting {
         until: Instant,
@@ -84,7 +85,7 @@ impl Locator {
         use DirectoryRequest::{Look, Put};
         let awaited = self.searches.iter().filter_map(|(id, search)| match search.stage {
             Stage::Looking => Some((*id, Look)),
-            Stage::Putting(_) => Some((*id, Put)),
+            Stage::Putting(..) => Some((*id, Put)),
             Stage::Zone { .. } | Stage::Resting { .. } => None,
         });
         let asked = requests.iter().filter_map(|pending| match pending.reply_to() {
@@ -229,7 +230,7 @@ impl Locator {
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
-                self.set_stage(id, Stage::Putting(Box::new(tombstone)));
+                self.set_stage(id, Stage::Putting(Box::new(tombstone), None));
             }
             Some(entry) => self.on_entry(id, entry, partitions, traffic, view),
             None => self.on_absent(id, None, partitions, traffic, view),
@@ -247,8 +248,14 @@ impl Locator {
     ) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
-            (Stage::Putting(entry), Ok(answer)) if took_effect(&answer) => {
-                self.on_entry(id, *entry, partitions, traffic, view);
+            (Stage::Putting(update, _), Ok(answer)) if took_effect(&answer) => {
+                self.on_entry(id, update.into_entry(), partitions, traffic, view);
+            }
+            (Stage::Putting(update, Some(asker)), Ok(answer))
+                if let Some(refusal) = update.refusal(&answer, !search.is_watched) =>
+            {
+                search.refuse(asker, refusal, traffic, view);
+                self.ask_directory(id, traffic, view);
             }
             // The name is still free, but its partition must keep changes from the start.
             (Stage::Putting(entry), Ok(Answer::Written(put)))
@@ -261,17 +268,17 @@ impl Locator {
             // A birth is put under the caller's ID, so another attempt has been here, or the caller
             // must hear what is wrong with that ID.
             (
-                Stage::Putting(entry),
+                Stage::Putting(update, _),
                 Ok(_)
                 | Err(Failure::Rejected(Rejection::RequestIdReused | Rejection::RequestIdExpired)),
-            ) if is_birth(entry.floor()) => {
+            ) if is_birth(update.entry().floor()) => {
                 search.may_be_issued = false;
                 self.ask_directory(id, traffic, view);
             }
             (
-                Stage::Putting(entry),
+                Stage::Putting(update, _),
                 Err(failure @ (Failure::RequestIdFromFuture | Failure::Rejected(_))),
-            ) if is_birth(entry.floor()) => self.fail(id, &failure, traffic, view),
+            ) if is_birth(update.entry().floor()) => self.fail(id, &failure, traffic, view),
             (_, Ok(_)) => self.ask_directory(id, traffic, view),
             (_, Err(_)) => self.give_up(id, traffic, view),
         }
@@ -500,7 +507,7 @@ impl Locator {
                 };
                 let write = Operation::Write { id: update.request_id(), body };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
-                search.stage = Stage::Putting(Box::new(update.into_entry()));
+                search.stage = Stage::Putting(update, Some(key));
                 // The put is all that a request to create the partition asks for.
                 let asker = &mut traffic.requests_mut()[key];
                 if asker.operation().is_placement() {
@@ -550,6 +557,31 @@ impl Search {
             is_watched,
             may_be_issued: true,
             has_asked_everywhere,
+        }
+    }
+
+    /// Fails the requests for which a player wanted the name. Others may still create it.
+    fn refuse(
+        &self,
+        asker: RequestKey,
+        (player, shortage): (Player, Shortage),
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        // That share is never given back, so no late copy of the put can succeed either.
+        if let Some(pending) = traffic.requests_mut().get_mut(asker)
+            && pending.operation().is_placement()
+            && shortage == Shortage::ChosenNames
+        {
+            pending.doubts_mut().on_withdrawn();
+        }
+        for &key in &self.asking {
+            let request = traffic.requests().get(key).map(PendingRequest::request);
+            if request
+                .is_some_and(|it| it.player == Some(player) && self.answer(it, view).is_none())
+            {
+                traffic.fail(key, Failure::NoName(shortage), view);
+            }
         }
     }
 

@@ -84,7 +84,13 @@ impl Recheck {
         let (address, origin) = (Address::root(), view.me().node);
         let reply_to = ReplyTo::Router(DirectoryRequest::Recheck, address.id());
         let operation = Operation::Read(Read::Get { key: Bytes::from_static(CATALOG_KEY) });
-        let request = Request { address, origin, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
+        let request = Request {
+            address,
+            origin,
+            player: None,
+            timeout_ms: timeouts::OWN_REQUEST_MS,
+            operation,
+        };
         let key = traffic.requests_mut().insert(reply_to, request, view.now());
         traffic.requests_mut().reroute(key);
     }

@@ -58,7 +58,7 @@ pub(crate) fn write() -> Operation {
 
 pub(crate) fn request(operation: Operation) -> Request {
     let timeout_ms = TIMEOUT.as_millis() as u32;
-    Request { address: address(), origin: NodeId(ME), timeout_ms, operation }
+    Request { address: address(), origin: NodeId(ME), player: None, timeout_ms, operation }
 }
 
 /// The answer to a read of a key that is not there.

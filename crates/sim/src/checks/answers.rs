@@ -133,7 +133,7 @@ mod tests {
     fn asked() -> Answers {
         let body = Body::encode(&Write::DeletePartition).unwrap();
         let (address, operation) = (Address::root(), Operation::Write { id: ID, body });
-        let request = Request { address, origin: NODE, timeout_ms: 100, operation };
+        let request = Request { address, origin: NODE, player: None, timeout_ms: 100, operation };
         let mut answers = Answers::new(0);
         answers.asked(NODE, TICKET, &request, 0);
         answers

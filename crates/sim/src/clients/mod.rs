@@ -7,6 +7,7 @@ mod workload;
 
 use std::collections::BTreeMap;
 
+use edgeward_node::shares::Player;
 use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response, Ticket};
 use edgeward_store::{Edit, Finding, Read, Rejection, RequestId};
 use edgeward_topology::{NodeId, SiteId, Topology};
@@ -37,6 +38,7 @@ pub(crate) struct Call {
     pub(crate) partition: Option<usize>,
     pub(crate) operation: Operation,
     pub(crate) site: SiteId,
+    pub(crate) player: Option<Player>,
     /// The node to ask, if the caller cares.
     pub(crate) via: Option<NodeId>,
     /// When its first attempt begins.
@@ -53,6 +55,7 @@ impl Call {
             partition,
             operation,
             site,
+            player: None,
             via: None,
             due: 0,
             timeout_ms: 2000,
@@ -107,6 +110,7 @@ impl Cluster {
                 .map_or(&self.clients.unrecorded, |at| &self.addresses[at])
                 .clone(),
             origin: self.topology.site(call.site).nodes[0],
+            player: call.player,
             timeout_ms: call.timeout_ms,
             operation: call.operation.clone(),
         };

@@ -54,6 +54,8 @@ pub enum Harm {
     StalledLog,
     /// Page reads reach the engine at once, but their results do not reach the node.
     StalledPageReads,
+    /// The disk has little more room than the node keeps in reserve.
+    NearReserve,
     /// The disk has less room than the node keeps in reserve.
     InReserve,
     /// It has less than half of that.

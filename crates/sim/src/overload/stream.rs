@@ -161,7 +161,7 @@ fn request_of(call: Call, origin: NodeId) -> Request {
         other => unreachable!("the load has no {other:?}"),
     };
     let address = Address::new(keyspace.into(), partition);
-    Request { address, origin, timeout_ms: call.timeout_ms, operation }
+    Request { address, origin, player: None, timeout_ms: call.timeout_ms, operation }
 }
 
 /// Gives only what the dispatcher looks at.

@@ -9,7 +9,7 @@
 use super::{Contents, State, direction};
 use crate::body::{ActionView, PutView, TestView, WriteView};
 use crate::command::CommandView;
-use crate::key_range::KeyRange;
+use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
 use crate::transaction::{check_load, needs_value};
@@ -124,8 +124,12 @@ impl Contents {
             }
         };
         let mut has_leaves = true;
-        for (key, _) in &conditions {
+        for (key, test) in &conditions {
             has_leaves &= keys.preload_leaf(key, pager)?;
+            if let TestView::FewerKeys(_) = test {
+                let end = past_prefix(key);
+                keys.preload_count(KeyRange { start: key, end: end.as_deref() }, pager)?;
+            }
         }
         // A range delete looks past every key that expiry or an earlier action has removed.
         let mut removed = MAX_EXPIRED_PER_STEP + actions.len();

@@ -189,6 +189,14 @@ impl Model {
         let (compare, ordering) = match test {
             Test::Exists => return item.is_some(),
             Test::Absent => return item.is_none(),
+            Test::FewerKeys(limit) => {
+                return self.keys.keys().filter(|it| it.starts_with(key)).count() < *limit as usize;
+            }
+            Test::Room(bytes) => {
+                let size = |it: &Item| (it.key.len() + it.value.len()) as u64;
+                let weights = self.keys.values().map(|it| size(it) + limits::KEY_OVERHEAD_BYTES);
+                return weights.sum::<u64>() + bytes <= limits::MAX_PARTITION_BYTES;
+            }
             Test::Version(compare, given) => {
                 (compare, Some(item.map_or(Version(0), |item| item.version).cmp(given)))
             }

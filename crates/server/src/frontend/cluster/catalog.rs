@@ -141,6 +141,12 @@ async fn ask_root(
 ) -> Result<Answer, Error> {
     let left = deadline.saturating_duration_since(Instant::now());
     let timeout_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
-    let request = Request { address: Address::root(), origin: handle.me(), timeout_ms, operation };
+    let request = Request {
+        address: Address::root(),
+        origin: handle.me(),
+        player: None,
+        timeout_ms,
+        operation,
+    };
     handle.call(request).await.result.map_err(|failure| answers::failure(&failure))
 }

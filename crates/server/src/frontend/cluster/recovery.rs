@@ -469,7 +469,10 @@ impl Recovery {
     async fn call(&self, address: Address, operation: Operation, near: Option<NodeId>) -> Response {
         let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let origin = near.unwrap_or(self.caller.handle.me());
-        self.caller.handle.call(Request { address, origin, timeout_ms, operation }).await
+        self.caller
+            .handle
+            .call(Request { address, origin, player: None, timeout_ms, operation })
+            .await
     }
 }
 

@@ -43,8 +43,13 @@ pub(super) async fn refound(
     new.version += LEAD_OVER_LOST_ROOT;
     let (catalog_version, operation) = (new.version, Operation::Adopt(Box::new(new)));
     let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
-    let adopt =
-        Request { address: Address::root(), origin: caller.handle.me(), timeout_ms, operation };
+    let adopt = Request {
+        address: Address::root(),
+        origin: caller.handle.me(),
+        player: None,
+        timeout_ms,
+        operation,
+    };
     caller.handle.call(adopt).await.result.map_err(|failure| answers::failure(&failure))?;
     Ok(api::RefoundDirectoryResponse { catalog_version })
 }

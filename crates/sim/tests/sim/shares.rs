@@ -1,0 +1,96 @@
+//! Players get only a share of the names and of the disks, and leave the rest to others.
+
+use edgeward_node::shares::{Player, Shortage};
+use edgeward_node::{Address, Answer, Failure, Listing, Operation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::{Action, Transaction, Version, Write};
+use edgeward_topology::{NodeId, Tolerance};
+
+/// What each of the directory's 64 partitions gives one player.
+const SHARE: usize = 16;
+
+type Outcome = Result<Result<Answer, Failure>, Violation>;
+
+fn start() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    (plan.directory_partitions, plan.result_ttl_ms) = (64, 1500);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle().map(|()| cluster)
+}
+
+/// Names that one partition of the directory lists.
+fn names(cluster: &Cluster, count: usize) -> Vec<Address> {
+    let topology = &cluster.node(NodeId(0)).expect("it runs").catalog().topology;
+    let name = |it| Address::new(cluster.address(0).keyspace().clone(), format!("m{it}").into());
+    (0..).map(name).filter(|it| Listing::home_number(it, topology) == 0).take(count).collect()
+}
+
+fn write(cluster: &mut Cluster, who: Option<&str>, node: u16, at: &Address, it: &Write) -> Outcome {
+    let write = cluster.identify(it);
+    cluster.ask_as(who.map(Player::named), NodeId(node), at, write)
+}
+
+fn put(cluster: &mut Cluster, who: Option<&str>, node: u16, address: &Address) -> Outcome {
+    let actions = vec![Action::Put { key: "k".into(), value: "v".into(), ttl_ms: None }];
+    let put = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+    write(cluster, who, node, address, &put)
+}
+
+#[test]
+fn a_player_has_one_share_of_names_whichever_nodes_it_asks() -> Result<(), Violation> {
+    let (cluster, eve) = (&mut start()?, Some("eve"));
+    let (names, refused) =
+        (names(cluster, SHARE + 40), Err(Failure::NoName(Shortage::ChosenNames)));
+    let (own, others) = names.split_at(SHARE);
+    for (name, node) in own.iter().zip((0..6).cycle()) {
+        put(cluster, eve, node, name)?.expect("it is within its share");
+    }
+    // A deleted name keeps its entry, so it still counts, and using it again costs nothing.
+    write(cluster, eve, 0, &own[0], &Write::DeletePartition)?.expect("nothing is amiss");
+    cluster.wait(60_000)?;
+    assert_eq!(
+        cluster.ask_as(None, NodeId(0), &own[0], Operation::Locate)?,
+        Err(Failure::NoSuchPartition)
+    );
+    cluster.inflict(Harm::Kill.on(cluster.all()));
+    cluster.heal();
+    cluster.wait(10_000)?;
+    cluster.settle()?;
+    for node in 0..6 {
+        assert_eq!(put(cluster, eve, node, &others[0])?, refused);
+    }
+    let site = cluster.node(NodeId(0)).expect("it runs").catalog().topology.sites()[0].name.clone();
+    for node in [NodeId(0), NodeId(5)] {
+        let create = Operation::Create { site: site.clone() };
+        assert_eq!(cluster.ask_as(eve.map(Player::named), node, &others[0], create)?, refused);
+    }
+    put(cluster, eve, 0, &own[0])?.expect("it has paid for this one");
+
+    // A watch changes which conditions a creation has.
+    let watch = Operation::Changes { after: Version(u64::MAX), prefix: Default::default() };
+    cluster.ask_as(None, NodeId(0), &others[0], watch)?.expect("nothing is amiss");
+    for node in [0, 1] {
+        assert_eq!(put(cluster, eve, node, &others[0])?, refused);
+    }
+    put(cluster, Some("ada"), 1, &others[0])?.expect("she has a share of her own");
+    put(cluster, eve, 0, &others[0])?.expect("it exists now");
+    for name in &others[1..] {
+        put(cluster, None, 0, name)?.expect("a server has no share to use up");
+    }
+    Ok(())
+}
+
+#[test]
+fn players_leave_the_last_of_the_disks_to_servers() -> Result<(), Violation> {
+    let (cluster, eve) = (&mut start()?, Some("eve"));
+    let names = names(cluster, 2);
+    put(cluster, eve, 0, &names[0])?.expect("there is room");
+    cluster.inflict(Harm::NearReserve.on(cluster.all()));
+    cluster.wait(5000)?;
+    assert_eq!(put(cluster, eve, 0, &names[0])?, Err(Failure::NoRoom));
+    for name in &names {
+        put(cluster, None, 0, name)?.expect("the rest is for servers");
+    }
+    write(cluster, eve, 0, &names[0], &Write::DeletePartition)?.expect("it may free room");
+    Ok(())
+}

@@ -1,0 +1,42 @@
+# One player could take every name, and all of the disks
+
+## How it showed
+
+A review found it by reading, and a test of the frontend showed that a player with `write` for a prefix was given every name that it asked for.
+Once a partition of the directory is full, nobody can create a name that hashes to it, and nothing is ever given back. It had two siblings.
+The price of an issued name was counted by each node, so a player who asked many nodes could fill a registry. And players who filled the disks stopped the servers' writes too.
+
+## The cause
+
+Every limit on a player was a rate, kept in one node's memory. The nodes that hold the directory did not know who had asked.
+
+## The fix
+
+A request now names its player. The write that adds the player's entry to the directory or a registry has two more conditions, and leaves a receipt
+([`schema/shares`](../crates/schema/src/shares.rs)).
+
+- The subject has fewer receipts there than its share. That keeps one player from taking the others' names.
+- Three quarters of that partition are free. That keeps any number of players from taking the servers'. It looks at the real size, and so holds after a rebuild or a restore,
+  which have no receipts. It is three quarters and not half because entries grow afterwards, as their partitions move and retire.
+
+Disks have one more level of room, at twice the reserve, from which players' writes that grow the state are refused.
+
+We considered a counter for each subject in place of the receipts. It would be smaller, but an issued name must be given back, and a receipt does that by expiring.
+We also considered a share that grows with the token's rate, which would have let one token with a high rate take everything again.
+
+Other things that a player can fill were looked at, and had bounds already: results and kept changes for each partition, watches and connections for each subject,
+and the markers of absent watches. Transfer records are keys of a partition that the player could delete anyway.
+
+## The tests
+
+`a_player_who_may_write_a_prefix_gets_only_a_share_of_the_directory` has moved from the frontend's tests, whose node has no directory, to the tests of processes.
+`shares` in the simulator has deletion, restarts, other zones and the disks. The tests in `schema/shares` fill a real directory partition, and a share of a registry.
+
+## The cost
+
+Wire format 9 and disk format 8. A name that a player creates takes 55 bytes more in the directory. A service whose token has narrow rules is a player too,
+and is now held to a player's share: one that creates many names needs a token for whole keyspaces. Players are refused once a quarter of the directory is full, whoever filled it.
+
+## What is not bounded
+
+Nothing counts a subject's bytes across partitions, so one player can still use up the players' part of the disks, at its rate. Somebody with many accounts gets many shares.
