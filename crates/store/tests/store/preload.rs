@@ -10,8 +10,8 @@ use crate::replica::{RETENTION_MS, START_MS};
 
 /// Pages are at hand only once they have been asked for, and a round has passed.
 #[derive(Default)]
-struct Distant {
-    stored: MemoryPages,
+pub(crate) struct Distant {
+    pub(crate) stored: MemoryPages,
     asked: BTreeSet<PageId>,
     at_hand: BTreeSet<PageId>,
     reads: usize,
@@ -31,7 +31,7 @@ impl Pages for Distant {
 }
 
 impl Distant {
-    fn preload(&mut self, mut preload: impl FnMut(&mut Self) -> Result<(), Damage>) {
+    pub(crate) fn preload(&mut self, mut preload: impl FnMut(&mut Self) -> Result<(), Damage>) {
         (self.asked, self.at_hand) = Default::default();
         while preload(self).map(|()| self.asked != self.at_hand).expect("no page is damaged") {
             self.at_hand = self.asked.clone();
@@ -39,7 +39,7 @@ impl Distant {
     }
 }
 
-fn reopen(state: &mut State, pages: &mut Distant) {
+pub(crate) fn reopen(state: &mut State, pages: &mut Distant) {
     let sealed = state.seal();
     pages.stored.save(&sealed);
     *state = State::open(&sealed.head).expect("it was just sealed");
