@@ -12,15 +12,17 @@
 use std::time::Duration;
 
 use edgeward_cluster::{Event, ms};
-use edgeward_paxos::{Message, Reach, Slot, Snapshot};
+use edgeward_paxos::{Ballot, Member, Message, Reach, Slot, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote};
 use edgeward_store::State;
+use rand::seq::IndexedRandom;
 
 use crate::core::Core;
 use crate::effect::Effect;
 use crate::election::{Election, Situation};
 use crate::env::{Env, Item};
 use crate::marks::Mark;
+use crate::offload;
 use crate::snapshots::repairs;
 
 const ASK_EVERY: Duration = ms(1000);
@@ -103,6 +105,26 @@ pub(crate) fn ask_for_snapshot(core: &Core, env: &mut Env) {
         let fetch = Message::Fetch { ballot: leader.ballot };
         env.send(leader.member.node, PeerMessage::Paxos(core.id(), fetch));
     }
+}
+
+/// A candidate fetches from the first voter that has the most, and may find that the same one every
+/// time. If this is that voter and its state is damaged, it asks another member to send one instead.
+pub(crate) fn pass_fetch_on(candidate: Member, ballot: Ballot, core: &Core, env: &mut Env) {
+    if !core.content().is_damaged() || ballot.candidate != candidate {
+        return;
+    }
+    let view = env.view();
+    let members = core.intents().live().flat_map(|live| live.data_members()).copied();
+    let others: Vec<_> =
+        members.filter(|it| ![candidate, view.me()].contains(it) && view.is_up(*it)).collect();
+    if let Some(other) = others.choose(env.rng()) {
+        env.send_pre_vote(other.node, PreVote::FetchFor(candidate, ballot));
+    }
+}
+
+/// Whether this replica can take a `Fetch` that was passed on. None is passed on twice.
+pub(crate) fn may_stand_in(core: &mut Core, env: &mut Env) -> bool {
+    !core.content().is_damaged() && offload::reload(core, env) && !core.content().is_stalled()
 }
 
 /// Installs a snapshot that brings Paxos no news, if it can replace a damaged state. All its pages

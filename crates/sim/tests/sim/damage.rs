@@ -94,6 +94,34 @@ fn damage_that_the_repair_of_a_lost_disk_finds_costs_no_partition() -> Result<()
 }
 
 #[test]
+fn a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state() -> Result<(), Violation>
+{
+    let [damaged_node, first, second] = NODES;
+    for (sound, behind) in [(first, second), (second, first)] {
+        let mut cluster = saved()?;
+        cluster.isolate(behind);
+        cluster.enlarge(0, 5000)?;
+        cluster.wait(8000)?;
+        cluster.rot(damaged_node, 0, true);
+        cluster.isolate(sound);
+        scan(&mut cluster, damaged_node, 0)?;
+        cluster.heal();
+        cluster.isolate(sound);
+        // It campaigns with the damaged replica's promise, and the sound one's always comes later.
+        assert!(!scan(&mut cluster, behind, 0)?);
+        cluster.heal();
+        cluster.inflict(Harm::SlowDisk.on(sound));
+        let since_ms = cluster.now_ms();
+        cluster.await_leader(0, cluster.all())?;
+        let took_ms = cluster.now_ms() - since_ms;
+        assert!(took_ms < 5000, "it had no leader for {took_ms} ms");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_damaged_replica_does_not_vote_as_if_it_were_empty() -> Result<(), Violation> {
     let ([damaged_node, sound, behind], mut cluster) = (NODES, saved()?);
     cluster.isolate(behind);

@@ -1,0 +1,24 @@
+# A candidate fetched from a damaged replica, again and again
+
+## How it showed
+
+One more byte in every frame gave seed 6 of `seeds_with_worn_disks_keep_every_promise` a new meaning, and a partition then had no leader for over 20 s.
+One of its replicas was damaged, one was behind, and the third was sound and had everything.
+
+## The cause
+
+The replica that was behind campaigned, and fetched from the first voter that had the most. That was the damaged one, which sends no snapshot and said nothing.
+The sound one let the candidate finish. When that timed out it began again, and the damaged replica's promise came first again.
+
+## The fix
+
+A damaged replica passes a candidate's `Fetch` on to another data member that is up, chosen at random. That member takes it as if the candidate had sent it, which the
+candidate may do at any time, so no rule of the protocol changes. A member that is damaged too drops it, and the next campaign tries again.
+
+## The test
+
+`a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state` in the simulator.
+
+## The cost
+
+One more kind of message, in wire format 9.
