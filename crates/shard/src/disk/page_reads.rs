@@ -14,8 +14,9 @@ use super::key::Key;
 
 /// A partition that wants more asks again as these arrive.
 const MOST_AWAITED: usize = 64;
-/// The driver is given no more than this at once.
-const MOST_IN_FLIGHT: usize = 1024;
+/// The driver is given no more than this at once. Each may bring a value of the largest size, and all
+/// may arrive before the node's next turn.
+const MOST_IN_FLIGHT: usize = 128;
 /// While more than this has arrived and is not used yet, the driver is given one read at a time.
 const MOST_HELD_BYTES: usize = 16 << 20;
 
@@ -277,6 +278,21 @@ mod tests {
         page_reads.rest(partition);
         page_reads.check_invariants();
         assert_eq!(std::iter::from_fn(|| page_reads.poll(now)).count(), 2);
+    }
+
+    #[test]
+    fn the_largest_values_of_many_partitions_do_not_all_arrive_at_once() {
+        let (mut page_reads, now) = (PageReads::default(), Instant(0));
+        for id in (0..2000).map(|number| PartitionId(number, 0)) {
+            page_reads.ask(id, Key::Head(id));
+        }
+        let value = Bytes::from(vec![0; edgeward_store::limits::MAX_VALUE_BYTES]);
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(now)).collect();
+        for PageRead { partition, key } in reads {
+            let found = Ok(Some(value.clone()));
+            page_reads.handle_page_read(PageReadResult { partition, key, found }, now);
+        }
+        assert!(page_reads.held_bytes <= 128 << 20, "{} MiB", page_reads.held_bytes >> 20);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use edgeward_node::{Answer, Failure, Operation, Totals};
 use edgeward_paxos::Slot;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_store::Read;
+use edgeward_store::{Action, Read, Transaction, Version, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
 /// Two partitions on nodes that cache nothing. One has large values, and so many pages.
@@ -44,6 +44,64 @@ fn writes_reads_and_elections_have_their_pages_read() -> Result<(), Violation> {
     assert!(total(&cluster, |it| it.page_reads) > 50);
     cluster.heal();
     cluster.finish()
+}
+
+/// One of each kind that follows `before`. A new kind does not compile until it has its place here.
+fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation> {
+    let catalog = cluster.node(NodeId(0)).expect("it runs").catalog().clone();
+    let site = catalog.topology.sites()[1].name.clone();
+    let (start, end) = (Default::default(), None);
+    Some(match before {
+        Operation::Write { id, .. } => Operation::Read(Read::Outcome(*id)),
+        Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => {
+            Operation::Read(Read::Get { key: "k01".into() })
+        }
+        Operation::Read(Read::Get { .. }) => scan(),
+        Operation::Read(Read::Scan { .. }) => {
+            Operation::Read(Read::ReverseScan { start, end, limit: 0 })
+        }
+        Operation::Read(Read::ReverseScan { .. }) => Operation::Read(Read::Count { start, end }),
+        Operation::Read(Read::Count { .. }) => {
+            Operation::Changes { after: Operation::FROM_NOW, prefix: start }
+        }
+        Operation::Changes { .. } => Operation::Create { site },
+        Operation::Create { .. } => Operation::Locate,
+        Operation::Locate => Operation::Move { site, id: None },
+        Operation::Move { .. } => Operation::Pin { site: None, id: None },
+        Operation::Pin { .. } => Operation::Export { start, own_copy: false },
+        Operation::Export { own_copy: false, .. } => Operation::Export { start, own_copy: true },
+        Operation::Export { .. } => Operation::Inspect,
+        Operation::Inspect => Operation::Inquire,
+        Operation::Inquire => Operation::Records { start: 0 },
+        Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
+        Operation::Adopt(_) => return None,
+    })
+}
+
+/// The store's own test shows that preloading foresees every page. This shows that each path preloads.
+#[test]
+fn every_kind_of_request_has_its_pages_read_through_every_node() -> Result<(), Violation> {
+    let mut cluster = uncached(|_| {})?;
+    let address = cluster.address(1).clone();
+    let mut watched = None::<Version>;
+    for node in cluster.all().iter() {
+        let actions = vec![Action::Get { key: "k01".into() }, Action::Get { key: "k02".into() }];
+        let gets = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let mut next = Some(cluster.identify(&gets));
+        while let Some(operation) = next {
+            cluster.put(1)?;
+            cluster.wait(3000)?;
+            match cluster.ask_as(None, node, &address, operation.clone())? {
+                Ok(Answer::Changes(changes)) => watched = watched.or(Some(changes.through)),
+                answer => assert!(answer.is_ok(), "{operation:?}: {answer:?}"),
+            }
+            next = next_operation(&operation, &mut cluster);
+        }
+        let watch = Operation::Changes { after: watched.expect("it was"), prefix: "".into() };
+        assert!(cluster.ask_as(None, node, &address, watch)?.is_ok());
+    }
+    assert!(total(&cluster, |it| it.page_reads) > 200);
+    Ok(())
 }
 
 #[test]
