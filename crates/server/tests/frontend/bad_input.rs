@@ -105,3 +105,77 @@ async fn a_keyspace_that_the_topology_cannot_hold_is_refused() {
     let changed = client.create_keyspace(keyspace(0, 0)).await;
     assert_eq!(changed.unwrap_err().reason(), Reason::KeyspaceExists);
 }
+
+/// An HTTP/2 connection, frame by frame.
+struct Frames(TcpStream);
+
+impl Frames {
+    async fn send(&mut self, (kind, flags): (u8, u8), stream: u8, payload: &[u8]) {
+        let size = (payload.len() as u32).to_be_bytes();
+        let frame = [&size[1..], &[kind, flags, 0, 0, 0, stream], payload].concat();
+        self.0.write_all(&frame).await.expect("the connection is open");
+    }
+
+    /// The body of the response on `stream`.
+    async fn answer(&mut self, stream: u8) -> String {
+        let mut body = Vec::new();
+        loop {
+            let mut header = [0; 9];
+            self.0.read_exact(&mut header).await.expect("the connection is open");
+            let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+            self.0.read_exact(&mut payload).await.unwrap();
+            let [.., kind, flags, _, _, _, its] = header;
+            body.extend(payload.iter().filter(|_| (kind, its) == (0, stream)));
+            if its == stream && kind <= 1 && flags & 1 == 1 {
+                return String::from_utf8(body).unwrap();
+            }
+        }
+    }
+}
+
+/// In HPACK, without compression.
+fn header_block(headers: &[(&str, &str)]) -> Vec<u8> {
+    let mut block = Vec::new();
+    for (name, value) in headers {
+        block.push(0);
+        for text in [name, value] {
+            block.push(text.len().min(127) as u8);
+            if let Some(rest) = text.len().checked_sub(127) {
+                prost::encode_length_delimiter(rest, &mut block).unwrap();
+            }
+            block.extend(text.bytes());
+        }
+    }
+    block
+}
+
+#[tokio::test]
+async fn large_frames_that_are_padded_or_of_an_unknown_kind_do_not_close_the_connection() {
+    const WHOLE: (u8, u8) = (1, 5);
+    let server = Server::start().await;
+    let bearer = format!("Bearer {}", server.token);
+    let head = |verb, more: &[_]| {
+        let target = [(":method", verb), (":scheme", "http"), (":path", "/v1/kv/local/p/k")];
+        header_block(
+            &[&target[..], &[(":authority", "n"), ("authorization", &bearer)], more].concat(),
+        )
+    };
+    let mut frames = Frames(TcpStream::connect(&server.address).await.unwrap());
+    frames.0.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    frames.send((4, 0), 0, &[0, 4, 1, 0, 0, 0]).await;
+    frames.send((4, 1), 0, &[]).await;
+    frames.send((8, 0), 0, &[1, 0, 0, 0]).await;
+    frames.send((0xee, 0), 0, &vec![0; 100_000]).await;
+    frames.send(WHOLE, 1, &head("GET", &[])).await;
+    assert!(!frames.answer(1).await.contains("error"));
+
+    let value = "v".repeat(300_000);
+    frames.send((1, 4), 3, &head("PUT", &[])).await;
+    frames.send((0, 9), 3, &[&[200][..], value.as_bytes(), &[0; 200]].concat()).await;
+    assert!(!frames.answer(3).await.contains("error"));
+
+    frames.send(WHOLE, 5, &head("GET", &[("large", &value[..60_000])])).await;
+    assert_eq!(frames.answer(5).await, "", "its headers are over the limit");
+    frames.send(WHOLE, 7, &head("GET", &[])).await;
+    assert!(frames.answer(7).await.contains(&format!("\"{value}\"")));
+}
