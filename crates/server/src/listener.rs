@@ -16,7 +16,7 @@ use crate::ServerError;
 /// again only after a second. The default of 128 is too few for a fleet that dials at once.
 const BACKLOG: i32 = 4096;
 /// An average, which spares the listeners a counter.
-const ACCEPTS_PER_TURN: u32 = 16;
+pub(crate) const ACCEPTS_PER_TURN: u32 = 16;
 
 /// Listens at `address`, or on its port at `host` if that is given.
 pub(crate) async fn bind(address: &str, host: Option<IpAddr>) -> Result<TcpListener, ServerError> {

@@ -16,7 +16,7 @@ use super::intake::Intake;
 use super::quota::Quota;
 use super::token::Token;
 use crate::NodeHandle;
-use crate::listener::{Counted, Throttle};
+use crate::listener::{ACCEPTS_PER_TURN, Counted, Throttle};
 use crate::unauthenticated::Permit;
 
 /// A connection is closed between one and two of these after its token has ended.
@@ -24,6 +24,10 @@ use crate::unauthenticated::Permit;
 const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(5);
 /// See [`Connection::in_turn`].
 const REQUESTS_PER_TURN: usize = 8;
+/// A client's token comes with its first request, or in a browser with the one after the preflight.
+const OPENING_REQUESTS: usize = 2;
+/// Twice what new connections can bring, so their line does not grow however many arrive.
+const OPENING_REQUESTS_PER_TURN: usize = 2 * OPENING_REQUESTS * ACCEPTS_PER_TURN as usize;
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
@@ -38,8 +42,8 @@ pub(super) struct Connection {
     verified: Mutex<Option<(blake3::Hash, Arc<Token>)>>,
     leases: Mutex<Vec<Weak<Lease>>>,
     turns: Semaphore,
-    /// One request at a time waits for the turns that all connections share.
-    place_in_line: Semaphore,
+    /// One request at a time waits for the turns that all connections share. This counts those that have.
+    place_in_line: tokio::sync::Mutex<usize>,
 }
 
 /// Why a connection is taken for a node's.
@@ -86,11 +90,15 @@ pub(super) struct ConnectionLimit {
 }
 
 /// See [`Connection::in_turn`].
-pub(super) struct SharedTurns(Semaphore);
+pub(super) struct SharedTurns {
+    opening: Semaphore,
+    later: Semaphore,
+}
 
 impl Default for SharedTurns {
     fn default() -> Self {
-        Self(Semaphore::new(REQUESTS_PER_TURN))
+        let [opening, later] = [OPENING_REQUESTS_PER_TURN, REQUESTS_PER_TURN].map(Semaphore::new);
+        Self { opening, later }
     }
 }
 
@@ -120,7 +128,7 @@ impl Connection {
             verified: Mutex::default(),
             leases: Mutex::default(),
             turns: Semaphore::new(REQUESTS_PER_TURN),
-            place_in_line: Semaphore::new(1),
+            place_in_line: tokio::sync::Mutex::new(0),
         }
     }
 
@@ -198,7 +206,8 @@ impl Connection {
     /// scheduler. A request that comes alone does not wait.
     ///
     /// Many connections could add up to as much. So those of strangers, and all scrapes, share one
-    /// connection's worth of turns.
+    /// connection's worth of turns. Every client is a stranger at first, and must not wait behind
+    /// those that have stayed so. A connection's opening requests therefore have a line of their own.
     pub(super) async fn in_turn<T>(
         &self,
         handler: impl Future<Output = T>,
@@ -209,10 +218,15 @@ impl Connection {
             let state = self.state.lock().expect("no holder panics");
             is_scrape || !matches!(*state, State::Authenticated { .. })
         };
-        let place = if must_share() { Some(self.place_in_line.acquire().await) } else { None };
+        let place = if must_share() { Some(self.place_in_line.lock().await) } else { None };
         // The request before this one may have shown a token.
         let turn = match place.filter(|_| must_share()) {
-            Some(place) => (Some(place), shared.0.acquire().await),
+            Some(mut place) => {
+                *place += 1;
+                let is_opening = *place <= OPENING_REQUESTS && !is_scrape;
+                let line = if is_opening { &shared.opening } else { &shared.later };
+                (Some(place), line.acquire().await)
+            }
             None if self.intake.is_trusted() => return handler.await,
             None => (None, self.turns.acquire().await),
         };

@@ -316,3 +316,30 @@ async fn a_flood_of_forged_tokens_takes_turns_with_other_connections() {
     let waiting = flood.iter().filter(|request| !request.is_finished()).count();
     assert!(waiting > 700, "{} forged tokens were checked first", 1000 - waiting);
 }
+
+/// This counts turns too.
+#[tokio::test(start_paused = true)]
+async fn a_new_client_does_not_wait_behind_connections_that_have_shown_no_token() {
+    // The clock stands still while a blocking task runs, so no stranger reaches its deadline.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let (server, mut strangers) = (Server::start().await, Vec::new());
+    for _ in 0..120 {
+        strangers.push(server.connect().await);
+    }
+    let refuse = |stranger: &SendRequest<_>| {
+        let stranger = stranger.clone();
+        tokio::spawn(async move { ask(&stranger, "/v1", "forged").await })
+    };
+    let honest = server.connect().await;
+    for _ in 0..2 {
+        strangers.iter().map(refuse).collect::<FuturesUnordered<_>>().count().await;
+    }
+    let mut flood: FuturesUnordered<_> = strangers.iter().cycle().take(360).map(refuse).collect();
+    assert_eq!(flood.next().await.unwrap().unwrap(), Some(Reason::BadToken));
+    let answered = || flood.iter().filter(|request| request.is_finished()).count();
+    let before = answered();
+    assert_eq!(ask(&honest, "/v1", &server.token).await, None);
+    let first = answered() - before;
+    assert!(first < 80 && before < 120, "{first} strangers were answered first, after {before}");
+}
