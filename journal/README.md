@@ -205,6 +205,10 @@ Tokens that had ended, and clients that could stop a node.
 - [Strangers delayed those who had a token](strangers-delayed-others.md): pages of metrics, bursts of requests, and one line for all.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
+- [A token that had been called revoked worked again](revocation-before-its-sync.md): after a whole zone crashed before its sync.
+- [New clients waited behind strangers that kept reconnecting](new-clients-behind-strangers.md): every client begins as one.
+- [A large padded frame closed an honest connection](padded-frames.md): only plain data could be cut.
+- [Every operation on a cold store](cold-stores.md): no page was overlooked, but too many could arrive at once.
 - [One player could take every name, and all of the disks](players-shares.md): rates bound nothing that is kept for good.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
 - [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
@@ -227,6 +231,7 @@ Backups, restores, imports and lost zones.
 - [A salvage left out writes that were on the disk](salvage-of-the-tail.md): a replica does not know of its last commits.
 - [A backup hid a last replica's later writes](backup-within-a-tail.md): nothing said that both had one leader.
 - [The `lost` commands know nothing of damage](lost-and-damaged.md): open.
+- [A candidate fetched from a damaged replica, again and again](fetch-from-a-damaged-replica.md): while the third one was sound.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 
 ## Bugs: hangs

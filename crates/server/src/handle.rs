@@ -68,6 +68,7 @@ const NO_VERSION: u64 = u64::MAX;
 pub(crate) struct Shared {
     pub(crate) me: NodeId,
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
+    synced_catalog: watch::Sender<Arc<Catalog>>,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
     /// Whether the node is serving, whatever room its disk has.
@@ -96,7 +97,8 @@ impl NodeHandle {
     pub fn new(me: NodeId, catalog: Arc<Catalog>) -> (Self, NodePort) {
         let shared = Arc::new(Shared {
             me,
-            catalog: watch::Sender::new(catalog),
+            catalog: watch::Sender::new(catalog.clone()),
+            synced_catalog: watch::Sender::new(catalog),
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
             ready: AtomicBool::new(false),
@@ -159,9 +161,9 @@ impl NodeHandle {
         catalog.version >= self.shared.caught_up_at.load(Acquire)
     }
 
-    /// Follows the catalog.
-    pub(crate) fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
-        self.shared.catalog.subscribe()
+    /// Follows the newest catalog that the node would still have after a crash.
+    pub(crate) fn watch_synced_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.shared.synced_catalog.subscribe()
     }
 
     /// At most a second old. `None` while the disk is being opened, or has no room.
@@ -239,6 +241,14 @@ impl NodeHandle {
 impl NodePort {
     /// Shows a catalog to the handle's holders, if its version is new to them.
     pub fn publish_catalog(&self, catalog: &Arc<Catalog>) {
+        self.publish_unsynced_catalog(catalog);
+        if self.shared.synced_catalog.borrow().version < catalog.version {
+            self.shared.synced_catalog.send_replace(catalog.clone());
+        }
+    }
+
+    /// Likewise for one that a crash could still make the node forget.
+    pub(crate) fn publish_unsynced_catalog(&self, catalog: &Arc<Catalog>) {
         // A node that starts again on an empty disk must not bring revoked tokens back to life.
         if self.shared.catalog.borrow().version < catalog.version {
             self.shared.catalog.send_replace(catalog.clone());

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Instant;
 
 use edgeward_client::{Client, Fate, Reason};
+use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_topology::NodeId;
 use futures_util::{StreamExt, stream};
 
@@ -180,4 +181,42 @@ async fn a_player_who_may_write_a_prefix_gets_only_a_share_of_the_directory() {
     put(&renewed, 0).await.unwrap();
     put(&cluster.client().await, number).await.unwrap();
     put(&renewed, number).await.unwrap();
+}
+
+#[test]
+fn a_zone_that_has_called_a_token_revoked_does_not_accept_it_after_a_crash() {
+    const ZONE: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+    let cluster = TestCluster::running(3, &[]);
+    let (good, stolen) = (cluster.token().unwrap(), cluster.run("token create spy --access read"));
+    let (id, stolen) = (stolen["id"].as_str().unwrap(), stolen["secret"].as_str().unwrap());
+    let address = |node| &cluster.topology().node(node).unwrap().client_address;
+    let ask = |token: &str, method: &str| {
+        let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H 'authorization: Bearer {token}'"#);
+        let output = shell(&cluster, &format!("{curl} https://{}/v1/{method}", address(ZONE[0])));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let cuts = Cut::around_nodes(&ZONE, cluster.topology()).into_iter().collect();
+    let cut_off = Rules { cuts, ..Rules::harmless() };
+    let answer_after_a_crash = || {
+        ZONE.iter().for_each(|node| cluster.kill(*node).unwrap());
+        cluster.set_rules(&cut_off).unwrap();
+        cluster.start_all().unwrap();
+        until("the node to serve", || ask(&good, "list-keyspaces").contains("regional"));
+        ask(stolen, "list-keyspaces")
+    };
+
+    let stalled = NodeFaults { disk_stalled: true, ..NodeFaults::default() };
+    let nodes = ZONE.iter().map(|node| (*node, stalled)).collect();
+    cluster.set_rules(&Rules { nodes, ..Rules::harmless() }).unwrap();
+    until("the revocation", || {
+        let revoke = format!("edgeward token revoke {id} --address {}", address(NodeId(0)));
+        shell(&cluster, &revoke).status.success()
+    });
+    until("the zone to be told", || ask(stolen, "get-topology").contains("\"error\""));
+    let (before, after) = (ask(stolen, "get-topology"), answer_after_a_crash());
+    assert!(!before.contains("token_revoked") || after.contains("token_revoked"), "{after}");
+
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until("the zone to save it", || ask(stolen, "get-topology").contains("token_revoked"));
+    assert!(answer_after_a_crash().contains("token_revoked"));
 }

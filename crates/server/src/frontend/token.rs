@@ -78,8 +78,20 @@ impl Token {
                 Reason::NotServing,
                 "the token has expired by this node's clock, which other zones have yet to confirm",
             )),
+            // Nor may a node call a token revoked that it could accept again after a crash.
+            Err(error) if error.reason() == Reason::TokenRevoked && !self.stays_revoked(handle) => {
+                let message = "the token is being revoked, which this node has yet to save";
+                Err(Error::new(Reason::NotServing, message))
+            }
             checked => checked,
         }
+    }
+
+    fn stays_revoked(&self, handle: &NodeHandle) -> bool {
+        let synced = handle.watch_synced_catalog();
+        let catalog = synced.borrow();
+        catalog.extras.contains_key(&self.revocation)
+            || self.retirement.time_ms(&catalog) == Some(0)
     }
 
     /// Every verdict that depends on the clock is `TokenExpired`.

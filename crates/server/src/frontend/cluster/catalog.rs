@@ -16,7 +16,7 @@ use crate::frontend::answers;
 use crate::frontend::caller::Caller;
 
 const PAUSE: Duration = Duration::from_millis(50);
-/// How long to wait for the new catalog version to reach this node, so that its next
+/// How long to wait for the new catalog version to reach this node's disk, so that its next
 /// answer shows it.
 const SPREAD_TIME: Duration = Duration::from_secs(2);
 
@@ -60,7 +60,7 @@ pub(super) async fn change_catalog_as_node(
         }
         tokio::time::sleep(PAUSE).await;
     };
-    let mut local = handle.watch_catalog();
+    let mut local = handle.watch_synced_catalog();
     let spread = local.wait_for(|local| local.version >= catalog.version);
     let _ = tokio::time::timeout_at(deadline.min(Instant::now() + SPREAD_TIME), spread).await;
     Ok(catalog)
