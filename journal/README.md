@@ -206,7 +206,7 @@ Tokens that had ended, and clients that could stop a node.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
 - [A token that had been called revoked worked again](revocation-before-its-sync.md): after a whole zone crashed before its sync.
-- [New clients waited behind strangers that kept reconnecting](new-clients-behind-strangers.md): every client begins as one.
+- [New clients and players waited for strangers that kept reconnecting](new-clients-behind-strangers.md): a full pool stopped everybody but servers.
 - [A large padded frame closed an honest connection](padded-frames.md): only plain data could be cut.
 - [Every operation on a cold store](cold-stores.md): no page was overlooked, but too many could arrive at once.
 - [One player could take every name, and all of the disks](players-shares.md): rates bound nothing that is kept for good.

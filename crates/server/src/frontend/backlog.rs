@@ -105,6 +105,10 @@ impl Backlog {
         charge
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.held().bytes
+    }
+
     pub(super) fn is_evicted(&self) -> bool {
         self.is_evicted.load(Relaxed)
     }

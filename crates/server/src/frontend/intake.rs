@@ -48,6 +48,9 @@ const TABLE_ENTRY_BYTES: usize = 512;
 const FREE_TABLE_ENTRIES: usize = 16;
 /// How long a connection leaves its socket alone while closed ones have yet to free their memory.
 const PAUSE: Duration = Duration::from_millis(2);
+/// A connection that holds no more than this without a token, which is one request, is not what has
+/// filled that pool. It never waits for it, but is read one request at a time.
+const FEW_TOKENLESS_BYTES: usize = 32 << 10;
 
 /// What all of a node's connections hold.
 pub(super) struct Intakes {
@@ -197,12 +200,18 @@ impl Intake {
         self.unread.lock().expect("no holder panics")
     }
 
+    /// Whether its next request would go into a pool that strangers have overfilled.
+    fn is_crowded(&self) -> bool {
+        !self.is_trusted() && self.tokenless.is_pool_overfull()
+    }
+
     /// What to wait for before the socket is read again, if anything.
     fn take_pause(self: &Arc<Self>) -> Option<BoxFuture<'static, ()>> {
         let headers = self.new_headers.swap(0, Relaxed);
         if headers <= self.is_trusted.get().map_or(STRANGERS_HEADERS_PER_TURN, |_| HEADERS_PER_TURN)
         {
-            let is_overfull = self.own().is_pool_overfull() || self.unjudged().is_pool_overfull();
+            let is_overfull = self.is_trusted.get().is_some() && self.arriving.is_pool_overfull()
+                || self.is_crowded() && self.tokenless.bytes() > FEW_TOKENLESS_BYTES;
             return (self.is_evicted() || is_overfull).then(|| sleep(PAUSE).boxed());
         }
         let (this, is_trusted) = (self.clone(), self.is_trusted.get().copied());
@@ -297,10 +306,14 @@ impl<S: AsyncRead + Unpin> Socket<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_may_read(cx));
-        let read = if self.intake.is_trusted.get().is_some() {
+        let mut most =
+            self.intake.is_trusted.get().map_or(STRANGERS_BYTES_PER_TURN, |_| usize::MAX);
+        if self.intake.is_crowded() {
+            most = most.min(self.splitter.bytes_to_next_frame());
+        }
+        let read = if most >= buffer.remaining() {
             Pin::new(&mut self.stream).poll_read(cx, buffer)
         } else {
-            let most = buffer.remaining().min(STRANGERS_BYTES_PER_TURN);
             let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
             let read = Pin::new(&mut self.stream).poll_read(cx, &mut part);
             let bytes = part.filled().len();
@@ -331,6 +344,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             }
             let split = this.splitter.split(bytes)?;
             this.intake.on_read(bytes.len(), &split, begins_turn);
+            if split.has_headers && this.intake.is_crowded() {
+                // The turn ends, so that the last request is counted before this one is read.
+                this.bytes_this_turn = BYTES_PER_TURN;
+            }
             this.split = split.bytes;
             buffer.set_filled(before);
         }
@@ -448,6 +465,7 @@ impl Drop for Watched {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
     use tokio::time::Instant;
 
     use super::*;
@@ -478,6 +496,28 @@ mod tests {
         strangers.iter().for_each(tokio::task::JoinHandle::abort);
         burst(&Intake::new(&all), 4).await;
         assert!(started.elapsed() < Duration::from_secs(2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pool_that_strangers_have_overfilled_lets_others_in_one_request_at_a_time() {
+        const REQUEST: [u8; 13] = [0, 0, 4, 1, 5, 0, 0, 0, 1, 0x82, 0x87, 0xbf, 0xbe];
+        let all = Intakes::new(MemoryBudget::USUAL);
+        let _flood = Intake::new(&all).tokenless.charge(2 * MemoryBudget::USUAL.tokenless());
+        for is_player in [false, true] {
+            let intake = Intake::new(&all);
+            if is_player {
+                intake.authenticate(false);
+            }
+            let input = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &REQUEST.repeat(50)].concat();
+            let mut socket = Socket::new(&input[..], intake.clone());
+            let mut read_turn = || {
+                let read = || socket.read(&mut [0; 4096]).now_or_never().map(Result::unwrap);
+                std::iter::from_fn(read).take_while(|bytes| *bytes > 0).sum::<usize>()
+            };
+            assert_eq!([(); 3].map(|()| read_turn()), [24 + 9, REQUEST.len(), REQUEST.len()]);
+            let _unanswered = intake.tokenless.charge(FEW_TOKENLESS_BYTES + 1);
+            assert_eq!(read_turn(), 0, "it has a part in the flood now");
+        }
     }
 
     /// HTTP leaves its socket alone while it cannot write, or while a handler does not take its body.

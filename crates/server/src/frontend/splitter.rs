@@ -13,6 +13,7 @@ const PIECE_BYTES: usize = 16 << 10;
 /// close the connection too.
 const MAX_UNCUT_BYTES: usize = 64 << 10;
 const DATA: u8 = 0;
+const HEADERS: u8 = 1;
 /// The kinds above this one mean nothing to HTTP/2, which skips them.
 const CONTINUATION: u8 = 9;
 const END_STREAM: u8 = 1;
@@ -41,12 +42,19 @@ pub(super) struct Split {
     pub(super) frames: usize,
     /// The largest frame that begins in it and is larger than a piece, or else 0.
     pub(super) uncut_bytes: usize,
+    /// Whether a HEADERS frame begins in it, as every request does.
+    pub(super) has_headers: bool,
 }
 
 impl Splitter {
     /// Whether the connection has turned out to speak something else.
     pub(super) fn is_unused(&self) -> bool {
         self.is_http2 == Some(false)
+    }
+
+    /// How much more may come before the next frame's kind is known.
+    pub(super) fn bytes_to_next_frame(&self) -> usize {
+        self.payload_left.saturating_add((self.header_bytes() - self.header.len()).max(1))
     }
 
     /// Takes the connection's next bytes. It holds a frame's header back until all of it has come.
@@ -116,6 +124,7 @@ impl Splitter {
         if !is_last {
             flags &= !(END_STREAM | PADDED);
         }
+        output.has_headers |= kind == HEADERS;
         output.frames += usize::from(kind == DATA);
         output.bytes.extend_from_slice(&(piece as u32).to_be_bytes()[1..]);
         output.bytes.extend([kind, flags].iter().chain(&header[5..]));
@@ -133,8 +142,6 @@ impl Splitter {
 mod tests {
     use super::*;
 
-    const HEADERS: u8 = 1;
-
     fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
         [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 7], payload].concat()
     }
@@ -142,7 +149,7 @@ mod tests {
     fn split(input: &[u8], size: usize) -> io::Result<(Vec<u8>, usize, usize)> {
         let (mut splitter, mut all) = (Splitter::default(), (Vec::new(), 0, 0));
         for part in input.chunks(size) {
-            let Split { bytes, frames, uncut_bytes } = splitter.split(part)?;
+            let Split { bytes, frames, uncut_bytes, .. } = splitter.split(part)?;
             all.0.extend(bytes);
             (all.1, all.2) = (all.1 + frames, all.2.max(uncut_bytes));
         }
