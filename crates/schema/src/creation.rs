@@ -40,6 +40,8 @@ use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tom
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
+/// The place of a [`Claim`]'s first condition in a write.
+const CLAIMED_FROM: usize = 2;
 /// An epitaph's key is this, the partition's ID and the generation.
 const EPITAPH: &[u8] = b"ended/";
 
@@ -249,11 +251,10 @@ impl Update {
         Self { claim: Some(claim), ..self }
     }
 
-    /// If the directory's `answer` refuses the player who asked, who that is and why. `has_further` is
-    /// whether [`Self::body`] was given a further condition.
-    pub fn refusal(&self, answer: &Answer, has_further: bool) -> Option<(Player, Shortage)> {
+    /// If the directory's `answer` refuses the player who asked, who that is and why.
+    pub fn refusal(&self, answer: &Answer) -> Option<(Player, Shortage)> {
         let (Answer::Written(put), Some(claim)) = (answer, &self.claim) else { return None };
-        let at = (put.failed_condition? as usize).checked_sub(1 + usize::from(has_further))?;
+        let at = (put.failed_condition? as usize).checked_sub(CLAIMED_FROM)?;
         Some((claim.player(), claim.shortage(at)))
     }
 
@@ -279,6 +280,8 @@ impl Update {
     /// The write for the directory partition of `id`. A `further` condition comes after its own.
     pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
         let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
+        // A claim's conditions keep their places, whether or not there is a further one.
+        let further = further.or_else(|| own.clone().filter(|_| self.claim.is_some()));
         let claimed = self.claim.iter().flat_map(Claim::conditions);
         let conditions = own.into_iter().chain(further).chain(claimed).collect();
         let action = match self.is_removal {

@@ -163,7 +163,7 @@ mod tests {
             let write = Command::Write { id, body, clock: Clock::agreed(self.now_ms, 1000) };
             let written = self.state.apply(&write.encode(), &mut MemoryPages::default());
             let answer = Answer::Written(written.unwrap().unwrap().expect("it is never full"));
-            let refusal = update.refusal(&answer, false);
+            let refusal = update.refusal(&answer);
             assert_eq!(took_effect(&answer), refusal.is_none());
             refusal.map_or(Ok(()), |(_, shortage)| Err(shortage))
         }

@@ -252,15 +252,15 @@ impl Locator {
                 self.on_entry(id, update.into_entry(), partitions, traffic, view);
             }
             (Stage::Putting(update, Some(asker)), Ok(answer))
-                if let Some(refusal) = update.refusal(&answer, !search.is_watched) =>
+                if let Some(refusal) = update.refusal(&answer) =>
             {
                 search.refuse(asker, refusal, traffic, view);
                 self.ask_directory(id, traffic, view);
             }
             // The name is still free, but its partition must keep changes from the start.
-            (Stage::Putting(entry), Ok(Answer::Written(put)))
+            (Stage::Putting(update, _), Ok(Answer::Written(put)))
                 if put.failed_condition == Some(directory::UNWATCHED_CONDITION)
-                    && !is_birth(entry.floor()) =>
+                    && !is_birth(update.entry().floor()) =>
             {
                 search.is_watched = true;
                 self.create(id, traffic, view);
