@@ -19,6 +19,9 @@ A request now names its player. The write that adds the player's entry to the di
 - Three quarters of that partition are free. That keeps any number of players from taking the servers'. It looks at the real size, and so holds after a rebuild or a restore,
   which have no receipts. It is three quarters and not half because entries grow afterwards, as their partitions move and retire.
 
+Matches that retire away from their birth zones leave epitaphs in the directory, which many players together could also fill it with. Those are refused once three quarters are full,
+and the match then stays frozen and listed until there is room.
+
 Disks have one more level of room, at twice the reserve, from which players' writes that grow the state are refused.
 
 We considered a counter for each subject in place of the receipts. It would be smaller, but an issued name must be given back, and a receipt does that by expiring.

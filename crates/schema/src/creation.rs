@@ -35,7 +35,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::issued::IssuedName;
-use crate::shares::{Claim, Player, Shortage};
+use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage};
 use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
@@ -295,6 +295,7 @@ impl Update {
 
     /// The write that keeps a copy of an issued name's tombstone in the directory, where it outlasts
     /// the registry, until the name's lifetime is surely over. Only the rebuilding of a registry reads it.
+    /// It fails while the directory is nearly full, and the name must then stay listed.
     pub fn epitaph(&self, id: PartitionId, surely_past_ms: u64) -> Body {
         let floor = &self.entry.floor;
         let name = Descriptor::of(floor).issued_name().expect("only an issued name has one");
@@ -302,7 +303,9 @@ impl Update {
         let key = [EPITAPH, &id.to_bytes(), &floor.ballot.generation.to_be_bytes()].concat().into();
         let ttl_ms = Some(left_ms.saturating_add(2 * MAX_ID_LEAD_MS));
         let actions = vec![Action::Put { key, value: self.entry.encode(), ttl_ms }];
-        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let room =
+            Condition { key: Entry::key(id), test: Test::Room(RESERVED_FROM_EPITAPHS_BYTES) };
+        let write = Write::Transaction(Transaction { conditions: vec![room], actions });
         Body::encode(&write).expect("an entry is within the limits")
     }
 

@@ -24,6 +24,8 @@ use crate::{Address, Catalog};
 
 /// What a partition of the directory, or a registry, must have left for a player to add to it.
 pub const RESERVED_BYTES: u64 = MAX_PARTITION_BYTES / 4 * 3;
+/// Likewise for an epitaph. Players can cause those too, and it is not known whose they are.
+pub const RESERVED_FROM_EPITAPHS_BYTES: u64 = MAX_PARTITION_BYTES / 4;
 /// The chosen names of one subject, which are divided evenly among the directory's partitions.
 pub const CHOSEN_NAMES: u64 = 1024;
 /// With a smaller share of each, a few names that hash alike would use one up.
@@ -183,6 +185,24 @@ mod tests {
         assert!(players > 100, "{players} players took all");
         assert_eq!(home.add(Some("ada"), None), Err(Shortage::Room));
         assert!(home.state.size() <= MAX_PARTITION_BYTES / 4);
+        assert_eq!(home.add(None, None), Ok(()));
+    }
+
+    #[test]
+    fn epitaphs_leave_room_for_servers_too() {
+        let (mut home, me) = (Home::new(), Member::founding(NodeId(0)));
+        let id = RequestId::new(START_MS, 0);
+        let name = IssuedName { prefix: &[b'm'; 200], zone: "z", lifetime_ms: HOUR_MS, id };
+        let address = Address::new("local".into(), name.encode());
+        let update = Update::issue(&address, (me, 0), Configuration::new(vec![vec![me]]));
+        let is_refused = |number| {
+            let body = update.epitaph(PartitionId(number, 0), START_MS);
+            let (id, clock) = (RequestId::REPEATABLE, Clock::agreed(START_MS, 1000));
+            let write = Command::Write { id, body, clock }.encode();
+            let written = home.state.apply(&write, &mut MemoryPages::default());
+            written.unwrap().unwrap().expect("it is never full").failed_condition.is_some()
+        };
+        assert!((0..).position(is_refused) > Some(100_000));
         assert_eq!(home.add(None, None), Ok(()));
     }
 
