@@ -178,19 +178,13 @@ impl<'a> View<'a> {
     }
 
     /// Whether the data members that are not low on room could commit without those that are.
+    /// For a player a node is low sooner, so that servers have room left.
     #[inline]
-    pub fn has_room_to_grow(self, configuration: &Configuration) -> bool {
-        self.can_commit_without(configuration, |load| load.is_low_on_room)
-    }
-
-    /// Likewise for a player's write, which is refused sooner so that servers have room left.
-    pub fn has_room_for_players(self, configuration: &Configuration) -> bool {
-        self.can_commit_without(configuration, |load| load.is_tight_on_room)
-    }
-
-    #[inline]
-    fn can_commit_without(self, configuration: &Configuration, lacks: fn(Load) -> bool) -> bool {
-        let is_low = |member: Member| lacks(self.load(member.node));
+    pub fn has_room_to_grow(self, configuration: &Configuration, for_player: bool) -> bool {
+        let is_low = |member: Member| {
+            let load = self.load(member.node);
+            if for_player { load.is_tight_on_room } else { load.is_low_on_room }
+        };
         !configuration.data_members().iter().copied().any(is_low)
             || configuration.is_replication_quorum(|it| self.is_up(it) && !is_low(it))
     }

@@ -13,6 +13,7 @@ pub mod creation;
 mod descriptor;
 mod frame;
 pub mod issued;
+mod player;
 mod record;
 mod request;
 pub mod shares;

@@ -10,7 +10,7 @@ use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, V
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::shares::{Player, Shortage};
+use crate::player::{Player, Shortage};
 use crate::{Catalog, SYSTEM_KEYSPACE};
 
 /// A partition's full name.

@@ -11,15 +11,13 @@
 //! The rest of the room is for servers, and for entries that grow as their partitions move or retire. A
 //! rebuilt directory has no receipts, and nor has a cluster that was restored. The test of room needs none.
 
-use std::num::NonZeroU64;
-
 use bytes::Bytes;
 use edgeward_paxos::PartitionId;
 use edgeward_store::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES};
 use edgeward_store::{Action, Condition, Test};
-use serde::{Deserialize, Serialize};
 
 use crate::issued::IssuedName;
+pub use crate::player::{Player, Shortage};
 use crate::{Address, Catalog};
 
 /// What a partition of the directory, or a registry, must have left for a player to add to it.
@@ -36,24 +34,6 @@ pub const ISSUED_NAMES: u64 = 10_000;
 /// With a subject and a partition's ID it is longer than the key of an entry.
 const RECEIPTS: &[u8] = b"player/";
 
-/// The subject of a player token, as a hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Player(NonZeroU64);
-
-/// Why a player is given no new name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Shortage {
-    #[error(
-        "this player has created its share of partitions under chosen names, deleted ones included: \
-         use one of those, or an issued name"
-    )]
-    ChosenNames,
-    #[error("this player has its share of issued names in that zone, until their lifetimes end")]
-    IssuedNames,
-    #[error("the room that is left for new names is kept for servers")]
-    Room,
-}
-
 /// What a player's creation adds to the write that puts its first entry.
 #[derive(Clone, Debug)]
 pub struct Claim {
@@ -62,14 +42,6 @@ pub struct Claim {
     share: u64,
     /// For an issued name: how long it counts.
     ttl_ms: Option<u64>,
-}
-
-impl Player {
-    pub fn named(subject: &str) -> Self {
-        let hash = *blake3::hash(subject.as_bytes()).as_bytes();
-        let bits = u64::from_le_bytes(*hash.first_chunk().expect("32 bytes hold 8"));
-        Self(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MIN))
-    }
 }
 
 impl Claim {
@@ -110,7 +82,7 @@ impl Claim {
     }
 
     fn prefix(&self) -> Vec<u8> {
-        [RECEIPTS, &self.player.0.get().to_be_bytes()].concat()
+        [RECEIPTS, &self.player.to_bytes()].concat()
     }
 }
 
