@@ -98,3 +98,14 @@ func (j *judge) placed(a *record.Attempt) {
 	}
 	j.require(Placeable, excused, "%v", a)
 }
+
+// Raced is told of two moves to different zones, and where the partition was once both had been answered. The later is
+// never overtaken. The earlier is told so, unless it had its turn or may be tried again.
+func Raced(verdict *Verdict, earlier, later *record.Attempt, last *pb.Location) {
+	right := !later.Failed(pb.Reason_REASON_OVERTAKEN) && earlier.Reply != nil
+	if won := later.Reply.GetLocation(); won != nil {
+		hadItsTurn := earlier.Reply.GetLocation().GetSite() == earlier.Call.GetMove().Site
+		right = right && last.GetZone() == won.Zone && (hadItsTurn || earlier.Reply.GetError() != nil)
+	}
+	verdict.Require(LaterMoves, right, "%v, and then %v, left %v", earlier, later, last)
+}

@@ -81,6 +81,10 @@ func TestTimeoutsSyncsAndPrefixes(t *testing.T) {
 		{"an answer is late", Punctual, late},
 		{"its connection took that long to make", sound, func(s *story) { late(s); s.lastRead.Connected = time.Second }},
 		{"its node was frozen", sound, func(s *story) { late(s); s.pauses = []record.Pause{{Start: 90, End: time.Second}} }},
+		{"it was frozen only for a moment", Punctual, func(s *story) { late(s); s.pauses = []record.Pause{{Start: 90, End: time.Millisecond}} }},
+		{"it stays silent long after its pause", Answered, func(s *story) {
+			s.unknown.Silent, s.unknown.End, s.pauses = true, record.SilenceLimit, []record.Pause{{Start: 51, End: time.Second}}
+		}},
 		{"a write waits until the disks are back", sound, withheld(8, 12)},
 		{"a retry is answered meanwhile", sound, withheld(18, 28)},
 		{"a write does not wait", Synced, withheld(8, 16)},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
 )
 
@@ -39,4 +40,22 @@ func Tagged(verdict *Verdict, history *record.Partition) bool {
 		}
 	}
 	return j.clean
+}
+
+// Failed is for a socket that was sent some calls, and then bytes that are no message. If it says that those failed
+// it, each call has had one reply. Whatever failed it, its last batch says why.
+func Failed(verdict *Verdict, calls int, end record.SocketEnd) {
+	if end.Code < 4000 {
+		return
+	}
+	var why *pb.Error
+	tags, replies := map[uint64]bool{}, 0
+	for _, batch := range end.Batches {
+		for _, reply := range batch.Replies {
+			tags[reply.Tag], replies = true, replies+1
+		}
+		why = batch.Error
+	}
+	answered := len(tags) == calls && replies == calls
+	verdict.Require(SocketEnds, why != nil && (answered || why.Reason != pb.Reason_REASON_MALFORMED), "after %d calls: %.900v", calls, end)
 }

@@ -56,6 +56,17 @@ func (l *Layout) newNode(id, zone, site int, host string) Node {
 	return Node{id, zone, fmt.Sprintf("%s-s%d", ZoneName(zone), site), fmt.Sprintf("%s:%d", host, port+1), fmt.Sprintf("%s:%d", host, port)}
 }
 
+// Twin is the layout of another cluster with the same founders and addresses, and a folder inside this one's.
+func (l *Layout) Twin(name string) *Layout {
+	return &Layout{Binary: l.Binary, Folder: l.Path(name), Nodes: l.Nodes, Zones: l.Zones}
+}
+
+// Beside is the layout of another cluster on the same host, with ports of its own and a folder inside this one's.
+func (l *Layout) Beside(name string, sizes ...int) *Layout {
+	host, _, _ := strings.Cut(l.Nodes[0].ClientAddress, ":")
+	return NewLayout(l.Binary, l.Path(name), sizes, []string{host}, l.firstPort+1000)
+}
+
 // ZoneName is a zone's name in the topology.
 func ZoneName(zone int) string { return fmt.Sprintf("z%d", zone) }
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -38,6 +39,16 @@ func (l *Layout) OperateUntil(ctx context.Context, args ...string) (string, erro
 		err = fmt.Errorf("edgeward %v: %w: %.600s", args, err, &complaint)
 	}
 	return strings.TrimSpace(string(out)), err
+}
+
+// ExitCode is that of the command which gave an error, or -1 if it was killed.
+func ExitCode(err error) int {
+	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) {
+		return exit.ExitCode()
+	} else if err != nil {
+		return -1
+	}
+	return 0
 }
 
 // AsAdmin is a program, not yet started, whose environment leads to the cluster.

@@ -94,13 +94,13 @@ func (l *Layout) CutPower(ids ...int) {
 func (l *Layout) Snapshot(id int) {
 	run("fsfreeze", "--freeze", l.volume(id))
 	defer run("fsfreeze", "--unfreeze", l.volume(id))
-	run("cp", "--sparse=always", l.image(id), l.Path("snapshot"))
+	run("cp", "--sparse=always", l.image(id), l.volume(id)+".snapshot")
 }
 
 // Revert puts the snapshot back, for a node that has ended.
 func (l *Layout) Revert(id int) {
 	l.unmount(id)
-	Must(os.Rename(l.Path("snapshot"), l.image(id)))
+	Must(os.Rename(l.volume(id)+".snapshot", l.image(id)))
 	l.mount(id)
 }
 
@@ -136,6 +136,7 @@ func (p *Processes) FailCalls(call string, ids ...int) (stop func()) {
 	var tracers []*exec.Cmd
 	for _, id := range ids {
 		p.running[id].mayFail.Store(true)
+		p.Damaged = append(p.Damaged, id)
 		tracer := exec.Command("strace", "-f", "-o", os.DevNull, "-e", "trace="+call, "-e", "inject="+call+":error=EIO", "-p", strconv.Itoa(p.running[id].Pid))
 		Must(tracer.Start())
 		tracers = append(tracers, tracer)

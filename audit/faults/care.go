@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -73,6 +72,7 @@ func (d *Director) rot() {
 	engine := filepath.Join(d.Cluster.Data(id), "disk", "engine")
 	d.say("node %d", id)
 	d.disks.MayReplace(id)
+	d.Cluster.Damaged = append(d.Cluster.Damaged, id)
 	// The value has to be saved first. Once it is spoiled, only a sound copy from another node can bring the mark back.
 	err := d.insistFor(3, func() error {
 		time.Sleep(time.Second)
@@ -185,9 +185,7 @@ func (d *Director) otherRelease() {
 	odd.Go(func() { d.Cluster.Try(ctx, d.Cluster.OtherRelease, id, folder) })
 	refused := load.Eventually(func() bool { return refusals() > before })
 	d.survive(id)
-	heard := slices.ContainsFunc(d.others(id), func(other int) bool {
-		return slices.ContainsFunc(d.status(other).GetPeers(), func(peer *pb.NodeStatus_Peer) bool { return int(peer.Node) == id && peer.Up })
-	})
+	heard := d.unheard(id) != nil
 	d.Verdict.Require(check.WrongDisks, refused && !heard, "n%d ran another release (refusals counted: %v, taken for up: %v)", id, refused, heard)
 	stop()
 	odd.Wait()

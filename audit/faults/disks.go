@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -98,13 +99,15 @@ func (d *Director) unsynced() {
 func (d *Director) keepCopy(id int) {
 	d.freeze(id)
 	time.Sleep(50 * time.Millisecond)
-	cluster.Copy(d.Cluster.Data(id), d.Cluster.Path("copy"))
+	cluster.Copy(d.Cluster.Data(id), d.copyOf(id))
 	d.thaw()
 }
 
 func (d *Director) wipe(id int) { cluster.Must(os.RemoveAll(d.Cluster.Data(id))) }
 
-func (d *Director) rollBack(id int) { cluster.Copy(d.Cluster.Path("copy"), d.Cluster.Data(id)) }
+func (d *Director) copyOf(id int) string { return d.Cluster.Path(fmt.Sprintf("n%d.copy", id)) }
+
+func (d *Director) rollBack(id int) { cluster.Copy(d.copyOf(id), d.Cluster.Data(id)) }
 
 // refound brings back the oldest disk of all, which votes although it is empty.
 func (d *Director) refound(id int) { cluster.Copy(d.Cluster.Founding(id), d.Cluster.Data(id)) }
@@ -116,6 +119,7 @@ func (d *Director) corruptDisk() {
 	before, part := d.status(id).GetIncarnation(), load.Pick(d.RNG, []string{"/disk/log-", "/disk/engine/", "/disk/"})
 	d.kill(id)
 	d.disks.Harm(id)
+	d.Cluster.Damaged = append(d.Cluster.Damaged, id)
 	d.say("node %d, in %s", id, part)
 	cluster.Must(filepath.WalkDir(d.Cluster.Data(id), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !strings.Contains(path, part) || d.RNG.IntN(2) == 0 {

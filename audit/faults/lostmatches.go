@@ -91,6 +91,58 @@ func (d *Director) lostAndRemoved() {
 	}
 }
 
+// endsForgotten has matches leave their birth zone after the backup, and finish in an added one. Every disk that saw that is
+// then replaced, or else removed with the zone. Their birth zone is given up, and they must stay finished.
+func endsForgotten(replace func(*Director, []int)) func(*Director) {
+	return func(d *Director) {
+		zones, away := d.RNG.Perm(len(d.Cluster.Zones)), d.Cluster.NewZone()
+		guests, added := d.add(away, 0, 1, 2)
+		t := d.newTournament(zones[0], d.Cluster.Zones[zones[0]], zones[1])
+		t.settings.ResultTtlMs, t.entrants = 2000, nil
+		for range 6 {
+			t.entrants = append(t.entrants, &entrant{career: record.Career{BornThere: true, Finished: true}, crosses: never, finishes: never})
+		}
+		if !added || !t.play() {
+			return
+		}
+		load.Each(t.entrants, func(e *entrant) {
+			t.pin(e, away)
+			e.Delete()
+		})
+		d.insist(check.LostMatches, func() error {
+			listed, err := load.IssuedNames(d.Load.Nodes[0], t.keyspace, nil)
+			if err == nil && len(listed) > 0 {
+				return fmt.Errorf("%q have finished, but do not retire", listed)
+			}
+			return err
+		})
+		if replace != nil {
+			replace(d, guests)
+			defer d.remove(guests, guests)
+		} else {
+			d.remove(guests, guests)
+		}
+		if d.mend() {
+			t.loseAndRecover(func() { t.judge("after the recovery") })
+		}
+	}
+}
+
+func (d *Director) replaceInTurn(ids []int) {
+	for _, id := range ids {
+		d.replaceAtOnce([]int{id})
+	}
+}
+
+func (d *Director) replaceAtOnce(ids []int) {
+	d.say("nodes %v lose their disks", ids)
+	d.loseDisks(ids...)
+	for _, id := range ids {
+		d.Cluster.Start(id)
+	}
+	d.Verdict.Require(check.Recovers, d.passes(2*load.Patience), "`status --check` did not pass after %v lost their disks", ids)
+}
+
 func (d *Director) newTournament(lost int, nodes []int, safe int) *tournament {
 	r := &recovery{Director: d, Loss: record.Loss{Nodes: nodes}, zone: cluster.ZoneName(lost),
 		keyspace: fmt.Sprint(d.scene, "-", d.Played[d.scene])}

@@ -32,8 +32,7 @@ func (d *Director) onlookers() {
 	zones := d.RNG.Perm(len(d.Cluster.Zones))
 	home, away := d.Cluster.Nodes[d.leader(zones[0])], d.Cluster.Nodes[d.leader(zones[1])]
 	all := d.residents(7, home)
-	key, err := token.Founding(d.Cluster.Path("secrets", "signing.key"))
-	cluster.Must(err)
+	key := d.foundingKey()
 	rule := token.Rule{Access: "edit", Keyspaces: []string{"local", "regional"}, PartitionPrefixes: []string{d.scene}, KeyPrefixes: []string{""}}
 	node := d.Load.Nodes[away.ID]
 	stranger := node.As(key.Sign(token.Claims("stranger", token.Grant{Rules: []token.Rule{rule}})))

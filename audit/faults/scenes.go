@@ -86,6 +86,24 @@ var scenes = []scene{
 	{"slow-node", (*Director).slowNode},
 	{"idle-failover", (*Director).idleFailover},
 	{"hostile-clients", (*Director).hostileClients},
+	{"planned-moves", (*Director).plannedMoves},
+	{"racing-moves", (*Director).racingMoves},
+	{"admins", (*Director).admins},
+	{"wrong-certificates", (*Director).wrongCertificates},
+	{"wrong-topologies", (*Director).wrongTopologies},
+	{"moved-folder", (*Director).movedFolder},
+	{"inspect", (*Director).inspect},
+	{"rollback", (*Director).rollback},
+	{"schedule", (*Director).schedule},
+	{"export", (*Director).export},
+	{"lost-disks", (*Director).lostDisks},
+	{"ends-replaced", endsForgotten((*Director).replaceInTurn)},
+	{"ends-wiped", endsForgotten((*Director).replaceAtOnce)},
+	{"ends-removed", endsForgotten(nil)},
+	{"damaged-log", damagedBesideLost((*Director).damageLog)},
+	{"damaged-label", damagedBesideLost(damageFile("label"))},
+	{"damaged-manifest", damagedBesideLost(damageFile("engine/v*"))},
+	{"greedy-player", (*Director).greedyPlayer},
 }
 
 // These are played only when they are named, since each needs a run that is set up for it.
@@ -98,12 +116,16 @@ var namedOnly = []scene{
 	{"slow-links", (*Director).slowLinks},
 	// With -regional.
 	{"zone-wiped", (*Director).zoneWiped},
+	{"old-zone", (*Director).oldZone},
 	// With -other-release.
 	{"other-release", (*Director).otherRelease},
+	// With -same-formats.
+	{"mixed-releases", (*Director).mixedReleases},
 	// With a node to spare in the first zone.
 	{"old-candidacy", (*Director).oldCandidacy},
 	// Without the features that check expiry.
 	{"most-clocks", (*Director).mostClocks},
+	{"restore-ahead", (*Director).restoreAhead},
 	// With a light load.
 	{"starved-zone", (*Director).starvedZone},
 	{"starved-disks", (*Director).starvedDisks},

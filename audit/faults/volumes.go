@@ -64,6 +64,45 @@ func (d *Director) hotVolume() {
 	d.letPeersTell()
 }
 
+// oldZone puts back all the volumes of a `regional` partition's second data zone, while its first is silent. The other
+// zones were cut off meanwhile, so no node that can be reached has seen those disks further along.
+func (d *Director) oldZone() {
+	zone := d.zone()
+	home := d.Cluster.Zones[zone]
+	var old []int
+	if !d.insist(check.Settles, func() error {
+		location := d.observe(load.Named("regional", fmt.Sprint("pinned-", zone)))
+		if len(location.GetLiveIntents()) != 1 {
+			return fmt.Errorf("%v", location)
+		}
+		for _, group := range location.LiveIntents[0].DataGroups {
+			if other := d.Cluster.Nodes[group.Nodes[0]].Zone; other != zone {
+				old = d.Cluster.Zones[other]
+			}
+		}
+		return nil
+	}) {
+		return
+	}
+	d.say("nodes %v keep, and %v are put back", home, old)
+	d.isolate(slices.Concat(home, old)...)
+	time.Sleep(time.Second)
+	for _, id := range old {
+		d.snapshot(id)
+	}
+	d.demand(record.Serves, home, func(p *load.Partition) bool { return p.Kind == load.Pinned && p.Zone == zone })
+	d.kill(old...)
+	d.rules.Cuts = nil
+	d.isolate(home...)
+	load.Pick(d.RNG, []func(...int){d.kill, d.freeze, func(...int) {}})(home...)
+	for _, id := range old {
+		d.revert(id)
+		d.Cluster.Start(id)
+	}
+	time.Sleep(12 * time.Second)
+	d.letPeersTell()
+}
+
 // volumeTumult puts one node's volume back again and again, while its neighbours are cut off, frozen and restarted,
 // so that its lost votes are needed in elections and moves. Only that one disk ever forgets.
 func (d *Director) volumeTumult() {
@@ -132,7 +171,7 @@ func (d *Director) revert(id int) {
 		cluster.Must(os.RemoveAll(path))
 	}
 	// Old modification times would give the copy away.
-	cluster.Must(exec.Command("cp", slices.Concat([]string{"-r"}, contents(d.Cluster.Path("copy", "disk")), []string{disk})...).Run())
+	cluster.Must(exec.Command("cp", slices.Concat([]string{"-r"}, contents(filepath.Join(d.copyOf(id), "disk")), []string{disk})...).Run())
 }
 
 // powerCut is unsynced with real file systems, which lose all that was not synced.

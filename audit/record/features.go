@@ -1,6 +1,10 @@
 package record
 
-import "time"
+import (
+	"time"
+
+	"edgeward.dev/audit/pb"
+)
 
 // Author is the key in which each transaction on a ledger puts its request ID. A ledger is a
 // partition that is watched from its first write, so that its state at every version is known.
@@ -90,4 +94,10 @@ type Sighting struct {
 	Copied int64
 	// Named means that the recovery printed its name, or may have before it was killed.
 	Named bool
+}
+
+// SocketEnd is all that came on a WebSocket. Code is its close code, or zero if it had none.
+type SocketEnd struct {
+	Batches []*pb.ReplyBatch
+	Code    int
 }

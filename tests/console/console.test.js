@@ -139,6 +139,31 @@ test("the data page lists partitions in order, and its keys follow writes withou
     await sees("#panel", /in seattle.*It has never moved/);
   }));
 
+test("with a token that may do anything, the console only reads, and reads data as an observer", () =>
+  withPage(browser, TRUSTING, async (page, sees) => {
+    demo.run("put", "local/exhibit", "gold", "1", "--site", "seattle");
+    const token = demo.run("token", "create", "admin", "--access", "admin").match(/eyJ\S+/)[0];
+    const asked = [];
+    page.on("request", (it) => it.url().includes("/v1/") && asked.push(it));
+    await page.goto(`${demo.node(0)}/console/#token=${token}`);
+    await sees("#figures", "9 of 9");
+    await page.getByRole("link", { name: "Data", exact: true }).click();
+    await page.locator("#keyspaces").getByText("local").click();
+    await page.getByLabel("Prefix of partitions").fill("exhibit");
+    await page.locator("#partitions").getByText("exhibit").click();
+    await sees("#keys tbody", /^gold11never$/);
+    await page.getByText("Where it is").click();
+    await sees("#panel", /in seattle.*It has never moved/);
+    const routes = asked.map((it) => new URL(it.url()).pathname.slice("/v1/".length));
+    assert(["scan", "watch", "locate"].every((it) => routes.includes(it)), `${routes}`);
+    for (const [index, route] of routes.entries()) {
+      assert.match(route, /^(get-[a-z]+|list-[a-z]+|scan|count|watch|locate)$/);
+      const isData = ["scan", "count", "watch"].includes(route);
+      assert(!isData || asked[index].headers()["edgeward-observer"] === "true", route);
+    }
+    assert.match(demo.run("get", "local/exhibit", "gold", "--json"), /"version": ?1\b/);
+  }));
+
 test("a player's token shows that player's keys, and nothing else", () =>
   withPage(browser, TRUSTING, async (page, sees) => {
     demo.run("txn", "local/match-1", "put ada/hand ace", "put bob/hand king");

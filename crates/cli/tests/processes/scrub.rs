@@ -15,9 +15,9 @@ const EAGER: &[&str] = &["--scrub-every-s", "1", "--scrub-kb-per-s", "100000"];
 
 /// Changes every saved head or page that holds [`MARK`]. The engine's own checksums stay right, as
 /// they would if memory had failed before the save. Returns whether there was any.
-fn plant(cluster: &TestCluster, spoil: impl Fn(&mut Vec<u8>)) -> bool {
-    let (path, id) = (cluster.data_folder(VICTIM), cluster.topology().cluster_id());
-    let mut disk = folder::open(&path, id, VICTIM.0, 1, folder::Options::default()).unwrap();
+fn plant(cluster: &TestCluster, node: NodeId, spoil: impl Fn(&mut Vec<u8>)) -> bool {
+    let (path, id) = (cluster.data_folder(node), cluster.topology().cluster_id());
+    let mut disk = folder::open(&path, id, node.0, 1, folder::Options::default()).unwrap();
     let mut changes = Vec::new();
     let mut visit = |key: &[u8], value: Bytes| {
         if let Some(at) = value.windows(MARK.len()).position(|window| window == MARK) {
@@ -53,7 +53,7 @@ async fn check_is_found(
             filler.put("key", vec![0; 256 << 10]).await.unwrap();
         }
         cluster.kill(VICTIM).unwrap();
-        let is_planted = plant(&cluster, &spoil);
+        let is_planted = plant(&cluster, VICTIM, &spoil);
         cluster.start_with(VICTIM, for_victim).unwrap();
         if is_planted {
             break;
@@ -102,6 +102,45 @@ async fn a_replica_that_differs_is_outvoted() {
     let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
     let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
     assert!(cluster.nodes().iter().any(|it| found(it) && log(it).contains("partition differ")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_difference_with_no_majority_is_reported_and_nothing_is_thrown_away() {
+    // Nobody scrubs until all three differ, or the first would be outvoted.
+    let cluster = TestCluster::running(1, &["--checkpoint-mb", "1"]);
+    let client = cluster.client().await;
+    client.partition("local", "precious").put("key", MARK).await.unwrap();
+    let mut sound = vec![NodeId(0), VICTIM];
+    for attempt in 1.. {
+        assert!(attempt <= 8, "the value never reached the engines");
+        for _ in 0..16 * attempt {
+            client.partition("local", "filler").put("key", vec![0; 256 << 10]).await.unwrap();
+        }
+        cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
+        sound.retain(|node| {
+            !plant(&cluster, *node, |head| {
+                let at = head.windows(MARK.len() - 1).position(|it| it == &MARK[1..]).unwrap();
+                head[at] = b'0' + node.0 as u8;
+                let (fields, checksum) = head.split_last_chunk_mut().unwrap();
+                *checksum = xxh3_64(fields).to_le_bytes();
+            })
+        });
+        if sound.is_empty() {
+            break;
+        }
+        cluster.start_and_wait();
+    }
+    cluster.nodes().iter().for_each(|node| cluster.start_with(*node, EAGER).unwrap());
+    let total = |series: &str| -> f64 {
+        let of = |node: &NodeId| cluster.metric(*node, &format!("edgeward_{series}_total"));
+        cluster.nodes().iter().map(|node| of(node).unwrap_or(0.0)).sum()
+    };
+    // A replica that one comparison had outvoted would be gone by the next.
+    until("the difference, or a loss", || total("divergences") + total("damaged_replicas") >= 4.0);
+    assert_eq!((total("damaged_replicas"), total("disks_set_aside")), (0.0, 0.0));
+    let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
+    assert!(cluster.nodes().iter().any(|it| log(it).contains("partition differ")));
+    assert!(!cluster.nodes().iter().any(|it| log(it).contains("the disk is failing")));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
