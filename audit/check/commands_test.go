@@ -72,3 +72,13 @@ func TestRacingMoves(t *testing.T) {
 		{"its caller hears nothing", LaterMoves, func(r *racers) { r.earlier.Reply = nil }},
 	})
 }
+
+func TestPlannedMoves(t *testing.T) {
+	fresh := func() *pb.Location {
+		return &pb.Location{Ballot: &pb.Ballot{Round: 1, Hop: 1}, Moves: []*pb.MoveRecord{{UnixMs: 1, Cause: pb.MoveRecord_CAUSE_ASKED}}}
+	}
+	plant(t, fresh, func(v *Verdict, after *pb.Location) { MovedOnce(v, &pb.Location{Ballot: &pb.Ballot{Round: 1}}, after) }, []spoiled[pb.Location]{
+		{"it takes an election", Handoffs, func(it *pb.Location) { it.Ballot.Round++ }},
+		{"it takes two handoffs", Handoffs, func(it *pb.Location) { it.Moves = append(it.Moves, it.Moves[0]) }},
+	})
+}

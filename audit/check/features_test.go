@@ -275,6 +275,7 @@ func TestRetried(t *testing.T) {
 	}
 	judge := func(v *Verdict, r *retry) { Retried(v, "a write", written(1), r.again, r.raised) }
 	plant(t, func() *retry { return &retry{written(1), 0} }, judge, []spoiled[retry]{
+		{"another leader answers", sound, func(r *retry) { r.again.GetWrite().Leader = proto.Uint32(2) }},
 		{"the result differs", Limits, func(r *retry) { r.again = written(2) }},
 		{"the retry is refused", Limits, func(r *retry) { r.again = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{}}} }},
 		{"it applies again", Limits, func(r *retry) { r.raised = 1 }},

@@ -39,7 +39,7 @@ func Edge(verdict *Verdict, name string, reason pb.Reason, reply *pb.Reply, rais
 
 // Retried requires the retry of an applied write to give the first result, and to change nothing.
 func Retried(verdict *Verdict, name string, first, again *pb.Reply, raised uint64) {
-	right := again.GetWrite() != nil && proto.Equal(first.GetWrite(), again.GetWrite()) && raised == 0
+	right := again.GetWrite() != nil && first.GetWrite() != nil && sameResult(first.GetWrite(), again.GetWrite()) && raised == 0
 	verdict.Require(Limits, right, "%s gave %.300v, but its retry gave %.300v and raised the version by %d", name, first, again, raised)
 }
 

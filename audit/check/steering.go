@@ -109,3 +109,13 @@ func Raced(verdict *Verdict, earlier, later *record.Attempt, last *pb.Location) 
 	}
 	verdict.Require(LaterMoves, right, "%v, and then %v, left %v", earlier, later, last)
 }
+
+// MovedOnce is told where a partition was before and after a move. An election raises the round, and a handoff the hop.
+func MovedOnce(verdict *Verdict, before, after *pb.Location) {
+	asked := slices.DeleteFunc(slices.Clone(after.GetMoves()), func(move *pb.MoveRecord) bool {
+		isOld := slices.ContainsFunc(before.GetMoves(), func(old *pb.MoveRecord) bool { return old.UnixMs == move.UnixMs })
+		return isOld || move.Cause != pb.MoveRecord_CAUSE_ASKED
+	})
+	from, to := before.GetBallot(), after.GetBallot()
+	verdict.Require(Handoffs, to.GetRound() == from.GetRound() && to.GetHop() > from.GetHop() && len(asked) == 1, "%v became %v", before, after)
+}

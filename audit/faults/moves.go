@@ -39,7 +39,7 @@ func (d *Director) alarms() (count uint64) {
 	return count
 }
 
-// plannedMoves takes partitions through every zone. An election raises the round, and a handoff the hop. Only a step during
+// plannedMoves takes partitions through every zone. Only a step during
 // which some node was taken for dead is excused, and it is made again.
 func (d *Director) plannedMoves() {
 	zones := d.RNG.Perm(len(d.Cluster.Zones))
@@ -47,22 +47,18 @@ func (d *Director) plannedMoves() {
 	judged := 0
 	for step := 1; judged < len(zones) && step <= 4*len(zones); step++ {
 		to, alarms := d.Cluster.Nodes[load.Pick(d.RNG, d.Cluster.Zones[zones[step%len(zones)]])], d.alarms()
-		terms := make([]check.Succession, len(all))
-		load.Each(all, func(p *load.Partition) {
-			term := &terms[slices.Index(all, p)]
-			term.Before = d.observe(p).GetBallot()
-			d.insist(check.Handoffs, func() error {
-				attempt := d.move(p, to.ID, to.Site)
-				term.After = attempt.Reply.GetLocation().GetBallot()
-				return check.LedIn(attempt, cluster.ZoneName(to.Zone))
-			})
-			d.insist(check.Handoffs, func() error { return d.onlyOnMembers(p) })
+		before, after := make([]*pb.Location, len(all)), make([]*pb.Location, len(all))
+		load.Each(d.RNG.Perm(len(all)), func(i int) {
+			before[i] = d.observe(all[i])
+			d.insist(check.Handoffs, func() error { return check.LedIn(d.move(all[i], to.ID, to.Site), cluster.ZoneName(to.Zone)) })
+			after[i] = d.observe(all[i])
+			d.insist(check.Handoffs, func() error { return d.onlyOnMembers(all[i]) })
 		})
 		time.Sleep(1200 * time.Millisecond) // The stats are a second old.
 		if d.alarms() == alarms {
 			judged++
-			for _, term := range terms {
-				d.Verdict.Require(check.Handoffs, term.After.GetRound() == term.Before.GetRound() && term.After.GetHop() == term.Before.GetHop()+1, "a move to %s gave %+v", to.Site, term)
+			for i := range all {
+				check.MovedOnce(d.Verdict, before[i], after[i])
 			}
 		}
 	}

@@ -203,8 +203,8 @@ func (d *Director) mixedReleases() {
 	}
 }
 
-// A player may be given a share of the directory, but not this many names, which is a hundredth of one of its partitions.
-const greed = 20_000
+// A player may be given a share of the directory, but not this many names.
+const greed = 5000
 
 // greedyPlayer creates partitions under a prefix, through all nodes, until that is refused for good. Others must still get names.
 func (d *Director) greedyPlayer() {

@@ -10,9 +10,9 @@ import (
 	"edgeward.dev/audit/token"
 )
 
-// startRepeats has one server repeat another's write, and then repeat it again with a token that has become a player's.
-// Each write adds one to a key of its own. It does so only once the second server's first repeat has been answered,
-// since docs/tokens.md makes a new request of a player's ID that no node has seen from that subject.
+// startRepeats has one server repeat another's write with a token that has become a player's, and half the time with its
+// server's token before that. Each write adds one to a key of its own. The player's attempt waits until a server's has
+// succeeded, since one that is the first to arrive is that player's own request.
 func startRepeats(r *Run) (func(), error) {
 	key, err := token.Founding(r.Layout.Path("secrets", "signing.key"))
 	if err != nil {
@@ -32,7 +32,7 @@ func startRepeats(r *Run) (func(), error) {
 				stories[string(id)] = append(stories[string(id)], attempt)
 				return attempt.Succeeded()
 			}
-			if send(first); send(second) {
+			if send(first) && rng.IntN(2) == 0 || send(second) {
 				r.rest(rng, 20)
 				send(demoted)
 			}

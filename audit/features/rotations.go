@@ -17,6 +17,7 @@ import (
 const overlap = 4 * time.Second
 
 // rotations replaces one signing key after another, as docs/runbooks/access.md does, through all the faults.
+// An overlap ends by the agreed time, so this is among the features that check expiry.
 type rotations struct {
 	*Run
 	founding *token.Key
@@ -102,10 +103,9 @@ func (r *rotations) rotate(rng *rand.Rand) {
 	}
 	for end := start + overlap - check.Skew; record.Now() < end; r.rest(rng, 10) {
 		attempt := r.try(rng.IntN(len(r.Nodes)), key)
-		excused := attempt.End > end || r.verdict.WrongClocks.Overlap(start, attempt.End)
-		r.verdict.Require(check.Rotations, attempt.Reply.GetError().GetFate() != pb.Fate_FATE_REFUSED || excused, "%v, in an overlap that began after %v", attempt, start)
+		r.verdict.Require(check.Rotations, attempt.Reply.GetError().GetFate() != pb.Fate_FATE_REFUSED || attempt.End > end, "%v, in an overlap that began after %v", attempt, start)
 	}
-	if !r.everywhere("a retired key was not refused", func(id int) bool { return r.try(id, key).Failed(pb.Reason_REASON_TOKEN_REVOKED) }) {
+	if !r.everywhere("a retired key was not refused", func(id int) bool { return r.try(id, key).Failed(pb.Reason_REASON_TOKEN_EXPIRED) }) {
 		return
 	}
 	r.retired = append(r.retired, key)

@@ -136,7 +136,9 @@ async fn a_difference_with_no_majority_is_reported_and_nothing_is_thrown_away() 
         cluster.nodes().iter().map(|node| of(node).unwrap_or(0.0)).sum()
     };
     // A replica that one comparison had outvoted would be gone by the next.
-    until("the difference, or a loss", || total("divergences") + total("damaged_replicas") >= 4.0);
+    until("the difference, or a loss", || {
+        total("divergences") >= 3.0 || total("damaged_replicas") > 0.0
+    });
     assert_eq!((total("damaged_replicas"), total("disks_set_aside")), (0.0, 0.0));
     let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
     assert!(cluster.nodes().iter().any(|it| log(it).contains("partition differ")));
