@@ -281,7 +281,7 @@ func (t *tournament) judge(when string) {
 			seen.Copied = t.look(into, e.Name).Count
 		}
 		seen.Listed = len(slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return name != e.Name }))
-		seen.Named = t.interrupted || strings.Contains(t.said, e.Name)
+		seen.Named = strings.Contains(t.said, e.Name)
 		check.Outlasted(t.Verdict, when, e.career, *seen)
 	})
 	t.say("judged %d matches, %s", len(seen), when)

@@ -21,9 +21,8 @@ type recovery struct {
 	record.Loss
 	zone, keyspace string
 	backups        []string
-	// said is what the last restore printed, and interrupted means that one before it was killed.
-	said        string
-	interrupted bool
+	// said is what the last restore printed. It names what an earlier one did, too.
+	said string
 }
 
 // lostZone gives a zone up, for a keyspace of its own whose partitions are moving in and out. The zone
@@ -128,7 +127,6 @@ func (r *recovery) interruptRestore() (finished bool, err error) {
 		time.AfterFunc(delay, cancel)
 	}()
 	if err = r.restore(ctx); err != nil && ctx.Err() != nil {
-		r.interrupted = true
 		return false, nil
 	}
 	return err == nil, err

@@ -92,7 +92,7 @@ type Sighting struct {
 	// Listed is how many times the registries list it, and Copied is its count in a new backup.
 	Listed int
 	Copied int64
-	// Named means that the recovery printed its name, or may have before it was killed.
+	// Named means that the recovery printed its name.
 	Named bool
 }
 
