@@ -56,7 +56,11 @@ func (d *Director) admins() {
 
 	put.Value = []byte("from a page")
 	for _, origin := range []string{"https://evil.example", "null", "https://" + d.Cluster.Nodes[node.ID].ClientAddress + ".evil.example"} {
-		status, handshake := node.FromPage(origin, &pb.Call{Request: &pb.Call_Put{Put: put}})
+		var status, handshake int
+		load.Eventually(func() bool {
+			status, handshake = node.FromPage(origin, &pb.Call{Request: &pb.Call_Put{Put: put}})
+			return status != 0 && handshake != 0
+		})
 		d.Verdict.Require(check.Origins, status == http.StatusForbidden && handshake == http.StatusForbidden, "%s got %d, and %d for a socket", origin, status, handshake)
 	}
 	read := &pb.GetResponse{}
