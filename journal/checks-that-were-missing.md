@@ -1,0 +1,32 @@
+# Some promises had no check, and the known issues no scene
+
+**How it showed.** At `25d2672` eight [promises](../docs/promises.md) had never been checked from outside, and three only in part. Thirteen more had been tried only by
+scripts that are not in the project. And the audit kept every row although 21 were broken, since no scene made the faults behind the known issues.
+
+**Fix.** The audit has 21 more scenes and seven more features. A test of processes has a difference with no majority, and the console's tests look at each request of the page.
+
+Those that are made for a known issue were run on `25d2672`:
+
+| scene or feature | what it found there |
+|---|---|
+| `old-zone` | acknowledged writes lost, and histories that are not linearizable |
+| `repeats` | 45 of 50 writes applied twice |
+| `ends-wiped`, `ends-removed` | all six finished matches came back |
+| `ends-replaced` | nothing in its one run. A new disk is sometimes told of a match's end by its neighbours |
+| `damaged-log`, `damaged-label`, `damaged-manifest` | partitions that took no write for a minute |
+| `greedy-player` | one player was given 5,071 names, and refused none |
+| `restore-ahead` | a partition that refused new IDs. It also showed that watchers are told `changes_gone` when the agreed time jumps ahead |
+
+The others passed there, so each was shown a fault that was planted for it, and found it:
+
+| planted in | faults |
+|---|---|
+| the node | a max that always writes, a registry's name allowed, an overlap ignored, a key that retires itself, an earlier move that wins, a move shown as an election, a socket that fails at once, tombstones kept for good, a copy taken for the original, another's certificate taken, an origin let in, a token in the log, an outvoting with no majority, and a console that is no observer |
+| a wrapper of the commands | an inspection that always passes, a restore of all partitions in place of one, a schedule that keeps one backup, an import that writes before it checks, an export that lacks a key, 1 in place of 4, a file said to be applied, and an `undrain` and a `lost restore` that do nothing |
+| the second build | `d9b77cb`, which has other formats |
+
+**Excuses that now have a bound.** A pause of any length excused any lateness or silence of a call that it touched. A panic of the state engine was excused on sound disks too.
+A recovery that had been interrupted did not have to name anything.
+
+**A check that was wrong.** `limits` took a retry's result to differ from the first because another leader answered it (seed 457053121). The leader is only a hint,
+which the check of all other retries left out already.
