@@ -10,8 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// ToTheEnd opens a WebSocket, sends a hello, a batch for each call and then some last bytes, and reads until it ends.
-func (n *Node) ToTheEnd(token string, calls []*pb.Call, last []byte) (end record.SocketEnd) {
+// ToTheEnd opens a WebSocket, sends a hello, a batch for each call and then a bad message, and reads until it ends.
+// That is bytes which cannot be decoded after an odd number of calls, and text after an even one.
+func (n *Node) ToTheEnd(token string, calls []*pb.Call) (end record.SocketEnd) {
 	ctx, cancel := context.WithTimeout(context.Background(), record.SilenceLimit)
 	defer cancel()
 	options := &websocket.DialOptions{HTTPClient: n.upgrades, Subprotocols: []string{"edgeward.v1"}}
@@ -28,7 +29,11 @@ func (n *Node) ToTheEnd(token string, calls []*pb.Call, last []byte) (end record
 		call.Tag = uint64(tag)
 		_ = s.SendMsg(&pb.CallBatch{Calls: []*pb.Call{call}})
 	}
-	_ = conn.Write(ctx, websocket.MessageBinary, last)
+	if len(calls)%2 == 1 {
+		_ = conn.Write(ctx, websocket.MessageBinary, []byte{0xff})
+	} else {
+		_ = conn.Write(ctx, websocket.MessageText, []byte("{}"))
+	}
 	for {
 		batch := &pb.ReplyBatch{}
 		if err := s.RecvMsg(batch); err != nil {

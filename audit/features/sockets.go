@@ -17,7 +17,7 @@ func startFailingSockets(r *Run) (func(), error) {
 		for range calls {
 			writes = append(writes, transaction(p, r.NewID(), nil, []*pb.Action{add(key)}))
 		}
-		end := r.Nodes[node].ToTheEnd(bearer, writes, []byte{0xff})
+		end := r.Nodes[node].ToTheEnd(bearer, writes)
 		check.Failed(r.verdict, calls, end)
 		return end
 	}
