@@ -17,7 +17,4 @@ The first replaces the test that was expected to fail. That one demanded that th
 
 **Cost.** Each row is written and stored twice, with any unapplied values in it, and a start reads the rows three times instead of twice. We have not measured that.
 
-## What is left
-
-The log, the label, and the engine's manifest, indexes and filters have one copy. A node cannot vote without the first, and `lsm-tree` does not open without the last
-three. A second log would double the writes of every commit. We have tried neither that nor a second engine. `damage::known_issues` shows the fault.
+The log, the label, and the engine's manifest and indexes still had one copy. [That was mended later](one-bad-sector.md).

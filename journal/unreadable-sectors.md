@@ -14,7 +14,4 @@ A short read of a file that is long enough counts as `EIO`. Only the tree's mess
 
 **Cost.** A bad sector still ends at least two runs for each key that it holds.
 
-## What is left
-
-The log, the label and what the engine reads as it opens are not noted. To give up on those is to set the disk aside without asking anybody, and
-a whole zone might do so at once. The node exits until an operator gives it an empty folder. `io_errors::known_issues` shows that.
+A sector of the log, the label or an index still ended every start. [That was mended later](one-bad-sector.md).

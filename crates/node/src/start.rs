@@ -17,7 +17,7 @@ pub(crate) fn recover(
     seed: u64,
     now: Now,
 ) -> Result<(Cluster, Shard), Error> {
-    let Recovered { label, files_are_original, is_latest, reader, records, last } = recovered;
+    let Recovered { label, files_are_original, is_latest, reader, records, last, .. } = recovered;
     let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
     let mut rng = SmallRng::seed_from_u64(seed);
     let run_id = rng.random();

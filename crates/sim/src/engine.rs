@@ -27,6 +27,7 @@ impl Engine {
         let recovered = Recovered {
             label: Label { cluster: topology.cluster_id(), node: settings.me.0, incarnation: 0 },
             files_are_original: true,
+            mended: Vec::new(),
             is_latest: false,
             reader: Arc::new(self.clone()),
             records: Records::default(),

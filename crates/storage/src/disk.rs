@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::error::unless_full;
 use crate::files::Files;
 use crate::label::{self, Salt};
 use crate::log::{self, Layout, Scan};
@@ -35,6 +36,8 @@ pub struct Recovered {
     pub records: Records,
     /// The last record ever appended; the next batch comes after it.
     pub last: Lsn,
+    /// What was wrong or unreadable, and has been made good from a copy or from parity.
+    pub mended: Vec<String>,
 }
 
 /// Fills an empty directory and an empty engine. The caller makes this atomic.
@@ -47,7 +50,7 @@ pub(crate) fn create(
 ) -> Result<(), Error> {
     Tables::new(engine, salt).create()?;
     log::create(files, salt, layout)?;
-    label::write(&**files, label, salt)?;
+    label::FILES.iter().try_for_each(|name| label::write(&**files, name, label, salt))?;
     files.set_original(true)
 }
 
@@ -57,6 +60,7 @@ pub(crate) struct Verified {
     layout: Layout,
     pub(crate) label: Label,
     salt: Salt,
+    bad_label: Option<&'static str>,
     pub(crate) files_are_original: bool,
     pub(crate) tables: Tables,
     pub(crate) stamp: Stamp,
@@ -73,22 +77,54 @@ impl Verified {
         owner: Option<(u64, u16)>,
         open_engine: impl FnOnce() -> Result<Arc<dyn Engine>, Error>,
     ) -> Result<Self, Error> {
-        let (label, salt) = label::read(&*files)?;
+        let label::Found { label, salt, bad_file: bad_label } = label::read(&*files)?;
         if let Some((cluster, node)) = owner {
             label.check_owner(cluster, node)?;
         }
         let files_are_original = files.are_original()?;
+        let scan = Scan::read(&*files, salt, layout.block)?;
         let mut tables = Tables::new(open_engine()?, salt);
         let (stamp, damage) = tables.verify()?;
-        let scan = Scan::read(&*files, salt, layout.block)?;
         check_agreement(&stamp, &scan)?;
-        Ok(Self { files, layout, label, salt, files_are_original, tables, stamp, scan, damage })
+        Ok(Self {
+            files,
+            layout,
+            label,
+            salt,
+            bad_label,
+            files_are_original,
+            tables,
+            stamp,
+            scan,
+            damage,
+        })
     }
 
-    /// Clears away what a crash left unfinished, and makes the disk writable.
+    /// The parts of the label and the log of which only one copy is sound.
+    pub(crate) fn flaws(&self) -> Vec<String> {
+        let label = self.bad_label.map(|name| format!("the file {name}"));
+        let log = self.scan.first_rot.map(|at| format!("the log at position {at:x}"));
+        label.into_iter().chain(log).collect()
+    }
+
+    /// Clears away what a crash left unfinished, mends the flaws, and makes the disk writable.
     pub(crate) fn resume(self) -> Result<Disk, Error> {
-        let Self { files, layout, label, salt, files_are_original, tables, stamp, scan, damage } =
-            self;
+        let mended = self.flaws();
+        let Self {
+            files,
+            layout,
+            label,
+            salt,
+            bad_label,
+            files_are_original,
+            tables,
+            stamp,
+            scan,
+            damage,
+        } = self;
+        if let Some(name) = bad_label {
+            unless_full(label::write(&*files, name, label, salt))?;
+        }
         // Writing erases some signs of a restore, so the verdict is recorded first.
         files.set_original(files_are_original)?;
         let progress = Arc::new(Progress::default());
@@ -101,6 +137,7 @@ impl Verified {
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),
             last: scan.last,
+            mended,
         };
         let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;
         Ok(Disk { log, saver: Saver::new(tables, stamp, progress, damage), recovered })

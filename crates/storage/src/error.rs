@@ -90,6 +90,11 @@ impl Error {
     }
 }
 
+/// For writes that only add redundancy. A full disk must open without them, or it could free no room.
+pub(crate) fn unless_full(written: Result<(), Error>) -> Result<(), Error> {
+    written.or_else(|error| if error == Error::Full { Ok(()) } else { Err(error) })
+}
+
 /// Whether a file is missing, or was read and is too short or malformed. A read that fails says
 /// nothing about the bytes: the storage may be back in a moment, and a whole zone may share it.
 ///

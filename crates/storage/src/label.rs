@@ -1,4 +1,4 @@
-//! The label, which says whose disk this is and in which format. It is written once.
+//! The label, which says whose disk this is and in which format. It never changes, and is stored twice.
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::files::{Files, publish};
 /// The format of the disks that this program writes and reads.
 pub const FORMAT_VERSION: u32 = 8;
 
-pub(crate) const FILE: &str = "label";
+pub(crate) const FILES: [&str; 2] = ["label", "label.copy"];
 const MAGIC: &[u8] = b"edgeward";
 
 /// Whose disk this is.
@@ -26,7 +26,7 @@ pub struct Label {
 
 /// A random number drawn when a disk is created. It seeds every checksum, so that files from
 /// another disk, even one with the same [`Label`], never pass as this one's.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Salt(pub(crate) u64);
 
 impl Label {
@@ -42,12 +42,32 @@ impl Label {
     }
 }
 
-pub(crate) fn write(files: &dyn Files, label: Label, salt: Salt) -> Result<(), Error> {
-    publish(files, FILE, &encode(FORMAT_VERSION, label, salt))
+pub(crate) fn write(files: &dyn Files, name: &str, label: Label, salt: Salt) -> Result<(), Error> {
+    publish(files, name, &encode(FORMAT_VERSION, label, salt))
 }
 
-pub(crate) fn read(files: &dyn Files) -> Result<(Label, Salt), Error> {
-    decode(&files.read(FILE)?)
+/// What the label's two files say.
+pub(crate) struct Found {
+    pub(crate) label: Label,
+    pub(crate) salt: Salt,
+    /// The file that is wrong or cannot be read, if one is.
+    pub(crate) bad_file: Option<&'static str>,
+}
+
+pub(crate) fn read(files: &dyn Files) -> Result<Found, Error> {
+    read_with(|name| files.read(name)?.whole())
+}
+
+pub(crate) fn read_with(read: impl Fn(&str) -> Result<Vec<u8>, Error>) -> Result<Found, Error> {
+    let ((label, salt), bad_file) = match FILES.map(|name| decode(&read(name)?)) {
+        [Err(error @ Error::Format { .. }), _] | [_, Err(error @ Error::Format { .. })] => {
+            return Err(error);
+        }
+        [Ok(first), second] => (first, (second != Ok(first)).then_some(FILES[1])),
+        [Err(_), Ok(second)] => (second, Some(FILES[0])),
+        [Err(first), Err(second)] => return Err(Error::of_both(first, second)),
+    };
+    Ok(Found { label, salt, bad_file })
 }
 
 fn encode(format: u32, label: Label, salt: Salt) -> Vec<u8> {
@@ -61,7 +81,7 @@ fn encode(format: u32, label: Label, salt: Salt) -> Vec<u8> {
     out
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Result<(Label, Salt), Error> {
+fn decode(bytes: &[u8]) -> Result<(Label, Salt), Error> {
     // Every format keeps the magic and the version in front and the checksum at the end. The
     // checksum is tested first, so that a rotten version does not look like a newer one.
     let damaged = || Error::Damaged("the label fails its checksum".into());

@@ -44,6 +44,9 @@ pub struct TableSummary {
 impl Summary {
     pub(crate) fn of(disk: &Verified) -> Result<Self, Error> {
         disk.damage.clone().map_or(Ok(()), |why| Err(Error::Damaged(why)))?;
+        if let Some(flaw) = disk.flaws().first() {
+            return Err(Error::Damaged(format!("{flaw} is bad in one copy, which a start mends")));
+        }
         let measure = |table| {
             let mut summary = TableSummary::default();
             disk.tables.scan(table, &[], &mut |key, value| {

@@ -75,7 +75,7 @@ struct Tuning {
     /// Cache less of partitions' state than the budget allows
     #[arg(long, env = "EDGEWARD_CACHE_MB", value_name = "MIB")]
     cache_mb: Option<u32>,
-    /// How much log is kept, and so replayed at a restart; up to 8 times this if saving is dear
+    /// How much log is kept (twice), and so replayed at a restart; up to 8 times this if saving is dear
     #[arg(long, env = "EDGEWARD_CHECKPOINT_MB", value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     checkpoint_mb: Option<u32>,

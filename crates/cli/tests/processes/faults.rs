@@ -98,11 +98,36 @@ async fn a_node_steps_aside_while_its_disk_is_full_or_stalled() {
 async fn a_damaged_disk_is_set_aside_and_refilled() {
     let (cluster, load) = loaded(&[]).await;
     cluster.kill(LEADER).unwrap();
-    fs::write(cluster.data_folder(LEADER).join("disk/label"), "rot").unwrap();
+    for label in ["disk/label", "disk/label.copy"] {
+        fs::write(cluster.data_folder(LEADER).join(label), "rot").unwrap();
+    }
     cluster.start(LEADER).unwrap();
     cluster.until_metric(LEADER, "disks_set_aside_total", |disks| disks == 1.0);
     assert!(cluster.data_folder(LEADER).join("remains-1").exists());
     check_is_refilled(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn bad_sectors_cost_no_disk_when_another_is_lost() {
+    let (cluster, load) = loaded(&[]).await;
+    let [harmed, wiped] = [NodeId(1), NodeId(2)];
+    [harmed, wiped].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    fs::remove_dir_all(cluster.data_folder(wiped).join("disk")).unwrap();
+    let disk = cluster.data_folder(harmed).join("disk");
+    let list = |part| fs::read_dir(disk.join(part)).unwrap().map(|it| it.unwrap().path());
+    let segments =
+        list("").filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("log"));
+    let small = ["label", "engine/current"].map(|it| disk.join(it));
+    for file in segments.chain(list("engine/tables")).chain(small) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().take(8192).for_each(|byte| *byte = 0);
+        fs::write(file, bytes).unwrap();
+    }
+    cluster.start_and_wait();
+    cluster.until_logged(harmed, "has been mended");
+    load.advance(20);
+    assert!(!cluster.data_folder(harmed).join("remains-1").exists());
+    load.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

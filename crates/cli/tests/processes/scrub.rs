@@ -194,7 +194,7 @@ async fn disks_that_were_set_aside_can_be_put_back() {
     };
     nodes.into_iter().for_each(|node| cluster.kill(node).unwrap());
     for node in nodes {
-        rename(node, "disk/engine/current", "mislaid");
+        rename(node, "disk/engine", "mislaid");
         cluster.start(node).unwrap();
     }
     for node in nodes {
@@ -205,7 +205,7 @@ async fn disks_that_were_set_aside_can_be_put_back() {
     cluster.until_metric(NodeId(2), "peers_down", |down| down == 0.0);
     for node in nodes {
         cluster.kill(node).unwrap();
-        rename(node, "mislaid", "remains-1/engine/current");
+        rename(node, "mislaid", "remains-1/engine");
         rename(node, "disk", "disk.unused");
         rename(node, "remains-1", "disk");
     }

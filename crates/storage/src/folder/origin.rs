@@ -2,7 +2,8 @@
 //!
 //! No program can choose a file's inode, birth time or change time, which gives two tests.
 //! - The `origin` file records those three for the label, which never changes. Copying the folder
-//!   fails this test, and so does restoring all its files in place.
+//!   fails this test, and so does restoring all its files in place. The label's copy has such a file
+//!   too, and either will do.
 //! - A write sets a file's modification and change times alike, whereas a restore sets the first
 //!   back. So the two must be equal on every used segment. This catches a tool that skips unchanged
 //!   files such as the label, since it must keep modification times to know them.
@@ -10,7 +11,6 @@
 //! Changing the files' owner or mode also fails the tests, which errs on the safe side.
 
 use std::fs::{self, Metadata};
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -21,7 +21,8 @@ use crate::files::{Files, publish};
 use crate::log::Segment;
 use crate::{Error, label};
 
-const FILE: &str = "origin";
+/// Each record, and the label that it describes.
+const RECORDS: [(&str, &str); 2] = [("origin", label::FILES[0]), ("origin.copy", label::FILES[1])];
 
 /// The evidence in one disk's directory.
 pub(super) struct Origin<'a> {
@@ -31,8 +32,9 @@ pub(super) struct Origin<'a> {
 
 impl Origin<'_> {
     pub(super) fn holds(&self) -> Result<bool, Error> {
-        if !self.is_recorded()? {
-            return Ok(false);
+        match RECORDS.map(|record| self.is_recorded(record)) {
+            [Ok(true), _] | [_, Ok(true)] => {}
+            [first, second] => return first.and(second),
         }
         // A crash may have come between renaming the newest, unused segment and marking it.
         for path in self.segments()?.iter().rev().skip(1) {
@@ -52,31 +54,37 @@ impl Origin<'_> {
                 marked?;
             }
         }
-        if self.is_recorded()? {
-            return Ok(());
-        }
-        super::sync_path(&self.path.join(label::FILE))?;
-        publish(self.files, FILE, self.fingerprint()?.as_bytes())
+        let [first, second] = RECORDS.map(|record @ (name, label)| {
+            if self.is_recorded(record) == Ok(true) {
+                return Ok(());
+            }
+            super::sync_path(&self.path.join(label))?;
+            publish(self.files, name, self.fingerprint(label)?.as_bytes())
+        });
+        // The next start tries the other again.
+        first.or(second)
     }
 
     pub(super) fn revoke(&self) -> Result<(), Error> {
-        if fs::exists(self.path.join(FILE)).map_err(super::failed("look into", self.path))? {
-            self.files.remove(FILE)?;
+        for (name, _) in RECORDS {
+            if fs::exists(self.path.join(name)).map_err(super::failed("look into", self.path))? {
+                self.files.remove(name)?;
+            }
         }
         self.files.sync_names()
     }
 
-    fn is_recorded(&self) -> Result<bool, Error> {
-        match fs::read(self.path.join(FILE)) {
-            Ok(recorded) => Ok(recorded == self.fingerprint()?.as_bytes()),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            Err(error) => Err(Error::unreadable(FILE, &error)),
+    fn is_recorded(&self, (name, label): (&str, &str)) -> Result<bool, Error> {
+        let recorded = fs::read(self.path.join(name)).map_err(|it| Error::unreadable(name, &it));
+        match recorded.and_then(|it| Ok(it == self.fingerprint(label)?.as_bytes())) {
+            Err(Error::Damaged(_)) => Ok(false),
+            judged => judged,
         }
     }
 
     /// Leaves out the device, whose number may change at a reboot.
-    fn fingerprint(&self) -> Result<String, Error> {
-        let label = metadata(&self.path.join(label::FILE))?;
+    fn fingerprint(&self, label: &str) -> Result<String, Error> {
+        let label = metadata(&self.path.join(label))?;
         let born = label.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let (inode, born) = (label.ino(), born.unwrap_or_default().as_nanos());
         Ok(format!(

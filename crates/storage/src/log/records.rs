@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::scan::{Cursor, Scan, damaged};
+use super::cursor::{Cursor, damaged};
+use super::scan::Scan;
 use super::segment::Segment;
 use crate::files::Files;
 use crate::label::Salt;

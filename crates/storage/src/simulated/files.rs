@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::Process;
 use crate::Error;
-use crate::files::{File, Files, SECTOR};
+use crate::files::{File, Files, Reading, SECTOR};
 
 type Inode = u64;
 
@@ -108,11 +108,11 @@ impl Files for Process {
         Ok(self.access()?.contents.directory.list())
     }
 
-    fn read(&self, name: &str) -> Result<Vec<u8>, Error> {
+    fn read(&self, name: &str) -> Result<Reading, Error> {
         let directory = &mut self.access()?.contents.directory;
         let inode = directory.inode(name)?;
         directory.sync(inode);
-        Ok(directory.contents[&inode].to_vec())
+        Ok(Reading { bytes: directory.contents[&inode].to_vec(), failure: None })
     }
 
     fn create(&self, name: &str, size: u64, fill: &dyn Fn(u64, &mut [u8])) -> Result<(), Error> {
@@ -167,19 +167,21 @@ struct OpenFile {
 }
 
 impl File for OpenFile {
-    fn write_synced(&mut self, offset: u64, blocks: &[u8]) -> Result<(), Error> {
-        let (mut drive, offset) = (self.process.access()?, offset as usize);
+    fn write_synced(&mut self, offsets: &[u64], blocks: &[u8]) -> Result<(), Error> {
+        let mut drive = self.process.access()?;
         let outcome = drive.step();
         let directory = &mut drive.contents.directory;
-        if outcome.is_ok() {
-            directory.sync(self.inode);
-        } else {
-            for at in (offset..offset + blocks.len()).step_by(SECTOR) {
-                let old = directory.contents[&self.inode][at..at + SECTOR].to_vec();
-                directory.overwritten.entry((self.inode, at)).or_insert(old);
+        for range in offsets.iter().map(|at| *at as usize..*at as usize + blocks.len()) {
+            if outcome.is_ok() {
+                directory.sync(self.inode);
+            } else {
+                for at in range.clone().step_by(SECTOR) {
+                    let old = directory.contents[&self.inode][at..at + SECTOR].to_vec();
+                    directory.overwritten.entry((self.inode, at)).or_insert(old);
+                }
             }
+            directory.bytes(self.inode)[range].copy_from_slice(blocks);
         }
-        directory.bytes(self.inode)[offset..offset + blocks.len()].copy_from_slice(blocks);
         outcome
     }
 }

@@ -176,20 +176,36 @@ impl Drive {
         self.state().contents.directory.is_original &= how == Restore::BlockRollback;
     }
 
+    /// As [`folder::prepare_adoption`](crate::folder::prepare_adoption): the files count as the originals.
+    pub fn adopt(&self) {
+        self.state().contents.directory.is_original = true;
+    }
+
     /// Changes one random byte of the log, which may be in a part that is unused.
-    pub fn corrupt_log(&self) {
+    pub fn rot_log(&self) {
         self.tamper_with_segment(|directory, name, random| flip(directory.file(name), random));
     }
 
-    /// Shortens, zeroes part of, or deletes one random segment of the log. Kills the process.
+    /// The same, in both copies of one sector.
+    pub fn corrupt_log(&self) {
+        self.tamper_with_segment(|directory, name, random| {
+            let file = directory.file(name);
+            let (half, change) = (file.len() / 2, random.random_range(1..=u8::MAX));
+            let at = random.random_range(0..half);
+            [at, half + at].into_iter().for_each(|at| file[at] ^= change);
+        });
+    }
+
+    /// Shortens, zeroes part of both copies of, or deletes one random segment of the log. Kills the process.
     pub fn mutilate_log(&self) {
         self.kill();
         self.tamper_with_segment(|directory, name, random| {
             let file = directory.file(name);
-            let at = random.random_range(0..=file.len()) / SECTOR * SECTOR;
+            let half = file.len() / 2;
+            let at = random.random_range(0..=half) / SECTOR * SECTOR;
             match random.random_range(0..3) {
-                0 => file.truncate(at),
-                1 => file[at..].fill(0),
+                0 => file.truncate(2 * at),
+                1 => file.chunks_mut(half).for_each(|copy| copy[at..].fill(0)),
                 _ => directory.remove(name),
             }
         });

@@ -14,7 +14,7 @@ use crate::model::{CLUSTER, FRESH, Model, NODE};
 
 pub(crate) const SMALL: Options = Options {
     direct_io: true,
-    max_segment_bytes: 32 << 10,
+    max_segment_bytes: 64 << 10,
     engine_cache_bytes: 1 << 20,
     engine_buffer_bytes: 32 << 10,
     reserve_bytes: 0,
@@ -30,6 +30,11 @@ pub(crate) fn busy_folder(seed: u64, steps: usize) -> (TempDir, Model) {
     let (home, mut model) = (TempDir::new().unwrap(), Model::new(seed, 40_000));
     model.work(&mut open(home.path()).unwrap(), steps).unwrap();
     (home, model)
+}
+
+/// Leaves a closed disk with nothing from which to mend its engine.
+pub(crate) fn lose_parity(path: &Path) {
+    fs::remove_dir_all(path.join("disk/parity")).unwrap();
 }
 
 /// Every file below a directory, in order.
@@ -144,7 +149,7 @@ fn inspection_reports_what_was_saved() {
 owner       node 3 of cluster 7, incarnation 99
 format      {FORMAT_VERSION}
 files       original
-log         65536 bytes, up to record 0
+log         131072 bytes, up to record 0
 checkpoint  up to record 0
 rows        0 entries, 0 bytes
 pages       1 entries, 5002 bytes

@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tempfile::TempDir;
 
-use crate::folder::{busy_folder, files, mirror, open};
+use crate::folder::{busy_folder, files, lose_parity, mirror, open};
 use crate::model::seeds;
 
 fn copy_of(path: &Path) -> TempDir {
@@ -41,22 +41,40 @@ fn corrupt(path: &Path, random: &mut impl Rng) {
     }
 }
 
-#[test]
-fn a_corrupt_file_is_harmless_or_reported() {
-    let (mut trials, mut reported) = (0, 0);
+/// Returns the share of the trials in which the damage was reported, and that in which it was mended.
+fn corrupt_files(part: &str, has_parity: bool) -> (f64, f64) {
+    let (mut trials, mut reported, mut mended) = (0.0, 0.0, 0.0);
     for seed in seeds(8) {
         let (home, mut model) = busy_folder(seed, 100);
-        for _ in 0..40 {
+        if !has_parity {
+            lose_parity(home.path());
+        }
+        for _ in 0..if has_parity { 40 } else { 15 } {
             let copy = copy_of(home.path());
-            let victim = files(&copy.path().join("disk")).choose(&mut model.random).cloned();
+            let mut victims = files(&copy.path().join(part));
+            victims.retain(|it| !it.starts_with(copy.path().join("disk/parity")));
+            let victim = victims.choose(&mut model.random).unwrap();
             println!("seed {seed}: {victim:?}");
-            corrupt(&victim.unwrap(), &mut model.random);
-            trials += 1;
-            reported += u32::from(model.clone().check_or_damaged(open(copy.path())));
+            corrupt(victim, &mut model.random);
+            let opened = open(copy.path());
+            trials += 1.0;
+            mended += f64::from(opened.as_ref().is_ok_and(|it| !it.recovered.mended.is_empty()));
+            reported += f64::from(model.clone().check_or_damaged(opened));
         }
     }
-    println!("{reported} of {trials} reported");
-    assert!(reported > trials / 4, "the corruption must really do damage");
+    println!("of {trials}, {reported} were reported and {mended} mended");
+    (reported / trials, mended / trials)
+}
+
+#[test]
+fn a_corrupt_file_is_harmless_or_reported() {
+    let (reported, mended) = corrupt_files("disk", true);
+    assert!(reported + mended > 0.25, "the corruption must really do damage");
+}
+
+#[test]
+fn a_corrupt_file_that_has_no_parity_is_harmless_or_reported() {
+    assert!(corrupt_files("disk/engine", false).0 > 0.25, "the corruption must really do damage");
 }
 
 fn append(disk: &mut Disk, after: u64, record: &[u8]) {
@@ -72,15 +90,19 @@ fn segments(path: &Path) -> Vec<PathBuf> {
 }
 
 /// Appends two batches of one block each, at 4096 and 8192 in the first segment. Then lets `change`
-/// alter that segment, given also its bytes from before the appends, and returns what is recovered.
-fn after_changing_segment(change: impl FnOnce(&mut Vec<u8>, &[u8])) -> Result<Lsn, Error> {
+/// alter both copies in that segment, given also their bytes from before the appends, and returns what is recovered.
+fn after_changing_segment(change: impl Fn(&mut Vec<u8>, &[u8])) -> Result<Lsn, Error> {
     let (home, _) = busy_folder(0, 0);
     let segment = &segments(home.path())[0];
     let (before, mut disk) = (fs::read(segment).unwrap(), open(home.path()).unwrap());
     append(&mut disk, 0, &[1; 3000]);
     append(&mut disk, 1, &[2; 3000]);
     drop(disk);
-    edit(segment, |bytes| change(bytes, &before));
+    edit(segment, |bytes| {
+        bytes.truncate(bytes.len() / 2);
+        change(bytes, &before);
+        bytes.extend_from_within(..);
+    });
     open(home.path()).map(|disk| disk.recovered.last)
 }
 

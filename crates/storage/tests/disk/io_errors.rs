@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ fn work_through_failures(path: &Path) {
         let worked = open(path).and_then(|mut disk| {
             model.check(&disk)?;
             model.work(&mut disk, 20)?;
-            disk.saver.check()?.map_or(Ok(()), |why| Err(Error::Damaged(why)))
+            check_is_not_condemned(&disk)
         });
         match worked {
             Ok(()) | Err(Error::Io(_) | Error::Full) => {}
@@ -110,32 +110,75 @@ fn verdicts_for(
     (fault, part): (&str, &str),
     work: fn(&Disk) -> Result<(), Error>,
 ) -> String {
-    let impatient = Options { read_patience: Duration::ZERO, ..SMALL };
-    if let Some(path) = std::env::var_os(CHILD_FOLDER) {
-        std::process::exit(
-            match folder::open(path.as_ref(), CLUSTER, NODE, FRESH, impatient)
-                .and_then(|it| work(&it))
-            {
-                Ok(()) => 0,
-                Err(Error::Io(_)) => 1,
-                Err(Error::Damaged(_)) => 2,
-                Err(other) => panic!("{other}"),
-            },
-        );
-    }
+    serve_as_child(IMPATIENT, |disk| work(disk));
     let (home, _) = busy_folder(1, 0);
     let changes = vec![(table, vec![1], Some(vec![1; 5000].into()))];
     open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
     let victims = files(&home.path().join("disk").join(part));
+    run_four_children(test, home.path(), &format!("pread64:{fault}"), &victims)
+}
+
+const IMPATIENT: Options = Options { read_patience: Duration::ZERO, ..SMALL };
+
+/// If this process is one of the four runs, it does the `work` and exits with the verdict.
+fn serve_as_child(options: Options, work: impl FnOnce(&mut Disk) -> Result<(), Error>) {
+    let Some(path) = std::env::var_os(CHILD_FOLDER) else { return };
+    let opened = folder::open(path.as_ref(), CLUSTER, NODE, FRESH, options);
+    std::process::exit(match opened.and_then(|mut it| work(&mut it)) {
+        Ok(()) => 0,
+        Err(Error::Io(_)) => 1,
+        Err(Error::Damaged(_)) => 2,
+        Err(other) => panic!("{other}"),
+    });
+}
+
+fn run_four_children(test: &str, home: &Path, fault: &str, victims: &[PathBuf]) -> String {
     let run = |_| {
         let mut strace = Command::new("strace");
-        strace.args(["-f", "-qq", "-o", "/dev/null", "-e", &format!("inject=pread64:{fault}")]);
+        strace.args(["-f", "-qq", "-o", "/dev/null", "-e", &format!("inject={fault}")]);
         victims.iter().for_each(|file| _ = strace.arg("-P").arg(file));
-        strace.arg(std::env::current_exe().unwrap()).arg(test).env(CHILD_FOLDER, home.path());
+        strace.arg(std::env::current_exe().unwrap()).arg(test).env(CHILD_FOLDER, home);
         let code = strace.output().expect("this test needs strace").status.code();
         ["well", "exit", "damage"][code.unwrap() as usize]
     };
     [0; 4].map(run).join(" ")
+}
+
+fn check_is_not_condemned(disk: &Disk) -> Result<(), Error> {
+    disk.saver.check()?.map_or(Ok(()), |why| Err(Error::Damaged(why)))
+}
+
+/// Each start reads all the tables, so none of them has a sector that is lost.
+#[test]
+fn compactions_that_fail_in_run_after_run_condemn_no_sound_disk() {
+    serve_as_child(Options { reserve_bytes: u64::MAX, ..IMPATIENT }, |disk| {
+        loop {
+            check_is_not_condemned(disk)?;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    let (home, _) = busy_folder(1, 0);
+    let next =
+        Vec::from_iter((1..9).map(|it| home.path().join(format!("disk/engine/tables/{it}"))));
+    let found = run_four_children("compactions_that_fail", home.path(), "write:error=EIO", &next);
+    assert_eq!(found, "exit exit exit exit");
+}
+
+/// A start reads both copies of the 100 rows, and the save reads one. So the fault strikes in the save.
+#[test]
+fn saves_that_cannot_read_a_row_in_run_after_run_condemn_no_sound_disk() {
+    let save = |disk: &mut Disk| {
+        let row = |key| (Table::Rows, vec![key], Some(vec![key; 2000].into()));
+        let changes = (0..100).map(row).collect();
+        disk.saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) })?;
+        check_is_not_condemned(disk)
+    };
+    serve_as_child(Options { engine_cache_bytes: 0, ..IMPATIENT }, save);
+    let (home, _) = busy_folder(1, 0);
+    save(&mut open(home.path()).unwrap()).unwrap();
+    let (fault, values) = ("pread64:error=EIO:when=250", home.path().join("disk/engine/blobs"));
+    let found = run_four_children("saves_that_cannot_read", home.path(), fault, &files(&values));
+    assert_eq!(found, "exit exit exit exit");
 }
 
 /// The first read of its file is the engine's own, as it opens.
@@ -168,15 +211,67 @@ fn rows_of_which_neither_copy_can_be_read_cost_no_disk() {
     assert_eq!(found, "exit exit exit exit");
 }
 
-mod known_issues {
-    use super::*;
+/// A disk that opens as damaged is set aside at once. Here even the files that are written anew cannot be read.
+#[test]
+fn storage_on_which_no_table_can_be_read_costs_no_disk() {
+    let found = verdicts("storage_on_which_no", ("error=EIO", "engine/tables"), |_| Ok(()));
+    assert_eq!(found, "exit exit exit exit");
+}
 
-    #[test]
-    #[should_panic(expected = "the node would exit for ever")]
-    fn an_index_that_can_never_be_read_does_not_end_run_after_run() {
-        let found = verdicts("an_index_that_can_never", ("error=EIO", "engine/tables"), |_| Ok(()));
-        assert_ne!(found, "exit exit exit exit", "the node would exit for ever");
+/// Starts a disk once, while the reads of its `victims` fail as `strace`'s option `when` says. The fault stays with
+/// those files, as a bad sector does, and not with their names.
+fn check_start_outlasts(test: &str, victims: impl Fn(&str) -> bool, when: &str) {
+    let (home, mut model) = (tempfile::TempDir::new().unwrap(), Model::new(1, 2000));
+    let work = |model: &mut Model, mut disk: Disk| {
+        (0..3).for_each(|_| model.save(&mut disk, true).unwrap());
+        model.append(&mut disk).unwrap();
+    };
+    if let Some(path) = std::env::var_os(CHILD_FOLDER) {
+        work(&mut model, Drive::new(1).open(CLUSTER, NODE, FRESH).unwrap());
+        let disk = open(path.as_ref()).expect("the node would exit for ever");
+        assert!(!disk.recovered.mended.is_empty());
+        model.check(&disk).unwrap();
+        std::process::exit(0);
     }
+    work(&mut model, open(home.path()).unwrap());
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-qq", "-o", "/dev/null", "-e"]);
+    strace.arg(format!("inject=read,pread64:error=EIO:when={when}"));
+    for (number, file) in files(&home.path().join("disk")).into_iter().enumerate() {
+        if victims(file.strip_prefix(home.path().join("disk")).unwrap().to_str().unwrap()) {
+            // A segment is mended in place, and its size must be its own.
+            let is_replaced = when == "1+";
+            let bad =
+                if is_replaced { home.path().join(format!("bad-{number}")) } else { file.clone() };
+            if is_replaced {
+                fs::rename(&file, &bad).unwrap();
+                std::os::unix::fs::symlink(&bad, &file).unwrap();
+            }
+            strace.arg("-P").arg(bad);
+        }
+    }
+    strace.arg(std::env::current_exe().unwrap()).arg(test).env(CHILD_FOLDER, home.path());
+    let output = strace.output().expect("this test needs strace");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn an_index_that_can_never_be_read_does_not_end_run_after_run() {
+    check_start_outlasts("an_index_that_can_never", |it| it.starts_with("engine/tables"), "1+");
+}
+
+#[test]
+fn a_label_or_manifest_that_can_never_be_read_ends_no_run() {
+    for name in ["label", "label.copy", "engine/current", "engine/v"] {
+        let victims = |it: &str| it == name || name == "engine/v" && it.starts_with(name);
+        check_start_outlasts("a_label_or_manifest", victims, "1+");
+    }
+}
+
+/// The first read is of the whole segment, and the second of its first block.
+#[test]
+fn a_block_of_the_log_that_cannot_be_read_ends_no_run() {
+    check_start_outlasts("a_block_of_the_log", |it| it == "log-0000000000001000", "1..2");
 }
 
 #[test]

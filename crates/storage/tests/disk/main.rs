@@ -5,6 +5,7 @@
 mod folder;
 mod folder_faults;
 mod io_errors;
+mod mending;
 mod model;
 mod room;
 mod simulated;

@@ -1,5 +1,6 @@
 //! The engine gives back the room of its garbage, also after a restart and in spite of damage.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,10 +9,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use edgeward_storage::folder::{self, Options};
 use edgeward_storage::{Disk, Error, Lsn, Save, Table};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::folder::{SMALL, files, mirror, open};
-use crate::model::{CLUSTER, FRESH, NODE};
+use crate::folder::{SMALL, files, lose_parity, mirror, open};
+use crate::model::{CLUSTER, FRESH, NODE, seeds};
 
 const MARK: &[u8] = b"the bytes that rot";
 
@@ -109,6 +112,7 @@ fn an_engine_that_cannot_compact_says_so_and_goes_on_saving() {
     let changes = (0..1000).map(change).collect();
     disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
     drop(disk);
+    lose_parity(home.path());
     rot_mark(home.path(), "tables");
     let mut disk = open(home.path()).unwrap();
     for _ in 0..40 {
@@ -150,6 +154,7 @@ fn one_bad_byte_in_a_row_loses_no_row_and_is_reported() {
         let all = Save { id: 0, changes: changes.clone(), covers: Some(Lsn(0)) };
         disk.saver.save(all.clone()).unwrap();
         drop(disk);
+        lose_parity(home.path());
         let mut places = Vec::new();
         for file in files(&home.path().join("disk/engine")) {
             let bytes = fs::read(&file).unwrap();
@@ -172,6 +177,37 @@ fn one_bad_byte_in_a_row_loses_no_row_and_is_reported() {
                 assert!(!is_first || disk.saver.check().unwrap().is_some());
                 disk.saver.save(all.clone()).unwrap();
             }
+        }
+    }
+}
+
+/// Pages are named by their contents, so the same key is saved, deleted and saved again.
+#[test]
+fn no_page_goes_missing_among_saves_collections_reads_and_restarts() {
+    const KEYS: u32 = 200;
+    let page = |key: u32| Bytes::from(key.to_be_bytes().repeat(1 + key as usize * 5));
+    for seed in seeds(2) {
+        let (home, mut random) = (TempDir::new().unwrap(), SmallRng::seed_from_u64(seed));
+        let mut live = BTreeSet::new();
+        for run in 0..6 {
+            let options = Options { reserve_bytes: [0, u64::MAX][run % 2], ..SMALL };
+            let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, options).unwrap();
+            assert_eq!(disk.recovered.mended, [""; 0]);
+            for step in (0..20).rev() {
+                for key in 0..KEYS {
+                    let found = disk.recovered.reader.get(Table::Pages, &key.to_be_bytes());
+                    assert_eq!(found, Ok(live.contains(&key).then(|| page(key))), "seed {seed}");
+                }
+                let toggle = |_| {
+                    let key = random.random_range(0..KEYS);
+                    let value = (!live.remove(&key) && live.insert(key)).then(|| page(key));
+                    (Table::Pages, key.to_be_bytes().to_vec(), value)
+                };
+                let changes = (0..[5, 40, 150][step % 3]).map(toggle).collect();
+                let covers = (step % 5 == 0).then_some(Lsn(0));
+                disk.saver.save(Save { id: 0, changes, covers }).unwrap();
+            }
+            assert_eq!(disk.saver.check(), Ok(None));
         }
     }
 }

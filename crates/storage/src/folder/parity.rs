@@ -1,0 +1,93 @@
+//! The parity of one file, from which a few lost blocks of it can be rebuilt.
+//!
+//! A checksum of each block says which are lost. Blocks are dealt in turn to a few *stripes*, and
+//! the XOR of each stripe gives back any one of its blocks. So a run of lost blocks is rebuilt too, if it is
+//! no longer than the stripes are many.
+
+use bytes::{Buf, BufMut};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::log::BLOCK;
+
+const STRIPES: usize = 8;
+
+pub(super) struct Parity {
+    size: usize,
+    checksums: Vec<u64>,
+    /// One block for each stripe, or as much as the file has.
+    stripes: Vec<u8>,
+}
+
+impl Parity {
+    pub(super) fn of(file: &[u8]) -> Self {
+        let mut stripes = vec![0; file.len().min(STRIPES * BLOCK)];
+        file.chunks(STRIPES * BLOCK).for_each(|row| xor(&mut stripes, row));
+        Self { size: file.len(), checksums: file.chunks(BLOCK).map(xxh3_64).collect(), stripes }
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut out = (self.size as u64).to_le_bytes().to_vec();
+        self.checksums.iter().for_each(|checksum| out.put_u64_le(*checksum));
+        out.put_slice(&self.stripes);
+        out
+    }
+
+    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let size = bytes.try_get_u64_le().ok()? as usize;
+        let checksums = (0..size.div_ceil(BLOCK)).map(|_| bytes.try_get_u64_le().ok());
+        Some(Self { size, checksums: checksums.collect::<Option<_>>()?, stripes: bytes.to_vec() })
+    }
+
+    /// The start of the last few blocks that hold at least so many of the file's bytes.
+    pub(super) fn start_of_last(&self, bytes: usize) -> usize {
+        self.size.saturating_sub(bytes) / BLOCK * BLOCK
+    }
+
+    /// Whether these are the file's bytes from the block at `start` to its end.
+    pub(super) fn matches(&self, start: usize, bytes: &[u8]) -> bool {
+        bytes.chunks(BLOCK).map(xxh3_64).eq(self.checksums[start / BLOCK..].iter().copied())
+    }
+
+    /// The file as it was written, unless some stripe has lost two blocks.
+    pub(super) fn rebuild(&self, mut file: Vec<u8>) -> Option<Vec<u8>> {
+        file.resize(self.size, 0);
+        let found = Self::of(&file);
+        let mut errors = found.stripes;
+        xor(&mut errors, &self.stripes);
+        for (number, block) in file.chunks_mut(BLOCK).enumerate() {
+            if found.checksums[number] != self.checksums[number] {
+                xor(block, &errors[number % STRIPES * BLOCK..]);
+            }
+        }
+        self.matches(0, &file).then_some(file)
+    }
+}
+
+fn xor(into: &mut [u8], from: &[u8]) {
+    let ((words, _), (others, _)) = (into.as_chunks_mut::<8>(), from.as_chunks::<8>());
+    let done = 8 * words.len().min(others.len());
+    for (word, other) in words.iter_mut().zip(others) {
+        *word = (u64::from_ne_bytes(*word) ^ u64::from_ne_bytes(*other)).to_ne_bytes();
+    }
+    into[done..].iter_mut().zip(&from[done..]).for_each(|(byte, other)| *byte ^= other);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_short_run_of_blocks_is_rebuilt_and_two_blocks_of_a_stripe_are_not() {
+        for size in [1, 13, BLOCK, BLOCK + 1, 8 * BLOCK - 3, 20 * BLOCK + 77] {
+            let file = Vec::from_iter((0..size).map(|at| xxh3_64(&at.to_le_bytes()) as u8 | 1));
+            let parity = Parity::decode(&Parity::of(&file).encode()).unwrap();
+            for at in (0..size).step_by(999) {
+                let mut harmed = file.clone();
+                harmed[at..size.min(at + (STRIPES - 1) * BLOCK)].fill(0);
+                assert_eq!(parity.rebuild(harmed).as_ref(), Some(&file));
+                let is_short = size.div_ceil(BLOCK) - at / BLOCK <= STRIPES;
+                assert_eq!(parity.rebuild(file[..at].to_vec()), is_short.then(|| file.clone()));
+            }
+        }
+    }
+}

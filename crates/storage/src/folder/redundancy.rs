@@ -1,0 +1,249 @@
+//! What lets the engine open in spite of a bad sector: a copy of its manifest, and each file's parity.
+//!
+//! The tree opens wholly or not at all, so one bad byte in an index would cost every replica on the disk.
+//!
+//! **The copy of the manifest, if there is one, has every checkpoint that was confirmed.** It is synced before a flush
+//! ends, and a start that finds it behind removes it. To fall back on it is then no worse than a crash.
+//!
+//! A file's parity is named by that file's checksum in the manifest, so it never meets another file.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use lsm_tree::{AbstractTree, AnyTree};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::files::read_what_can_be;
+use super::manifest::{Listed, Manifest};
+use super::parity::Parity;
+use super::tree::writing;
+use super::{failed, sync_path};
+use crate::Error;
+
+/// It lies beside the engine's folder, all of which is the tree's.
+const FOLDER: &str = "parity";
+const MANIFEST: &str = "manifest";
+const DRAFT: &str = "draft";
+/// All that the tree reads of a file of values as it opens, unless the keys are very long.
+const TAIL_BYTES: usize = 4096;
+/// How often a flush may find that a compaction has just replaced the manifest.
+const MOST_TRIES: usize = 20;
+
+/// How much of the engine's files a start checks against their parity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Check {
+    /// The tables, and the ends of the files of values. A bad value costs only its replica.
+    Structure,
+    /// Every byte, which takes as long as a copy would.
+    Everything,
+}
+
+pub(super) struct Redundancy {
+    engine: PathBuf,
+    folder: PathBuf,
+    /// The checksums of the files that have their parity, or can be given none.
+    covered: BTreeSet<u128>,
+    /// Whether this start has read every table, and has left none that is wrong.
+    has_sound_tables: bool,
+    /// The tree's version that was copied last. While it is held, the tree deletes none of its files.
+    copied: Option<Box<dyn Any + Send>>,
+}
+
+impl Redundancy {
+    pub(super) fn new(engine: &Path) -> Self {
+        let folder = engine.with_file_name(FOLDER);
+        Self {
+            engine: engine.to_owned(),
+            folder,
+            covered: BTreeSet::new(),
+            has_sound_tables: false,
+            copied: None,
+        }
+    }
+
+    /// Rebuilds what it can of a closed engine, and adds the names to `mended`. What it cannot is left as it is.
+    pub(super) fn mend(&mut self, check: Check, mended: &mut Vec<String>) -> Result<(), Error> {
+        let manifest = Manifest::read(&self.engine).or_else(|error| {
+            let copy = self.load_manifest().filter(|it| self.has_files_of(it)).ok_or(error)?;
+            for (name, bytes) in copy.files() {
+                self.replace(&self.engine.join(name), &bytes)?;
+            }
+            mended.push("the engine's manifest".into());
+            Ok(copy)
+        })?;
+        self.has_sound_tables = true;
+        for file in manifest.listed()? {
+            let is_sound = self.mend_file(&file, check, mended)?;
+            self.has_sound_tables &= is_sound || !file.is_table;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_sound_tables(&self) -> bool {
+        self.has_sound_tables
+    }
+
+    /// Returns whether the part that is checked is now known to be sound.
+    fn mend_file(
+        &mut self,
+        file: &Listed,
+        check: Check,
+        mended: &mut Vec<String>,
+    ) -> Result<bool, Error> {
+        let parity = self.load(&name_of(file)).and_then(|it| Parity::decode(&it));
+        let Some(parity) = parity else { return Ok(false) };
+        self.covered.insert(file.checksum);
+        let is_whole = file.is_table || check == Check::Everything;
+        let start = if is_whole { 0 } else { parity.start_of_last(TAIL_BYTES) };
+        if parity.matches(start, &self.read(file, start)?) {
+            return Ok(true);
+        }
+        let Some(rebuilt) = parity.rebuild(self.read(file, 0)?) else { return Ok(false) };
+        let path = self.engine.join(&file.name);
+        match self.replace(&path, &rebuilt) {
+            // This needs no room, and a crash cannot spoil a sector by writing what it holds.
+            Err(Error::Full) => overwrite(&path, &rebuilt)?,
+            replaced => replaced?,
+        }
+        mended.push(format!("the engine's file {}", file.name.display()));
+        Ok(true)
+    }
+
+    /// Must be called before the tree opens with this manifest, and so builds on it.
+    pub(super) fn drop_copy_unless_of(&self, manifest: &Manifest) -> Result<(), Error> {
+        if self.load_manifest().as_ref() != Some(manifest) {
+            match fs::remove_file(self.folder.join(MANIFEST)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.map_err(failed("delete from", &self.folder))?,
+            }
+        }
+        // The last process may have died just after it had renamed a new copy over an old one.
+        if self.has_folder()? { sync_path(&self.folder) } else { Ok(()) }
+    }
+
+    /// Durably covers the tree as it is now. Must be called after each flush and each compaction.
+    pub(super) fn update(&mut self, tree: &AnyTree) -> Result<(), Error> {
+        let (manifest, version) = self.current(tree)?;
+        if !self.has_folder()? {
+            fs::create_dir(&self.folder).map_err(failed("create", &self.folder))?;
+            sync_path(self.folder.parent().expect("it is in a disk"))?;
+        }
+        let listed = manifest.listed()?;
+        for file in listed.iter().filter(|it| !self.covered.contains(&it.checksum)) {
+            // A file that has gone bad already is for its readers to judge.
+            let bytes = self.read(file, 0)?;
+            if xxh3_128(&bytes) == file.checksum {
+                write_synced(
+                    &self.folder.join(name_of(file)),
+                    &sealed(Parity::of(&bytes).encode()),
+                )?;
+            }
+        }
+        self.covered = listed.iter().map(|it| it.checksum).collect();
+        if self.copied.is_some() || self.load_manifest().as_ref() != Some(&manifest) {
+            self.replace(&self.folder.join(MANIFEST), &sealed(manifest.encode()))?;
+        }
+        self.copied = Some(version);
+        self.prune()
+    }
+
+    fn current(&self, tree: &AnyTree) -> Result<(Manifest, Box<dyn Any + Send>), Error> {
+        let mut failure = Error::Io("the engine's manifest is not that of its tree".into());
+        for _ in 0..MOST_TRIES {
+            let version = writing(|| Ok(tree.current_version()))?;
+            match Manifest::read(&self.engine) {
+                Ok(manifest) if manifest.id == version.id() => {
+                    return Ok((manifest, Box::new(version)));
+                }
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    /// Deletes the parity of the files that are gone.
+    fn prune(&self) -> Result<(), Error> {
+        let is_dead =
+            |name: &str| u128::from_str_radix(name, 16).is_ok_and(|it| !self.covered.contains(&it));
+        for entry in fs::read_dir(&self.folder).map_err(failed("list", &self.folder))? {
+            let entry = entry.map_err(failed("list", &self.folder))?;
+            if entry.file_name().to_str().is_some_and(is_dead) {
+                fs::remove_file(entry.path()).map_err(failed("delete", &entry.path()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_folder(&self) -> Result<bool, Error> {
+        fs::exists(&self.folder).map_err(failed("look for", &self.folder))
+    }
+
+    /// After a failed compaction the copy may name files that the tree has since deleted.
+    fn has_files_of(&self, manifest: &Manifest) -> bool {
+        manifest.listed().is_ok_and(|all| all.iter().all(|it| self.engine.join(&it.name).exists()))
+    }
+
+    /// What can be read of a file from `start` on, which is nothing if it is missing.
+    fn read(&self, file: &Listed, start: usize) -> Result<Vec<u8>, Error> {
+        let path = self.engine.join(&file.name);
+        let opened = fs::File::open(&path).map_err(|it| Error::unreadable(path.display(), &it));
+        match opened.and_then(|it| read_what_can_be(&it, &path, start as u64)) {
+            Err(Error::Damaged(_)) => Ok(Vec::new()),
+            reading => Ok(reading?.bytes),
+        }
+    }
+
+    fn load_manifest(&self) -> Option<Manifest> {
+        Manifest::decode(&self.load(MANIFEST)?)
+    }
+
+    /// One of its own files. Any that is wrong or unreadable is made again by the next update.
+    fn load(&self, name: &str) -> Option<Vec<u8>> {
+        let bytes = fs::read(self.folder.join(name)).ok()?;
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(body).to_le_bytes() == *checksum).then(|| body.to_vec())
+    }
+
+    /// A new file has other sectors than the one that it replaces.
+    fn replace(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
+        let (draft, home) = (self.folder.join(DRAFT), path.parent().expect("it is in a disk"));
+        if !fs::exists(home).map_err(failed("look for", home))? {
+            return Err(Error::Damaged(format!("{} is missing", home.display())));
+        }
+        write_synced(&draft, bytes)?;
+        fs::rename(&draft, path)
+            .map_err(|error| Error::io("replace a file of the engine", &error))?;
+        sync_path(home)
+    }
+}
+
+fn name_of(file: &Listed) -> String {
+    format!("{:032x}", file.checksum)
+}
+
+fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let written =
+        fs::File::create(path).and_then(|mut it| it.write_all(bytes).and_then(|()| it.sync_data()));
+    // On a full disk, half a file is worth giving back.
+    written.inspect_err(|_| _ = fs::remove_file(path)).map_err(failed("write", path))
+}
+
+fn overwrite(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let write = || {
+        let mut file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_data()
+    };
+    write().map_err(failed("write", path))?;
+    sync_path(path.parent().expect("it is in a disk"))
+}
