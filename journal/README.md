@@ -144,6 +144,10 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
+- [One bad sector outside the pages cost the disk](one-bad-sector.md): the log and the label are stored twice, and the engine has parity.
+- [Passing errors condemned a sound disk](passing-errors.md).
+- [A dead member kept sound replicas damaged](retry-beside-the-dead.md).
+- [Looking for pages that go missing](missing-pages.md) on a sound disk.
 - [Failing reads of the rows still cost sound disks](unreadable-rows.md): both copies failed alike.
 - [Damage that went away still ended a partition](damage-that-goes-away.md): a replica with no leader tries its state again.
 - [A retry hid damage from the last sound replica](forgotten-damage.md), which then gave up its failing disk.
@@ -163,7 +167,8 @@ How each bug showed, what caused it, the fix, its test and its cost.
 Partitions that stopped serving although their disks were there.
 
 - [An intent that never led](unused-intents.md) blocked every election.
-- [A debt to a disk in doubt](debt-to-a-copy.md) holds up an election for 20 s. Still open.
+- [A debt to a disk in doubt](debt-to-a-copy.md) held up an election for 20 s.
+- [A disk was given up while an old one needed its slots](given-up-too-soon.md).
 - [A withdrawal rested on one disk](withdrawn-by-an-old-disk.md), which could go back and lead after all.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.

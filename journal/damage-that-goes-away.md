@@ -10,4 +10,4 @@ It never does so with a state that was outvoted, or that met the damage halfway 
 
 **Test.** `damage::a_partition_comes_back_when_damage_that_all_its_replicas_met_goes_away`, and `loads::a_large_value_that_is_missing_is_found_before_the_command_begins` in the store.
 
-**Cost.** A flag in each row. A page that is still damaged after a retry goes unreported until a client or the scrubber reads it.
+**Cost.** A flag in each row. A page that was still damaged after a retry went unreported, until [a later fix](retry-beside-the-dead.md).

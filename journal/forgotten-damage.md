@@ -8,4 +8,4 @@
 
 **Test.** `damage::a_failing_disk_with_the_last_sound_state_is_kept_after_a_long_absence`.
 
-**Cost.** Damage that goes away ends only once every member is back or replaced. A damaged page is still unreported after a retry, until it is next read.
+**Cost.** Damage that goes away ended only once every member was back or replaced. [A later fix](retry-beside-the-dead.md) replaced this one.

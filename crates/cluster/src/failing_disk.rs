@@ -2,7 +2,8 @@
 //!
 //! **The rule: it keeps the disk, and goes on serving with it, for as long as any of its groups would
 //! have no majority without it.** It first says in every frame that it means to give the disk up. Of
-//! several nodes that do, only the lowest counts on the others, so they never go together.
+//! several nodes that do, only the lowest counts on the others, so they never go together. It does not
+//! count on a node that has restarted and has yet to catch up with it, since that one's disk may be old.
 
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ fn needs_me(configuration: &Configuration, view: View) -> bool {
     let stays = |member: Member| {
         let load = view.load(member.node);
         (member != me && view.peers().is_confirmed(member))
+            && !load.may_need_slots_of(me.node)
             && !(load.has_damaged_replicas || load.has_failing_disk && member.node < me.node)
     };
     let mut mine = configuration.groups().filter(|group| group.contains(&me));

@@ -6,20 +6,19 @@
 //!
 //! All replicas may meet damage together that later goes away, as when files are put back. So the
 //! state is left on the disk, and a replica that has long had no leader tries it again. It then no longer
-//! reports its damage, so it waits while any member is silent: that one may have the last sound state,
-//! and would count on this replica if its disk were failing.
+//! reports its damage, and a member whose disk is failing would count on it. So it first reads every page.
 
 use std::time::Duration;
 
 use edgeward_cluster::{Event, ms};
-use edgeward_paxos::{Ballot, Member, Message, Reach, Slot, Snapshot};
+use edgeward_paxos::{Ballot, Member, Message, Slot, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote};
-use edgeward_store::State;
+use edgeward_store::{PageId, State};
 use rand::seq::IndexedRandom;
 
 use crate::core::Core;
 use crate::effect::Effect;
-use crate::election::{Election, Situation};
+use crate::election::Election;
 use crate::env::{Env, Item};
 use crate::marks::Mark;
 use crate::offload;
@@ -27,6 +26,8 @@ use crate::snapshots::repairs;
 
 const ASK_EVERY: Duration = ms(1000);
 const RETRY_AFTER: Duration = ms(30_000);
+/// How many pages a retry reads at once.
+const CHECKED_AT_ONCE: usize = 8;
 
 /// Returns whether there was a state to give up. The replica has then resigned, and the caller must
 /// end its role.
@@ -68,15 +69,17 @@ pub(crate) fn plan_retry(election: &mut Election, core: &mut Core, env: &mut Env
     }
 }
 
-/// Takes the state up again if that is due and its head is sound, and returns whether it did. The caller
-/// must then apply the committed slots. A page that is still damaged is found when it is next read.
-pub(crate) fn retry(core: &mut Core, env: &mut Env) -> bool {
-    if !core.content().has(Mark::RetryDue) || !env.disk().ask(Item::Head) {
+/// Takes the state up again if that is due and all of it is sound, and returns whether it did. The caller
+/// must then apply the committed slots.
+pub(crate) fn retry(election: &mut Election, core: &mut Core, env: &mut Env) -> bool {
+    if !core.content().has(Mark::RetryDue) {
         return false;
     }
+    let unchecked = election.unchecked_pages();
+    let verdict = if may_retry(core, env) { check_state(unchecked, env) } else { Some(false) };
+    let Some(is_back) = verdict else { return false };
+    *unchecked = None;
     core.content_mut().0.set(Mark::RetryDue, false);
-    let is_back = may_retry(core, env)
-        && env.disk().get(Item::Head).is_ok_and(|head| State::open(&head).is_ok());
     if is_back {
         core.content_mut().0.retry(env);
         env.push(Effect::StatsChanged);
@@ -84,13 +87,33 @@ pub(crate) fn retry(core: &mut Core, env: &mut Env) -> bool {
     is_back
 }
 
+/// Whether the saved head and all its pages are sound, or `None` while they are being read.
+fn check_state(unchecked: &mut Option<Vec<PageId>>, env: &mut Env) -> Option<bool> {
+    let pages = match unchecked {
+        Some(pages) => pages,
+        None => {
+            let head = env.disk().ask(Item::Head).then(|| env.disk().get(Item::Head))?;
+            let Ok(state) = head.and_then(|head| State::open(&head)) else { return Some(false) };
+            unchecked.insert(state.page_ids())
+        }
+    };
+    while !pages.is_empty() {
+        let first = pages.len().saturating_sub(CHECKED_AT_ONCE);
+        if pages[first..].iter().filter(|it| !env.disk().ask(Item::Page(**it))).count() > 0 {
+            return None;
+        }
+        let is_sound =
+            |page| env.disk().get(Item::Page(page)).is_ok_and(|it| PageId::of(&it) == page);
+        if !pages.drain(first..).all(is_sound) {
+            return Some(false);
+        }
+    }
+    Some(true)
+}
+
 fn may_retry(core: &Core, env: &Env) -> bool {
-    let view = env.view();
-    let mut members = core.intents().live().flat_map(|live| live.members());
     (core.content().is_damaged() && !core.content().has(Mark::Wrong))
-        && (core.live_leader(view).is_none() && !core.snapshots().is_under_way())
-        && members.all(|member| view.reach(*member) != Reach::Down)
-        && Situation::of(core, view).has_quorums()
+        && (core.live_leader(env.view()).is_none() && !core.snapshots().is_under_way())
 }
 
 /// Asks the leader for its state, for as long as this one is damaged and no snapshot is arriving.

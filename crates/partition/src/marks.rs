@@ -12,7 +12,7 @@ pub(crate) enum Mark {
     LostValues = 8,
     /// The state may not be what the applied slots make, even if all of it can be read.
     Wrong = 16,
-    /// The head of a damaged state is being read, to see whether it is sound again.
+    /// A damaged state is being read, to see whether it is sound again.
     RetryDue = 32,
     /// The state has retired, and the directory has its epitaph.
     HasEpitaph = 128,

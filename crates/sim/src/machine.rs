@@ -401,7 +401,8 @@ impl Cluster {
             if let edgeward_node::Event::Arrived { address, .. } = &event {
                 self.meter_move(address, id);
             }
-            if matches!(event, edgeward_node::Event::Damaged { .. }) {
+            if let edgeward_node::Event::Damaged { why, .. } = &event {
+                self.checks.disks.finds_damage(self.machines[id.index()].member, why)?;
                 self.tally.note(Rare::DamageWhileServing);
             }
             if let edgeward_node::Event::Diverged { partition, .. } = event {

@@ -348,6 +348,26 @@ fn a_disk_goes_back() -> Scenario {
     }
 }
 
+/// The same, but n1 never promises. It only shows its slots, of which it may have applied the first.
+fn a_disk_in_doubt_shows_its_slots() -> Scenario {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n back-up n2 \n doubt n1",
+        moves: "propose n1 x; checkpoint n1; roll-back n2; consult n2 n1; consult n2 n3; \
+                campaign n3 n1,n2,n3; propose n3 y",
+        repeats: false,
+        lost: &["collect", "refused", "n1>n3 promise", "n1>n3 accept", "n3>n1 accept"],
+        outcomes: vec![("both commit despite the old disk", |it| {
+            it.committed("x") && it.committed("y") && it.world.node(member(2)).is_old()
+        })],
+    }
+}
+
+#[test]
+fn slots_that_are_only_shown_race_a_write_and_an_election() {
+    a_disk_in_doubt_shows_its_slots().explore();
+    a_disk_in_doubt_shows_its_slots().catch(Mistake::IgnoringDebts);
+}
+
 #[test]
 fn an_old_disk_races_a_write_and_an_election() {
     a_disk_goes_back().explore();

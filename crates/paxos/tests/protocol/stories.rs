@@ -9,6 +9,7 @@
 //! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
 //! | `ask n1 n3` | n1 learns n3's intents, as from a pre-vote |
 //! | `old-disks`, `back-up n1`, `roll-back n1` | from now on a disk may go back; one is copied, and put back |
+//! | `doubt n1` | n1 shows candidates its slots, as a disk in doubt does |
 //! | `consult n1 n2`, `ask-for-slots n1 n2` | n1 takes a report from n2; it tells the leader n2 of its debts |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
@@ -94,6 +95,7 @@ impl Story {
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
             ("crash", []) => Action::Crash,
+            ("doubt", []) => Action::Doubt,
             ("back-up", []) => Action::BackUp,
             ("roll-back", []) => Action::RollBack,
             ("consult", [other]) => Action::Consult(members(other)[0]),

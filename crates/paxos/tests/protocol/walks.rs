@@ -28,6 +28,8 @@ struct Search {
     form: Form,
     /// Whether up to f_d disks at a time, or f_z if f_d is 0, go back to an earlier state.
     has_old_disks: bool,
+    /// Whether nodes may show their slots to candidates.
+    has_doubts: bool,
 }
 
 const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Search {
@@ -39,6 +41,7 @@ const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Sea
         recreates: false,
         form: Form::Single,
         has_old_disks: false,
+        has_doubts: false,
     }
 }
 
@@ -82,6 +85,15 @@ fn old_disks_do_no_harm() {
         check(Search { has_old_disks: true, ..search });
     }
     check(Search { has_old_disks: true, form: Form::Cohort, ..search(4, (1, 0), 200, 1000) });
+}
+
+#[test]
+fn slots_that_are_only_shown_do_no_harm() {
+    for search in WITH_OLD_DISKS {
+        check(Search { has_old_disks: true, has_doubts: true, seeds: search.seeds / 2, ..search });
+    }
+    let cohorts = Search { form: Form::Cohort, recreates: true, ..search(4, (1, 0), 200, 3000) };
+    check(Search { has_doubts: true, ..cohorts });
 }
 
 #[test]
@@ -195,6 +207,7 @@ enum Urge {
     Rare,
     BackUp,
     RollBack,
+    Doubt,
     Report,
 }
 
@@ -245,6 +258,9 @@ impl Walk {
         if search.has_old_disks {
             world.allow_old_disks();
             mix.weights.extend([(Urge::BackUp, 1), (Urge::RollBack, 2), (Urge::Report, 6)]);
+        }
+        if search.has_doubts {
+            mix.weights.push((Urge::Doubt, 4));
         }
         let (network, cut_links, trace, probes) = Default::default();
         Self { search, random, mix, world, places, now: 0, network, cut_links, trace, probes }
@@ -333,6 +349,7 @@ impl Walk {
                 self.cut(either);
                 return Ok(());
             }
+            Urge::Doubt => (either, Action::Doubt),
             Urge::BackUp => (either, Action::BackUp),
             Urge::RollBack => {
                 let others = self.world.nodes().filter(|it| it.is_old() && it.me != either).count();

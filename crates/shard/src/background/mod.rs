@@ -11,6 +11,7 @@ mod sweep;
 
 use edgeward_cluster::{Instant, Stats, View, ms};
 use edgeward_paxos::{Member, PartitionId};
+use edgeward_schema::NodeMask;
 use edgeward_schema::{Health, Scrub};
 
 use checkpoint::Checkpointer;
@@ -58,6 +59,10 @@ impl Background {
     /// What the last sweep counted.
     pub(crate) fn stats(&self) -> &Stats {
         self.sweeper.stats()
+    }
+
+    pub(crate) fn creditors(&self) -> NodeMask {
+        self.sweeper.creditors()
     }
 
     /// Whether requests are turned away and routine moves wait, because the node is starved and its

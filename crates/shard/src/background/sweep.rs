@@ -11,7 +11,7 @@ use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_repa
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::Reach;
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Descriptor, is_directory_tombstone};
+use edgeward_schema::{Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
 use crate::partitions::{Index, Partitions};
@@ -48,6 +48,8 @@ pub(crate) struct Sweeper {
     has_urgent_repairs: bool,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
+    /// The nodes to which the last pass found a replica in debt.
+    creditors: BTreeSet<NodeId>,
 }
 
 struct Pass {
@@ -57,6 +59,7 @@ struct Pass {
     at: usize,
     stats: Stats,
     has_urgent_repairs: bool,
+    creditors: BTreeSet<NodeId>,
 }
 
 /// What a pass does at each partition, besides counting it and letting it check its members.
@@ -70,6 +73,8 @@ struct Purpose {
     /// Registrars that may have lost or missed what they were told.
     register_with: Vec<NodeId>,
     register_all: bool,
+    /// The nodes whose reports may have left debts that no pass has counted.
+    reporters: BTreeSet<NodeId>,
 }
 
 impl Sweeper {
@@ -104,6 +109,17 @@ impl Sweeper {
     /// Has a pass made as soon as possible.
     pub(crate) fn hurry(&mut self) {
         self.next();
+    }
+
+    /// `node` has sent its whole report.
+    pub(crate) fn on_reported(&mut self, node: NodeId) {
+        self.next().reporters.insert(node);
+    }
+
+    /// The nodes to which some replica may be in debt.
+    pub(super) fn creditors(&self) -> NodeMask {
+        let due = self.pass.iter().map(|pass| &pass.purpose).chain(&self.next);
+        due.flat_map(|it| &it.reporters).chain(&self.creditors).copied().collect()
     }
 
     pub(super) fn clear_out(&mut self) {
@@ -159,6 +175,7 @@ impl Sweeper {
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
+        self.creditors = pass.creditors;
         self.end(pass.stats, partitions, view);
         traffic.note_sweep_ended(view);
         self.next.is_some()
@@ -188,7 +205,8 @@ impl Sweeper {
         usage.set_stats_stale(false);
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs: false });
+        let (has_urgent_repairs, creditors) = Default::default();
+        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs, creditors });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
@@ -217,6 +235,8 @@ impl Pass {
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
         self.stats.at_risk.behind += u64::from(is_behind(index, partitions, view));
+        let acceptor = partitions.table()[index].replica().acceptor();
+        self.creditors.extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
         // A drain waits for every replica that missed its partition's end, so those cannot take turns.
         let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
         let visit = Visit {

@@ -12,6 +12,8 @@ use crate::Rare;
 #[derive(Default)]
 pub(crate) struct Disks {
     damaged: BTreeSet<Member>,
+    /// Those with heads or pages that were spoiled.
+    worn: BTreeSet<Member>,
     old: BTreeMap<Member, Restore>,
     /// Rolled back while no peer that saw more could be reached.
     unseen: BTreeSet<Member>,
@@ -20,6 +22,18 @@ pub(crate) struct Disks {
 impl Disks {
     pub(crate) fn damaged(&mut self, member: Member) {
         self.damaged.insert(member);
+    }
+
+    pub(crate) fn worn(&mut self, member: Member) {
+        self.worn.insert(member);
+    }
+
+    /// A replica is repaired without a trace, so nothing else would show a page that a node had lost itself.
+    pub(crate) fn finds_damage(&self, member: Member, why: &str) -> Result<(), Violation> {
+        match self.damaged.contains(&member) || self.worn.contains(&member) {
+            true => Ok(()),
+            false => Err(Violation::DiskMisjudged(format!("{member} was good, yet: {why}"))),
+        }
     }
 
     pub(crate) fn made_old(&mut self, member: Member, how: Restore) {

@@ -42,7 +42,10 @@ impl Cluster {
         }
         match kind {
             0 => drive.mutilate_log(),
-            1 => (0..8).for_each(|_| drive.corrupt_log()),
+            1 => (0..8).for_each(|_| {
+                drive.rot_log();
+                drive.corrupt_log();
+            }),
             2 => drive.mutilate_engine(),
             _ => (0..4).for_each(|_| drive.corrupt_engine()),
         }
@@ -51,6 +54,7 @@ impl Cluster {
     /// Damages the saved pages of one replica, or else its head. That is no reason to give up a disk.
     pub fn rot(&mut self, node: NodeId, partition: usize, is_head: bool) {
         say!(self, "FAULT rotten replica on {node}");
+        self.checks.disks.worn(self.machines[node.index()].member);
         let id = self.addresses[partition].id().to_bytes();
         let is_chosen = |key: &[u8]| key.starts_with(&id) && is_head == (key == id);
         assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
@@ -59,6 +63,7 @@ impl Cluster {
     /// Takes away the files that hold every node's heads and pages, or puts them back.
     pub fn set_pages_mislaid(&mut self, are_mislaid: bool) {
         say!(self, "FAULT pages mislaid: {are_mislaid}");
+        self.machines.iter().for_each(|it| self.checks.disks.worn(it.member));
         self.machines.iter().for_each(|it| it.drive.set_pages_mislaid(are_mislaid));
     }
 
@@ -77,13 +82,13 @@ impl Cluster {
         self.machines[node.index()].drive.corrupt_row(&self.addresses[partition].id().to_bytes());
     }
 
-    /// Damages a part of a node's log that its next start will need.
+    /// Changes bytes of a node's log, until one is in a part that its next start will need.
     pub fn rot_log(&mut self, node: NodeId) {
         say!(self, "FAULT rotten log on {node}");
         self.checks.disks.damaged(self.machines[node.index()].member);
         let drive = &self.machines[node.index()].drive;
         while drive.inspect().is_ok() {
-            drive.corrupt_log();
+            drive.rot_log();
         }
     }
 
@@ -92,6 +97,11 @@ impl Cluster {
         say!(self, "FAULT failing disk on {node}");
         self.checks.disks.damaged(self.machines[node.index()].member);
         self.process(node).expect("it runs").node.condemn_disk("a table is damaged".into());
+    }
+
+    /// Lets a node give up its disk, although that has lost nothing.
+    pub fn expect_set_aside(&mut self, node: NodeId) {
+        self.checks.disks.damaged(self.machines[node.index()].member);
     }
 
     /// Moves the folder of a node that is down. It has lost nothing, but its files are not the originals.
@@ -108,6 +118,7 @@ impl Cluster {
             assert!(self.node(node).is_none(), "{node} is running");
             say!(self, "{node}'s disk is adopted");
             self.machines[node.index()].is_adopted = true;
+            self.machines[node.index()].drive.adopt();
         }
     }
 

@@ -183,6 +183,7 @@ impl Cluster {
         let victim = losses.iter().next().unwrap_or(node);
         if (losses | victim).len() <= self.plan.tolerance().f_d.into() {
             self.nemesis.tainted = self.nemesis.tainted | victim;
+            self.checks.disks.worn(self.machines[victim.index()].member);
             let (half, takes_heads) = (self.dice.index(2), self.dice.percent(50));
             // The key of a head is its partition's ID, and that of a page is twice as long.
             let is_taken = |key: &[u8]| key.len() == 32 || takes_heads && key.len() == 16;

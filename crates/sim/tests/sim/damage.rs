@@ -186,6 +186,34 @@ fn a_partition_comes_back_when_damage_that_all_its_replicas_met_goes_away() -> R
 }
 
 #[test]
+fn damage_that_goes_away_ends_although_a_member_is_dead() -> Result<(), Violation> {
+    let mut cluster = saved()?;
+    cluster.inflict(Harm::Kill.on(NODES[2]));
+    cluster.set_pages_mislaid(true);
+    for _ in 0..5 {
+        assert!(!scan(&mut cluster, NODES[0], 0)?);
+        cluster.wait(1000)?;
+    }
+    assert!(NODES[..2].iter().all(|node| damaged(&cluster, *node) > 0));
+    cluster.set_pages_mislaid(false);
+    cluster.wait(45_000)?;
+    assert!(scan(&mut cluster, NODES[0], 0)?, "a majority is sound again");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Nothing is cached, so every page that a node has lost is soon missed.
+#[test]
+fn seeds_without_a_cache_miss_no_page_of_a_sound_disk() {
+    for seed in 40..70 {
+        let mut plan = Plan::draw(seed);
+        plan.settings.cache_bytes = 0;
+        plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+        assert_eq!(run(plan, None).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_failing_disk_is_kept_while_a_group_needs_it() -> Result<(), Violation> {
     let mut cluster = saved()?;
     cluster.inflict(Harm::Pause.on(NODES[2]));
@@ -262,6 +290,15 @@ fn a_row_that_a_start_finds_damaged_costs_no_partition() -> Result<(), Violation
 }
 
 #[test]
+fn a_log_that_a_start_finds_damaged_costs_no_partition() -> Result<(), Violation> {
+    let mut cluster = start_while_needed(|cluster| cluster.rot_log(NODES[0]))?;
+    cluster.heal();
+    cluster.wait(5000)?;
+    (0..PARTITIONS).try_for_each(|it| cluster.put(it).map(drop))?;
+    cluster.finish()
+}
+
+#[test]
 fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Violation> {
     for is_third_behind in [false, true] {
         let mut cluster = saved()?;
@@ -285,12 +322,6 @@ fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Vio
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "one bad byte cost a disk that was needed")]
-    fn a_log_that_a_start_finds_damaged_costs_no_partition() {
-        start_while_needed(|cluster| cluster.rot_log(NODES[0])).unwrap();
-    }
 
     #[test]
     #[should_panic(expected = "bad pages left nothing to salvage")]

@@ -1,8 +1,9 @@
 //! A member that restarts owes its group's reporters their slots, even a reporter that never votes again.
 
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_node::{Member, Phase};
+use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation, Way};
 use edgeward_storage::simulated::Restore;
-use edgeward_topology::Tolerance;
+use edgeward_topology::{NodeId, Tolerance};
 
 /// Only the leader has the last slot. After a power cut its disk is a copy, which reports and does not vote.
 fn in_debt_to_a_copy() -> Result<Cluster, Violation> {
@@ -25,17 +26,79 @@ fn a_debt_to_a_disk_in_doubt_ends_when_that_disk_is_given_up() -> Result<(), Vio
     cluster.finish()
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_debt_to_a_disk_in_doubt_holds_up_no_election() -> Result<(), Violation> {
+    let mut cluster = in_debt_to_a_copy()?;
+    cluster.wait(10_000)?;
+    assert!(cluster.leader(0).is_some(), "the partition waits for a disk in doubt to be given up");
+    cluster.wait(10_000)?;
+    cluster.finish()
+}
 
-    #[test]
-    #[should_panic(expected = "the partition waits for a disk in doubt to be given up")]
-    fn a_debt_to_a_disk_in_doubt_holds_up_no_election() {
-        let mut cluster = in_debt_to_a_copy().unwrap();
-        cluster.wait(10_000).unwrap();
-        assert!(
-            cluster.leader(0).is_some(),
-            "the partition waits for a disk in doubt to be given up"
-        );
+/// Only the leader and one follower get the last `writes`, and in a power cut that follower's volume goes
+/// back unseen. All nodes stay down until they are healed. Returns the leader.
+fn only_the_leader_remembers(writes: usize) -> Result<(Cluster, NodeId), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    let leader = cluster.leader(0).expect("it has one");
+    let followers = Vec::from_iter((cluster.all() - leader).iter());
+    cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(followers[0]));
+    cluster.back_up(followers[1]);
+    for _ in 0..writes {
+        assert!(cluster.try_put(leader, 0)?.is_ok());
     }
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    cluster.put_back(Restore::BlockRollback);
+    Ok((cluster, leader))
+}
+
+fn has_first_disk(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.node(node).is_some_and(|it| it.status().member == Member::founding(node))
+}
+
+#[test]
+fn a_failing_disk_is_kept_until_an_old_one_has_caught_up_with_it() -> Result<(), Violation> {
+    let (mut cluster, leader) = only_the_leader_remembers(1)?;
+    cluster.heal();
+    cluster.wait_until(|it| it.node(leader).is_some_and(|it| *it.phase() == Phase::Serving))?;
+    cluster.condemn(leader);
+    cluster.wait_until(|it| it.node(leader).is_some() && !has_first_disk(it, leader))?;
+    assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
+    cluster.wait(5000)?;
+    cluster.put(0)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_moved_disk_passes_on_the_write_that_an_old_one_has_forgotten() -> Result<(), Violation> {
+    let (mut cluster, leader) = only_the_leader_remembers(1)?;
+    cluster.move_folder(leader);
+    cluster.expect_set_aside(leader);
+    cluster.heal();
+    cluster.wait(40_000)?;
+    assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
+    cluster.put(0)?;
+    assert!(!has_first_disk(&cluster, leader));
+    cluster.finish()
+}
+
+#[test]
+fn a_moved_disk_is_kept_while_it_alone_has_applied_a_write() -> Result<(), Violation> {
+    let (mut cluster, leader) = only_the_leader_remembers(3)?;
+    cluster.move_folder(leader);
+    cluster.expect_set_aside(leader);
+    cluster.heal();
+    cluster.wait(60_000)?;
+    assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
+    assert!(has_first_disk(&cluster, leader), "the last copy of a write was set aside");
+    cluster.inflict(Harm::Kill.on(leader));
+    cluster.adopt(leader);
+    cluster.heal();
+    cluster.wait(5000)?;
+    cluster.put(0)?;
+    cluster.finish()
 }

@@ -61,6 +61,8 @@ pub(crate) enum Action {
     BackUp,
     /// Crashes, and starts on that copy. It does not know.
     RollBack,
+    /// Shows candidates its slots from now on. It still votes, but any vote may be lost.
+    Doubt,
     /// Hears of this member's present run, and sends it a report.
     Tell(Member),
     /// Takes the last report that this member sent to this run.

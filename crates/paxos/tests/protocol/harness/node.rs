@@ -14,6 +14,7 @@ use super::{Action, Event, Ledger, PARTITION, Packet, Runs, Testimony, Violation
 pub(crate) struct Node {
     pub(crate) me: Member,
     pub(super) has_slow_disk: bool,
+    shows_slots: bool,
     mistake: Option<Mistake>,
     outbox: Outbox,
     memory: Option<Holding>,
@@ -53,6 +54,7 @@ impl Node {
         Self {
             me,
             has_slow_disk,
+            shows_slots: false,
             mistake,
             outbox,
             memory,
@@ -154,6 +156,7 @@ impl Node {
                     self.receive(from, (*message).clone());
                 }
             }
+            Action::Doubt => self.shows_slots = true,
             Action::BackUp => self.backup.clone_from(&self.disk),
             Action::RollBack => {
                 self.forgotten.push(std::mem::replace(&mut self.disk, self.backup.clone()));
@@ -223,6 +226,11 @@ impl Node {
             self.open(floor);
         }
         if let Some(memory) = &mut self.memory {
+            if let Some(candidacy) =
+                message.candidacy().filter(|_| self.shows_slots && from != self.me)
+            {
+                memory.replica.show_slots(from, candidacy, &mut self.outbox);
+            }
             memory.replica.handle(from, message, &mut self.outbox);
         } else {
             self.outbox.answer_without_record(from, PARTITION, &message);
