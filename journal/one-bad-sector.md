@@ -11,6 +11,7 @@ Nor were the two copies of the rows safe. Large rows lie side by side in a file 
 - Each sector of the log is written to both halves of its segment, under one `fdatasync`. Either copy can therefore prove a tail to be torn. A batch that a crash left in one copy is written to the other before anybody is told of it.
 - The label and its `origin` file are there twice. One bad byte in `origin` used to put the disk in doubt.
 - Each file of the engine has a parity file, named by its checksum, and the manifest has a copy. A start checks all tables and the ends of the files of values, and everything if that is not enough.
+  A file of values that is beyond repair gets back its end alone, and so costs only the replicas that had pages in it.
   It checks before the tree reads, since the tree allocates by counts that no checksum covers.
 
 A mended disk is not condemned. It is as good as a refilled one on the same device, and a refill is a time in which one more lost disk is too many.
@@ -28,6 +29,6 @@ It now demands that too, and the test that has its name ties the fault to the fi
 
 **Cost.** The disk's format. An append makes two writes and a sync where it made one call, and writes twice the bytes. In one rough measurement on a busy disk, that took 14% more CPU and 2% more time.
 The log takes twice the room: 256 MiB for the usual window, until the disk is low. A flush or compaction reads its new files back, and makes about four more syncs.
-Parity takes 0.4% of a full file, and as much as the file for one under 32 KiB. A start reads all tables and all parity. We have not measured a whole city.
+Parity takes 0.4% of a full file, and more than the file for one under 32 KiB. A start reads all tables and all parity. We have not measured a whole city.
 
-**What no start can mend.** Two hits on the same data, or the loss of a whole segment or large file. The node could not vote with what is left, so the disk is set aside as before, and kept.
+**What no start can mend.** Two hits on the same data, or the loss of a whole segment or large table. The node could not vote with what is left, so the disk is set aside as before, and kept.

@@ -10,37 +10,46 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::log::BLOCK;
 
 const STRIPES: usize = 8;
+/// All that the tree reads of a file of values as it opens, unless the keys are very long.
+const TAIL_BYTES: usize = 4096;
 
 pub(super) struct Parity {
     size: usize,
     checksums: Vec<u64>,
     /// One block for each stripe, or as much as the file has.
     stripes: Vec<u8>,
+    /// The last few blocks as they are.
+    tail: Vec<u8>,
 }
 
 impl Parity {
     pub(super) fn of(file: &[u8]) -> Self {
         let mut stripes = vec![0; file.len().min(STRIPES * BLOCK)];
         file.chunks(STRIPES * BLOCK).for_each(|row| xor(&mut stripes, row));
-        Self { size: file.len(), checksums: file.chunks(BLOCK).map(xxh3_64).collect(), stripes }
+        let checksums = file.chunks(BLOCK).map(xxh3_64).collect();
+        let tail = file[file.len().saturating_sub(TAIL_BYTES) / BLOCK * BLOCK..].to_vec();
+        Self { size: file.len(), checksums, stripes, tail }
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut out = (self.size as u64).to_le_bytes().to_vec();
         self.checksums.iter().for_each(|checksum| out.put_u64_le(*checksum));
         out.put_slice(&self.stripes);
+        out.put_slice(&self.tail);
         out
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
         let size = bytes.try_get_u64_le().ok()? as usize;
         let checksums = (0..size.div_ceil(BLOCK)).map(|_| bytes.try_get_u64_le().ok());
-        Some(Self { size, checksums: checksums.collect::<Option<_>>()?, stripes: bytes.to_vec() })
+        let checksums = checksums.collect::<Option<_>>()?;
+        let (stripes, tail) = bytes.split_at_checked(size.min(STRIPES * BLOCK))?;
+        Some(Self { size, checksums, stripes: stripes.to_vec(), tail: tail.to_vec() })
     }
 
-    /// The start of the last few blocks that hold at least so many of the file's bytes.
-    pub(super) fn start_of_last(&self, bytes: usize) -> usize {
-        self.size.saturating_sub(bytes) / BLOCK * BLOCK
+    /// Where the tail starts, and its bytes.
+    pub(super) fn tail(&self) -> (usize, &[u8]) {
+        (self.size - self.tail.len(), &self.tail)
     }
 
     /// Whether these are the file's bytes from the block at `start` to its end.

@@ -11,6 +11,7 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use lsm_tree::{AbstractTree, AnyTree};
@@ -27,8 +28,6 @@ use crate::Error;
 const FOLDER: &str = "parity";
 const MANIFEST: &str = "manifest";
 const DRAFT: &str = "draft";
-/// All that the tree reads of a file of values as it opens, unless the keys are very long.
-const TAIL_BYTES: usize = 4096;
 /// How often a flush may find that a compaction has just replaced the manifest.
 const MOST_TRIES: usize = 20;
 
@@ -96,16 +95,23 @@ impl Redundancy {
         let parity = self.load(&name_of(file)).and_then(|it| Parity::decode(&it));
         let Some(parity) = parity else { return Ok(false) };
         self.covered.insert(file.checksum);
-        let is_whole = file.is_table || check == Check::Everything;
-        let start = if is_whole { 0 } else { parity.start_of_last(TAIL_BYTES) };
+        let (path, (tail_start, tail)) = (self.engine.join(&file.name), parity.tail());
+        let start = if file.is_table || check == Check::Everything { 0 } else { tail_start };
         if parity.matches(start, &self.read(file, start)?) {
             return Ok(true);
         }
-        let Some(rebuilt) = parity.rebuild(self.read(file, 0)?) else { return Ok(false) };
-        let path = self.engine.join(&file.name);
+        let Some(rebuilt) = parity.rebuild(self.read(file, 0)?) else {
+            // With its tail the file opens, and each value that is lost costs only its replica. The
+            // rest is left alone, since what cannot be read now may be readable later.
+            if !file.is_table && self.read(file, tail_start)? != tail {
+                overwrite(&path, tail_start, tail)?;
+                mended.push(format!("the end of the engine's file {}", file.name.display()));
+            }
+            return Ok(false);
+        };
         match self.replace(&path, &rebuilt) {
             // This needs no room, and a crash cannot spoil a sector by writing what it holds.
-            Err(Error::Full) => overwrite(&path, &rebuilt)?,
+            Err(Error::Full) => overwrite(&path, 0, &rebuilt)?,
             replaced => replaced?,
         }
         mended.push(format!("the engine's file {}", file.name.display()));
@@ -210,10 +216,7 @@ impl Redundancy {
 
     /// A new file has other sectors than the one that it replaces.
     fn replace(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
-        let (draft, home) = (self.folder.join(DRAFT), path.parent().expect("it is in a disk"));
-        if !fs::exists(home).map_err(failed("look for", home))? {
-            return Err(Error::Damaged(format!("{} is missing", home.display())));
-        }
+        let (draft, home) = (self.folder.join(DRAFT), home_of(path)?);
         write_synced(&draft, bytes)?;
         fs::rename(&draft, path)
             .map_err(|error| Error::io("replace a file of the engine", &error))?;
@@ -237,13 +240,23 @@ fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), Error> {
     written.inspect_err(|_| _ = fs::remove_file(path)).map_err(failed("write", path))
 }
 
-fn overwrite(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+/// Writes a file's bytes from `start` to its end, in place.
+fn overwrite(path: &Path, start: usize, bytes: &[u8]) -> Result<(), Error> {
+    let home = home_of(path)?;
     let write = || {
-        let mut file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all(bytes)?;
-        file.set_len(bytes.len() as u64)?;
+        let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(bytes, start as u64)?;
+        file.set_len((start + bytes.len()) as u64)?;
         file.sync_data()
     };
     write().map_err(failed("write", path))?;
-    sync_path(path.parent().expect("it is in a disk"))
+    sync_path(home)
+}
+
+fn home_of(path: &Path) -> Result<&Path, Error> {
+    let home = path.parent().expect("it is in a disk");
+    match fs::exists(home).map_err(failed("look for", home))? {
+        true => Ok(home),
+        false => Err(Error::Damaged(format!("{} is missing", home.display()))),
+    }
 }

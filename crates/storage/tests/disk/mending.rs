@@ -98,6 +98,25 @@ fn a_sector_that_spoils_both_copies_of_a_large_row_is_mended() {
 }
 
 #[test]
+fn a_file_of_values_that_is_lost_or_cut_short_costs_only_its_pages() {
+    for kept_bytes in [None, Some(0), Some(100_000)] {
+        let (home, _) = busy_folder(0, 0);
+        let mut disk = open(home.path()).unwrap();
+        save(&mut disk, Table::Pages, vec![7; 200_000].into());
+        save(&mut disk, Table::Rows, "row".into());
+        drop(disk);
+        let file = &files_of(&home, "engine/blobs")[0];
+        match kept_bytes {
+            None => fs::remove_file(file).unwrap(),
+            Some(size) => fs::write(file, &fs::read(file).unwrap()[..size]).unwrap(),
+        }
+        let reader = check_opens_unharmed(home.path()).recovered.reader;
+        assert_eq!(reader.get(Table::Rows, &[1]), Ok(Some("row".into())));
+        assert!(matches!(reader.get(Table::Pages, &[1]), Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
 fn a_small_file_that_is_missing_is_made_again() {
     let (home, mut model) = busy_folder(1, 30);
     for name in
