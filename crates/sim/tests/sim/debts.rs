@@ -66,6 +66,11 @@ fn a_failing_disk_is_kept_until_an_old_one_has_caught_up_with_it() -> Result<(),
     cluster.heal();
     cluster.wait_until(|it| it.node(leader).is_some_and(|it| *it.phase() == Phase::Serving))?;
     cluster.condemn(leader);
+    // It cannot pass the write on meanwhile.
+    cluster.inflict(Harm::StalledLog.on(leader));
+    cluster.wait(30_000)?;
+    assert!(has_first_disk(&cluster, leader), "the last copy of a write was set aside");
+    cluster.heal();
     cluster.wait_until(|it| it.node(leader).is_some() && !has_first_disk(it, leader))?;
     assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
     cluster.wait(5000)?;
