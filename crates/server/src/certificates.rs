@@ -4,11 +4,11 @@ use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::CipherSuite;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use rustls::{CipherSuite, NamedGroup};
 
 use crate::SecretsError;
 
@@ -24,6 +24,9 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     // The cheapest suite, on processors with AES instructions.
     let cheapest = CipherSuite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
+    // A node that starts shakes hands with every peer before it can vote. X25519 is as strong as that
+    // suite, and takes a fraction of the time of P-384.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     Arc::new(provider)
 }
 

@@ -19,7 +19,7 @@ use edgeward_token::{PublicKey, Signer};
 use edgeward_topology::{NodeId, Topology};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SubjectPublicKeyInfo,
 };
 use time::{Duration, OffsetDateTime};
 
@@ -205,9 +205,9 @@ impl Secrets {
 pub struct NodeKey(KeyPair);
 
 impl NodeKey {
-    /// Makes a new one.
+    /// Makes a new one. It signs in every handshake, so it is no stronger than the cipher that follows.
     pub fn generate() -> Result<Self, SecretsError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?))
     }
 
     /// What the authority is asked to certify.
