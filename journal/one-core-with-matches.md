@@ -3,7 +3,7 @@
 ## The problem
 
 `chaos` on one core must lose no partition and crash no node. After the rewrite of the detector, links and elections it [did both](starved-nodes.md#after-the-new-detector-links-and-elections).
-**The crashes are gone, but it still sometimes loses partitions.** The test has also become harder: with its matches, one run's nodes led up to 6,700 partitions, where there used to be 2,000.
+**The crashes are gone, but it still sometimes lost partitions**, until [repairs came first](repairs-first.md). The test has also become harder: with its matches, one run's nodes led up to 6,700 partitions, where there used to be 2,000.
 
 ```sh
 taskset -c 1 edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s --data /dev/shm/chaos --out out/chaos

@@ -20,7 +20,7 @@ use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
 use crate::placement::{SATURATED_US, partners};
-use crate::report::{Event, Phase, Stats, Status, Totals};
+use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
@@ -362,8 +362,19 @@ impl Cluster {
         let room = self.known.lifecycle().room();
         let (is_tight_on_room, is_low_on_room) = (room >= Room::Tight, room >= Room::Low);
         let is_congested = view.peers().own_pauses().is_congested();
-        let load =
-            Load { busy_us, is_slow, is_congested, is_tight_on_room, is_low_on_room, ..load };
+        // Whatever it starts is work for the members of its groups too, who may even share its cores.
+        let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
+        let puts_repairs_first = load.puts_repairs_first
+            || view.is_short_of_cpu(me) && view.peers().monitored().any(is_behind);
+        let load = Load {
+            busy_us,
+            is_slow,
+            is_congested,
+            is_tight_on_room,
+            is_low_on_room,
+            puts_repairs_first,
+            ..load
+        };
         *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;

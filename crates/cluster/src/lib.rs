@@ -61,4 +61,4 @@ pub use report::{
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
 pub use time::{Instant, Now, TICK, ms};
-pub use view::View;
+pub use view::{View, puts_repairs_first};

@@ -157,6 +157,8 @@ pub struct AtRisk {
     pub exposed: u64,
     /// Those of them that have a lost disk to replace, and still can.
     pub endangered: u64,
+    /// For each such disk, those of them that lead or have no leader. The others may merely have missed the repair.
+    pub mending: BTreeMap<Member, u64>,
     /// Replicas whose own state is damaged.
     pub damaged: u64,
 }

@@ -300,6 +300,13 @@ impl<'a> View<'a> {
     }
 }
 
+/// Whether this node puts off all work that no repair needs, because it is short of CPU while lost
+/// disks are being replaced. The next lost disk would be one too many.
+#[inline]
+pub fn puts_repairs_first(view: View) -> bool {
+    view.known.load.puts_repairs_first
+}
+
 impl Knowledge {
     pub(crate) fn new(
         settings: Settings,

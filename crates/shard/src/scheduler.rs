@@ -13,6 +13,9 @@ use edgeward_cluster::{Instant, ms};
 
 /// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
 const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
+/// The most for the work of repairs, while those come first. A starved node's input alone takes so long
+/// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
+const LONGEST_FOR_REPAIRS: Duration = ms(300);
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
 /// clock is read once for all of them.
@@ -36,6 +39,12 @@ pub(crate) enum Class {
     Scrub,
     /// The start of elections.
     Elections,
+}
+
+impl Class {
+    fn serves_repairs(self) -> bool {
+        !matches!(self, Self::Checkpoint | Self::Eviction | Self::Scrub)
+    }
 }
 
 /// The classes in the order in which they run, each with its share. The shard's input has 100.
@@ -65,13 +74,19 @@ impl Scheduler {
 
     /// Gives each class its time, and at least one step. `step` does a little of a class's work, and
     /// returns whether there may be more.
-    pub(crate) fn run(&mut self, stopwatch: Stopwatch, mut step: impl FnMut(Class) -> bool) {
+    pub(crate) fn run(
+        &mut self,
+        repairs_first: bool,
+        stopwatch: Stopwatch,
+        mut step: impl FnMut(Class) -> bool,
+    ) {
         let mut now = stopwatch();
         let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
-        let quantum = elsewhere.clamp(*QUANTUM.start(), *QUANTUM.end());
         let mut is_behind = false;
         for (class, share) in SHARES {
-            let until = now + quantum * share / 100;
+            let is_pressing = repairs_first && class.serves_repairs();
+            let longest = if is_pressing { LONGEST_FOR_REPAIRS } else { *QUANTUM.end() };
+            let until = now + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100;
             while step(class) {
                 now = stopwatch();
                 if now >= until {
@@ -98,7 +113,7 @@ mod tests {
         let (mut scheduler, clock, mut used) = (Scheduler::default(), Cell::new(0), [0; N]);
         for _ in 0..turns {
             clock.update(|now| now + input_us);
-            scheduler.run(&mut || Instant(clock.get()), |class| {
+            scheduler.run(false, &mut || Instant(clock.get()), |class| {
                 let Some(at) = busy.iter().position(|it| *it == class) else { return false };
                 clock.update(|now| now + STEP_US);
                 used[at] += STEP_US;

@@ -9,7 +9,7 @@ mod routine_limit;
 mod scrub;
 mod sweep;
 
-use edgeward_cluster::{Instant, Stats, View, ms};
+use edgeward_cluster::{Instant, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
 use edgeward_schema::{Health, Scrub};
@@ -35,6 +35,8 @@ pub(crate) struct Background {
     second_at: Instant,
     /// A tick has allowed the scrubber one step.
     may_scrub: bool,
+    /// Whether repairs came first at the last tick.
+    has_put_work_off: bool,
 }
 
 impl Background {
@@ -49,6 +51,7 @@ impl Background {
             evictor,
             second_at: now,
             may_scrub: false,
+            has_put_work_off: false,
         }
     }
 
@@ -63,12 +66,6 @@ impl Background {
 
     pub(crate) fn creditors(&self) -> NodeMask {
         self.sweeper.creditors()
-    }
-
-    /// Whether requests are turned away and routine moves wait, because the node is starved and its
-    /// partitions have lost a disk. The next lost disk would be one too many.
-    pub(crate) fn must_put_repairs_first(&self, view: View) -> bool {
-        self.stats().at_risk.endangered > 0 && view.peers().own_pauses().is_starved(view.now())
     }
 
     /// Whether the elections that no request waits for had better wait for the clients.
@@ -132,6 +129,11 @@ impl Background {
         }
         self.placements.on_tick(window, view);
         self.may_scrub = has_time;
+        if self.has_put_work_off && !puts_repairs_first(view) {
+            // The elections that have waited have no timer.
+            self.sweeper.hurry();
+        }
+        self.has_put_work_off = puts_repairs_first(view);
     }
 
     /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn to hand off.
@@ -142,7 +144,7 @@ impl Background {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let is_calm = is_calm && !self.must_put_repairs_first(view);
+        let is_calm = is_calm && !puts_repairs_first(view);
         let (is_urgent, has_lost_disks) =
             (self.sweeper.has_urgent_repairs(), self.sweeper.has_found_lost_disks());
         self.placements.step((is_calm, is_urgent), partitions, traffic, view)

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use edgeward_cluster::{AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_repair_urgent, ms};
+use edgeward_cluster::{
+    AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
+};
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::Reach;
 use edgeward_schema::issued::IssuedName;
@@ -42,6 +44,7 @@ pub(crate) struct Sweeper {
     /// When the last pass ended.
     ended_at: Instant,
     tidy_at: Instant,
+    inquire_at: Instant,
     check_from: u32,
     stats: Stats,
     /// Whether the last pass found a leader with a member that has been silent for too long.
@@ -66,6 +69,8 @@ struct Pass {
 #[derive(Default)]
 struct Purpose {
     tidy: bool,
+    /// Whether the names that may have finished ask their registry again.
+    inquire: bool,
     /// Whether state leaves memory even if it was used since the last tidying.
     clear_out: bool,
     /// The partitions whose turn it is to ask their leader whether it still leads.
@@ -161,8 +166,9 @@ impl Sweeper {
             self.reviews.pop_first();
             self.next();
         }
-        if self.pass.is_none() {
-            self.begin(if must_give_way { BUSY_GAP } else { LAZY_GAP }, partitions, view);
+        if self.pass.is_none() && view.now() >= self.ended_at + shortage(view) / 2 {
+            let gap = if must_give_way { BUSY_GAP } else { LAZY_GAP };
+            self.begin(gap + shortage(view) * 2, partitions, view);
         }
         let Some(pass) = &mut self.pass else { return false };
         let is_early = |since| view.now() < since + LAZY_PACE * pass.at as u32;
@@ -203,7 +209,11 @@ impl Sweeper {
             self.next().to_check = start..self.check_from;
         }
         usage.set_stats_stale(false);
-        let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
+        let inquire = now >= self.inquire_at;
+        if inquire {
+            self.inquire_at = now + shortage(view) * 4;
+        }
+        let purpose = Purpose { tidy, inquire, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
         let (has_urgent_repairs, creditors) = Default::default();
         self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs, creditors });
@@ -225,8 +235,7 @@ impl Pass {
     fn visit_next(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
         let (index, purpose) = (Index(self.at as u32), &self.purpose);
         self.at += 1;
-        if partitions.table().is_vacant(index)
-            || wind_up(index, purpose.tidy, partitions, traffic, view)
+        if partitions.table().is_vacant(index) || wind_up(index, purpose, partitions, traffic, view)
         {
             return;
         }
@@ -251,11 +260,17 @@ impl Pass {
     }
 }
 
+/// The node's own margin, if it is short of CPU. Its peers then come and go so often that one pass would
+/// follow another, and take the time of the work that they find. So the margin spaces them out.
+fn shortage(view: View) -> Duration {
+    if view.is_short_of_cpu(view.me().node) { view.margin(&[]) } else { Duration::ZERO }
+}
+
 /// Deals with an issued name that should have retired by now, and returns whether it was forgotten.
 /// Nobody tells a past member of the end, or one that was away for long, so those ask the registry.
 fn wind_up(
     index: Index,
-    is_tidying: bool,
+    purpose: &Purpose,
     partitions: &mut Partitions,
     traffic: &mut Traffic,
     view: View,
@@ -270,7 +285,7 @@ fn wind_up(
         return false;
     }
     let has_finished = is_directory_tombstone(&floor.configuration);
-    if !has_finished && (is_tidying || !partition.is_settled()) {
+    if !has_finished && (purpose.tidy || purpose.inquire && !partition.is_settled()) {
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }
     has_finished && partitions.forget(index, traffic, view)
@@ -315,7 +330,13 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
         stats.at_risk.short_of_replicas += u64::from(is_damaged);
         let members = || intents.live().flat_map(|live| live.members());
         stats.at_risk.exposed += u64::from(!members().all(|member| view.is_up(*member)));
-        stats.at_risk.endangered += u64::from(is_endangered(intents, view));
+        if is_endangered(intents, view) {
+            stats.at_risk.endangered += 1;
+            let lost = members().filter(|it| !partition.is_following() && is_disk_lost(**it, view));
+            for member in BTreeSet::from_iter(lost) {
+                *stats.at_risk.mending.entry(*member).or_default() += 1;
+            }
+        }
         for member in members()
             .filter(|it| view.reach(**it) == Reach::Gone || !view.topology().is_active(it.node))
         {

@@ -1,12 +1,11 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
-use edgeward_cluster::{Phase, View};
+use edgeward_cluster::{Phase, View, puts_repairs_first};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::Member;
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Failure, Health, PeerMessage, Request, SYSTEM_KEYSPACE, SnapshotStep};
 
-use crate::background::Background;
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
@@ -31,14 +30,10 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
 
 /// A node that must put repairs first still serves the directory and the registries, which repairs ask.
 #[inline]
-pub(super) fn refusal_for_repairs(
-    request: &Request,
-    background: &Background,
-    view: View,
-) -> Option<Failure> {
+pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
     let address = &request.address;
     let is_needed = || **address.keyspace() == *SYSTEM_KEYSPACE || is_registry(address.name());
-    (background.must_put_repairs_first(view) && !is_needed()).then_some(Failure::Overloaded)
+    (puts_repairs_first(view) && !is_needed()).then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

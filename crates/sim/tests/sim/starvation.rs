@@ -1,6 +1,7 @@
 //! Nodes that get too little CPU are slow, and must not be taken for dead again and again.
 
 use edgeward_node::{Failure, Operation};
+use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
@@ -110,39 +111,115 @@ fn a_node_that_is_short_of_cpu_puts_a_disk_in_doubt_before_its_clients() -> Resu
     cluster.finish()
 }
 
-mod known_issues {
-    use edgeward_paxos::Member;
-
-    use super::*;
-
-    /// Each node gets a turn every 600 ms, as in `chaos` on one core. Disks are lost a minute apart.
-    #[test]
-    #[should_panic(expected = "partitions lost a second disk before the first was replaced")]
-    fn a_starved_zone_replaces_a_disk_before_it_loses_the_next() {
-        const MANY: usize = 1500;
-        let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL; MANY])).unwrap();
-        (0..MANY).try_for_each(|partition| cluster.put(partition)).unwrap();
-        cluster.settle().unwrap();
-        for node in cluster.all().iter() {
-            cluster.inflict(Harm::Starve(600).on(node));
-            cluster.wait(37).unwrap();
-        }
-        cluster.wait(20_000).unwrap();
-        let first = cluster.leader(0).unwrap();
-        cluster.wipe(first);
-        cluster.wait(60_000).unwrap();
-
-        // The second is the node that still shares the most floors with the first.
-        let shared = |node: &NodeId| {
-            let replicas = (0..MANY).filter_map(|partition| cluster.replica(*node, partition));
-            let floors = replicas.map(|it| it.acceptor().intents().floor().configuration.members());
-            let has = |members: &[_], node| members.contains(&Member::founding(node));
-            floors.filter(|it| has(it, first) && has(it, *node)).count()
-        };
-        let second = (cluster.all() - first).iter().max_by_key(shared).unwrap();
-        cluster.wipe(second);
-        cluster.heal();
-        let served = (0..MANY).try_for_each(|partition| cluster.put(partition));
-        served.expect("partitions lost a second disk before the first was replaced");
+/// Each node gets a turn every 600 ms, as in `chaos` on one core. Disks are lost a minute apart.
+#[test]
+fn a_starved_zone_replaces_a_disk_before_it_loses_the_next() -> Result<(), Violation> {
+    const MANY: usize = 1500;
+    let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL; MANY]))?;
+    (0..MANY).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Starve(600).on(node));
+        cluster.wait(37)?;
     }
+    cluster.wait(20_000)?;
+    let first = cluster.leader(0).expect("it has one");
+    cluster.wipe(first);
+    cluster.wait(60_000)?;
+
+    // The second is the node that still shares the most floors with the first.
+    let shared = |node: &NodeId| {
+        let replicas = (0..MANY).filter_map(|partition| cluster.replica(*node, partition));
+        let floors = replicas.map(|it| it.acceptor().intents().floor().configuration.members());
+        let has = |members: &[_], node| members.contains(&Member::founding(node));
+        floors.filter(|it| has(it, first) && has(it, *node)).count()
+    };
+    let second = (cluster.all() - first).iter().max_by_key(shared).expect("there are four");
+    cluster.wipe(second);
+    cluster.heal();
+    (0..MANY).try_for_each(|partition| cluster.put(partition))
+}
+
+/// Has `nodes` stand still for a third of the time, for so many seconds.
+fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violation> {
+    (0..2 * seconds).try_for_each(|_| {
+        cluster.inflict_for(Harm::Pause.on(nodes), 170);
+        cluster.wait(500)
+    })
+}
+
+/// A zone of five that has been short of CPU for 12 s, with one node down and another's disk lost. The
+/// two share a group, whose repair cannot end.
+struct Stalled {
+    cluster: Cluster,
+    wiped: NodeId,
+    /// The partitions that the first led without the second.
+    idle: Vec<usize>,
+}
+
+fn with_a_stalled_repair() -> Result<Stalled, Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let all = cluster.all();
+    limp(&mut cluster, all, 4)?;
+    let idle = |away, wiped| {
+        let led = (0..PARTITIONS).filter(|it| cluster.leader(*it) == Some(away));
+        Vec::from_iter(led.filter(|it| !cluster.members(*it).contains(wiped)))
+    };
+    let groups = (0..PARTITIONS).map(|it| cluster.members(it));
+    let pairs = groups.flat_map(|it| it.iter().flat_map(move |a| it.iter().map(move |b| (a, b))));
+    let mut pairs = pairs.map(|(away, wiped)| (away, wiped, idle(away, wiped)));
+    let (away, wiped, idle) = pairs.find(|it| !it.2.is_empty()).expect("the groups differ");
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wipe(wiped);
+    limp(&mut cluster, all - away, 12)?;
+    Ok(Stalled { cluster, wiped, idle })
+}
+
+#[test]
+fn idle_partitions_that_have_their_disks_elect_only_after_the_repairs() -> Result<(), Violation> {
+    let Stalled { mut cluster, idle, .. } = with_a_stalled_repair()?;
+    assert!(idle.iter().all(|it| cluster.leader(*it).is_none()));
+    // The nodes have time again, and the leader has not been away for long enough to be replaced.
+    cluster.wait(4000)?;
+    assert!(idle.iter().all(|it| cluster.leader(*it).is_some()));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_starved_node_gives_way_to_the_repairs_of_its_peers() -> Result<(), Violation> {
+    let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
+    let status = |cluster: &Cluster| cluster.node(wiped).expect("it runs").status();
+    let before = status(&cluster);
+    assert_eq!(before.stats.at_risk.endangered, 0);
+    assert_eq!(cluster.try_put(wiped, 0)?, Err(Failure::Overloaded));
+    assert_eq!(status(&cluster).totals.forwards, before.totals.forwards);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// The silent node may have lost its disk. Its repair would need both zones if the move had begun.
+#[test]
+fn a_starved_leader_changes_zones_only_while_all_members_are_up() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let (leader, home) = (cluster.leader(0).expect("it has one"), cluster.members(0));
+    let silent = (home - leader).iter().next().expect("it has followers");
+    let far = cluster.all().iter().find(|it| !home.contains(*it)).expect("there is another zone");
+    limp(&mut cluster, home, 4)?;
+    cluster.inflict_for(Harm::Pause.on(silent), 4000);
+    limp(&mut cluster, home - silent, 2)?;
+    cluster.start_move(0, far);
+    limp(&mut cluster, home - silent, 2)?;
+    assert_eq!(cluster.members(0), home);
+    limp(&mut cluster, home, 2)?;
+    assert_eq!(cluster.leader(0), Some(far));
+    cluster.finish()
 }
