@@ -31,4 +31,4 @@ A recovery that had been interrupted did not have to name anything.
 **A check that was wrong.** `limits` took a retry's result to differ from the first because another leader answered it (seed 457053121). The leader is only a hint,
 which the check of all other retries left out already.
 
-**Cost.** `scripts/test-audit` has one more run, of about 50 s.
+**Cost.** `scripts/test-audit` has two more runs, of about 50 s each.

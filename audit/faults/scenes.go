@@ -100,6 +100,10 @@ var scenes = []scene{
 	{"ends-replaced", endsForgotten((*Director).replaceInTurn)},
 	{"ends-wiped", endsForgotten((*Director).replaceAtOnce)},
 	{"ends-removed", endsForgotten(nil)},
+	{"damaged-log", damagedBesideLost((*Director).damageLog)},
+	{"damaged-label", damagedBesideLost(damageFile("label"))},
+	{"damaged-manifest", damagedBesideLost(damageFile("engine/v*"))},
+	{"greedy-player", (*Director).greedyPlayer},
 }
 
 // These are played only when they are named, since each needs a run that is set up for it.
@@ -126,11 +130,6 @@ var namedOnly = []scene{
 	{"starved-zone", (*Director).starvedZone},
 	{"starved-disks", (*Director).starvedDisks},
 	{"starved-wipes", (*Director).starvedWipes},
-	// These show known issues.
-	{"damaged-log", damagedBesideLost((*Director).damageLog)},
-	{"damaged-label", damagedBesideLost(damageFile("label"))},
-	{"damaged-manifest", damagedBesideLost(damageFile("engine/v*"))},
-	{"greedy-player", (*Director).greedyPlayer},
 }
 
 func chosenScenes(names []string) []scene {
