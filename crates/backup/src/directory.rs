@@ -13,7 +13,7 @@ use edgeward_client::api::{Member, RebuiltEntry, RefoundDirectoryRequest, regist
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::evidence::{Cause, Findings, Inquiry, Remnant, is_closed, nodes};
+use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes};
 use crate::format::Image;
 use crate::registry::gather;
 use crate::restore::Loader;
@@ -38,8 +38,8 @@ pub(crate) struct Ruins {
 pub(crate) struct Name {
     home: u32,
     pub(crate) entry: RebuiltEntry,
-    /// Whether its own partition is lost too, and then its best copy.
-    pub(crate) loss: Option<Option<Remnant>>,
+    /// Whether its own partition is lost too, and then what is left of it.
+    pub(crate) loss: Option<Copies>,
 }
 
 impl Ruins {
@@ -49,7 +49,11 @@ impl Ruins {
         let names = (0..admin.client.topology().directory_partitions).map(directory);
         let names: Vec<String> = names.chain([ROOT.into()]).collect();
         let findings = inquiry
-            .inspect(admin, &names.iter().cloned().map(Bytes::from).collect::<Vec<_>>(), false)
+            .inspect(
+                admin,
+                &names.iter().cloned().map(Bytes::from).collect::<Vec<_>>(),
+                Errand::None,
+            )
             .await;
         let mut ruins = Self::default();
         if findings.disks.values().all(Option::is_none) {
@@ -136,11 +140,11 @@ impl Ruins {
                         entry.encoded_floor = record.encoded_floor.clone();
                         let is_lost =
                             record.written_off || inquiry.is_lost(&findings, &partition, None);
-                        is_lost.then(|| evidence.remnant(saved))
+                        is_lost.then(|| inquiry.copies(&findings, (&partition, saved), None))
                     }
                     None => {
                         (entry.lost_with, entry.generation) = (inquiry.zone.clone(), saved);
-                        Some(None)
+                        Some(Copies::default())
                     }
                 };
             Some(Name { home, entry: RebuiltEntry { partition, ..entry }, loss })

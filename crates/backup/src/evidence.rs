@@ -17,7 +17,8 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Admin;
-use crate::admin::ATTEMPT;
+use crate::admin::{ATTEMPT, size};
+use crate::damage::{Damaged, Replicas};
 
 pub(crate) const NODES_AT_ONCE: usize = 64;
 const INSPECTED_AT_ONCE: usize = 1000;
@@ -75,6 +76,28 @@ pub(crate) struct Evidence {
     /// The record with the highest floor.
     pub(crate) newest: Option<Record>,
     intents: BTreeMap<Rank, Vec<Member>>,
+    replicas: Replicas,
+}
+
+/// What the nodes still have of a lost partition. Writing it off deletes all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Copies {
+    /// The best that is sound: on its last disk, or in another zone if it was moving.
+    pub remnant: Option<Remnant>,
+    /// Those that are not.
+    pub damaged: Vec<Damaged>,
+    /// Whether it is lost only for as long as those do not try their states again.
+    pub(crate) may_return: bool,
+}
+
+/// What a node does besides showing its records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Errand {
+    None,
+    /// It asks the directory about them.
+    Inquire,
+    /// Those that are damaged give their states up for good.
+    StopRetrying,
 }
 
 /// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
@@ -106,12 +129,31 @@ impl Inquiry {
         admin: &Admin,
         registry: &Bytes,
     ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
+        let (keyspace, registry) = (self.keyspace.clone(), registry.clone());
+        self.list(admin, ListRecordsRequest { keyspace, registry, ..Default::default() }).await
+    }
+
+    /// The partitions of which a node of the zone has a damaged state, or has taken one up again.
+    pub(crate) async fn unsound_names(&self, admin: &Admin) -> BTreeSet<Bytes> {
+        let (topology, mut inquiry) = (admin.client.topology(), self.clone());
+        inquiry
+            .silent
+            .extend(topology.zones.iter().filter(|it| it.name != self.zone).flat_map(nodes));
+        let keyspace = self.keyspace.clone();
+        let request = ListRecordsRequest { keyspace, only_unsound: true, ..Default::default() };
+        inquiry.list(admin, request).await.0
+    }
+
+    async fn list(
+        &self,
+        admin: &Admin,
+        request: ListRecordsRequest,
+    ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
         let list = async |node: &mut Node| {
             let (mut names, mut next) = (Vec::new(), Some(0));
             while let Some(start) = next {
-                let (keyspace, registry) = (self.keyspace.clone(), registry.clone());
                 let page =
-                    node.cluster.list_records(ListRecordsRequest { keyspace, registry, start });
+                    node.cluster.list_records(ListRecordsRequest { start, ..request.clone() });
                 match timeout(ATTEMPT, page).await.ok()?.map(tonic::Response::into_inner) {
                     Ok(page) if page.catalog_version >= self.catalog_version => {
                         names.extend(page.partitions);
@@ -128,13 +170,14 @@ impl Inquiry {
         (all, silent)
     }
 
-    /// With `inquire`, each node also asks the directory about its records.
-    pub(crate) async fn inspect(&self, admin: &Admin, names: &[Bytes], inquire: bool) -> Findings {
+    pub(crate) async fn inspect(&self, admin: &Admin, names: &[Bytes], errand: Errand) -> Findings {
+        let (inquire, stop_retrying) = (errand == Errand::Inquire, errand == Errand::StopRetrying);
         let inspect = async |node: &mut Node| {
             let mut pages = Vec::new();
             while let Some(names) = names.chunks(INSPECTED_AT_ONCE).nth(pages.len()) {
                 let (keyspace, partitions) = (self.keyspace.clone(), names.to_vec());
-                let request = InspectPartitionsRequest { keyspace, partitions, inquire };
+                let request =
+                    InspectPartitionsRequest { keyspace, partitions, inquire, stop_retrying };
                 let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
                 match page.map(tonic::Response::into_inner) {
                     Ok(page) if page.catalog_version >= self.catalog_version => pages.push(page),
@@ -168,6 +211,39 @@ impl Inquiry {
 
     /// Whether a partition has no leader and can elect none. `entry` is the directory's, if it has one.
     pub(crate) fn is_lost(&self, findings: &Findings, name: &[u8], entry: Option<&Entry>) -> bool {
+        self.has_lost_members(findings, name, entry) || self.has_lost_states(findings, name, entry)
+    }
+
+    /// What is left of a lost partition's `generation`, or of a later one.
+    pub(crate) fn copies(
+        &self,
+        findings: &Findings,
+        (name, generation): (&[u8], u32),
+        entry: Option<&Entry>,
+    ) -> Copies {
+        let Some(evidence) = findings.partitions.get(name) else { return Copies::default() };
+        let (replicas, newest) = (&evidence.replicas, generation.max(evidence.generation()));
+        Copies {
+            remnant: evidence.remnant(generation),
+            damaged: replicas.damaged(newest),
+            may_return: replicas.may_retry(newest) && !self.has_lost_members(findings, name, entry),
+        }
+    }
+
+    /// Whether damage has left it no state to lead with. A member that is silent may have one.
+    fn has_lost_states(&self, findings: &Findings, name: &[u8], entry: Option<&Entry>) -> bool {
+        let Some(evidence) = findings.partitions.get(name) else { return false };
+        let (generation, members) =
+            (evidence.generation(), || evidence.live_intents(entry).flatten());
+        (self.cause == Cause::Disks && !evidence.is_led)
+            && entry.is_none_or(|entry| rank(entry.floor).0 <= generation)
+            && members().any(|member| member.zone == self.zone)
+            && members().all(|member| findings.disks.get(&member.node) != Some(&None))
+            && evidence.replicas.lack_a_sound_state(generation)
+    }
+
+    /// Whether too many of its members are gone for any election.
+    fn has_lost_members(&self, findings: &Findings, name: &[u8], entry: Option<&Entry>) -> bool {
         let none = Evidence::default();
         let evidence = findings.partitions.get(name).unwrap_or(&none);
         let is_out_of_reach = |members: &[Member]| match self.cause {
@@ -263,6 +339,7 @@ impl Findings {
         let floor = rank(record.floor);
         evidence.opened = evidence.opened.max(record.copy.map(|_| floor.0));
         evidence.is_led |= record.leading;
+        evidence.replicas.add(node, &record);
         evidence.held.extend(record.members.first().map(|_| floor.0));
         evidence.remnants.extend(record.remnant.map(|it| {
             let (committed, version, stamp) = (it.committed, it.version, rank(it.stamp));
@@ -303,7 +380,7 @@ fn has_lost_quorum(members: &[Member], zone: &str, is_left: impl Fn(&Member) -> 
 
 impl Evidence {
     /// The best copy, unless it is of a generation before this one.
-    pub(crate) fn remnant(&self, generation: u32) -> Option<Remnant> {
+    fn remnant(&self, generation: u32) -> Option<Remnant> {
         let (its_generation, surest) = *self.remnants.iter().max()?;
         // A longer tail from an earlier ballot may be a deposed leader's, and lack committed writes.
         let alike = self.remnants.iter().filter(|it| it.0 == its_generation).map(|it| it.1);
@@ -311,6 +388,11 @@ impl Evidence {
             alike.filter(|it| it.stamp >= surest.stamp).max_by_key(|it| (it.version, *it))?;
         (its_generation >= generation.max(self.generation()))
             .then_some(Remnant { committed: surest.committed, ..longest })
+    }
+
+    /// Whether a replica of its newest generation is damaged, or has been.
+    pub(crate) fn has_met_damage(&self) -> bool {
+        self.replicas.have_met_damage(self.generation())
     }
 
     /// Whether its newest generation is known to take requests.
@@ -345,12 +427,29 @@ pub(crate) async fn is_closed(
     attempts: u32,
 ) -> bool {
     let (keyspace, start) = (keyspace.into(), Bytes::from_static(&[u8::MAX; 16]));
-    let request = ExportPartitionRequest { keyspace, partition, start, own_copy: false };
+    let request = ExportPartitionRequest { keyspace, partition, start, ..Default::default() };
     let export = async |mut it: ClusterClient| it.export_partition(request.clone()).await;
     for _ in 0..attempts {
         match admin.attempt(&export).await {
             Err(error) if error.reason() != Reason::Finished => {}
             _ => return false,
+        }
+    }
+    true
+}
+
+/// Whether every page of a partition can be read. Its leaders meet any damage to its keys on the way.
+pub(crate) async fn reads_whole(admin: &Admin, keyspace: &str, partition: Bytes) -> bool {
+    let (keyspace, mut next) = (keyspace.into(), Some(Bytes::new()));
+    let mut request = ExportPartitionRequest { keyspace, partition, ..Default::default() };
+    while let Some(start) = next {
+        request.start = start;
+        match admin.attempt(async |mut it| it.export_partition(request.clone()).await).await {
+            Ok(page) => {
+                admin.pay(size(&page.items)).await;
+                next = page.next;
+            }
+            Err(_) => return false,
         }
     }
     true
@@ -368,7 +467,7 @@ pub(crate) fn rank(ballot: Option<Ballot>) -> Rank {
 #[cfg(test)]
 mod tests {
     use edgeward_client::api::Intent;
-    use edgeward_client::api::inspect_partitions_response::{Members, Remnant as Copy};
+    use edgeward_client::api::inspect_partitions_response::{Health, Members, Remnant as Copy};
 
     use super::*;
 
@@ -450,22 +549,47 @@ mod tests {
         assert!(findings(&now).has_lost_quorum(&regional, "a"));
     }
 
-    mod known_issues {
-        use super::*;
+    /// Three members in zone "a", each with its health, its last applied slot, and the last in its log.
+    /// One with no health is silent.
+    fn judge(replicas: [(Option<Health>, u64, u64); 3]) -> Option<Copies> {
+        let mut findings = Findings::default();
+        for (node, (health, applied, last)) in (0..).zip(replicas) {
+            findings.disks.insert(node, health.map(|_| 0));
+            let Some(health) = health else { continue };
+            let (first_logged, last_logged) =
+                if last > applied { (applied + 1, last) } else { (0, 0) };
+            let (members, health) = (vec![Members { members: group("a", 0) }], health.into());
+            let blank = Record::default();
+            findings
+                .add(node, Record { members, health, applied, first_logged, last_logged, ..blank });
+        }
+        let inquiry = Inquiry { zone: "a".into(), cause: Cause::Disks, ..Inquiry::default() };
+        inquiry.is_lost(&findings, b"", None).then(|| inquiry.copies(&findings, (b"", 0), None))
+    }
 
-        #[test]
-        #[should_panic(expected = "no replica can lead, and none may be given up")]
-        fn a_partition_whose_copies_are_all_damaged_is_lost() {
-            let mut findings = Findings::default();
-            for node in 0..3 {
-                findings.disks.insert(node, Some(0));
-                // A damaged replica reports its members, and no copy.
-                let members = vec![Members { members: group("a", 0) }];
-                findings.add(node, Record { members, ..Record::default() });
-            }
-            let inquiry = Inquiry { zone: "a".into(), cause: Cause::Disks, ..Inquiry::default() };
-            let is_lost = inquiry.is_lost(&findings, b"", None);
-            assert!(is_lost, "no replica can lead, and none may be given up");
+    #[test]
+    fn a_partition_whose_copies_are_all_damaged_is_lost() {
+        let [damaged, given_up] = [Health::Damaged, Health::GivenUp].map(|it| (Some(it), 9, 9));
+        let copies = judge([given_up, damaged, given_up]);
+        let copies = copies.expect("no replica can lead, and none may be given up");
+        assert!(copies.damaged.len() == 3 && copies.may_return);
+        assert!(!judge([given_up; 3]).unwrap().may_return);
+    }
+
+    #[test]
+    fn damage_loses_a_partition_only_if_no_sound_replica_can_catch_up() {
+        let damaged = |applied, last| (Some(Health::Damaged), applied, last);
+        let sound = |applied, last| (Some(Health::Sound), applied, last);
+        for (replicas, is_lost, why) in [
+            ([sound(0, 0); 3], false, "it is being created, and so reports no copy"),
+            ([damaged(9, 9), damaged(9, 9), (None, 0, 0)], false, "the silent one may be sound"),
+            ([damaged(9, 9), damaged(9, 9), (Some(Health::Retried), 9, 9)], false, "it may lead"),
+            ([damaged(9, 9), damaged(9, 12), sound(8, 9)], false, "it has the slot in its log"),
+            ([damaged(9, 9), damaged(4, 9), sound(3, 5)], false, "another has it in its log"),
+            ([damaged(9, 9), damaged(6, 9), sound(3, 5)], true, "only damaged states have slot 6"),
+            ([damaged(9, 9), damaged(9, 9), sound(0, 0)], true, "nobody can fill the new member"),
+        ] {
+            assert_eq!(judge(replicas).is_some(), is_lost, "{why}");
         }
     }
 }

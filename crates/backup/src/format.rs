@@ -10,8 +10,8 @@ use bytes::Bytes;
 use edgeward_client::api;
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
 use crate::evidence::{Rank, rank};
+use crate::{Damaged, Place};
 
 pub(crate) const FORMAT: u32 = 3;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
@@ -50,6 +50,31 @@ pub struct Manifest {
     pub missing: Vec<String>,
     /// The BLAKE3 hash of each segment.
     pub segments: Vec<String>,
+    /// What a salvage has saved of damaged replicas, apart from the segments.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fragments: Vec<Fragment>,
+}
+
+/// What could be read of one damaged replica. It may be no state that its partition ever had, and could
+/// hold half of a transaction if it were laid over a backup. So it is for an operator, and no restore uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fragment {
+    /// Escaped.
+    pub partition: String,
+    /// Whose it is.
+    pub replica: Damaged,
+    /// The version that its keys are of, or zero if that is not known.
+    pub version: u64,
+    /// How many it has.
+    pub keys: u64,
+    /// The ranges whose keys may be missing or out of date, escaped: each from a key up to but not
+    /// including another, or else to the last.
+    pub gaps: Vec<(String, Option<String>)>,
+    /// How many later slots the replica had, which only its pieces hold.
+    pub unapplied: u64,
+    /// The names and BLAKE3 hashes of two files: its keys as JSON lines, and its pieces.
+    pub files: [(String, String); 2],
 }
 
 /// The manifest's file.
@@ -146,13 +171,16 @@ impl Backup {
     }
 
     /// The salvages of `zone` in the same folder as one of `given`, of its keyspace and cluster, and
-    /// begun after all that are of that keyspace. They may have the only copy of what was written off.
+    /// begun after all that are of that keyspace, or after the first if those are all salvages. They may
+    /// have the only copy of what was written off. Earlier ones may be of an earlier loss.
     pub async fn salvages_beside(given: &[Self], zone: &str) -> Result<Vec<Self>> {
         let mut found: Vec<Self> = Vec::new();
         for Self { place, manifest } in given {
-            let same = given.iter().map(|it| &it.manifest);
-            let full = same.filter(|it| it.keyspace == manifest.keyspace && it.salvaged.is_none());
-            let since_ms = full.map(|it| it.started_ms).max().unwrap_or(0);
+            let same = || {
+                given.iter().map(|it| &it.manifest).filter(|it| it.keyspace == manifest.keyspace)
+            };
+            let full_ms = same().filter(|it| it.salvaged.is_none()).map(|it| it.started_ms).max();
+            let since_ms = full_ms.or_else(|| same().map(|it| it.started_ms).min()).unwrap_or(0);
             for place in place.siblings().await? {
                 // A folder that cannot be used may be anything, and `lost salvage` can be run again.
                 let Some(bytes) = place.read(MANIFEST).await? else { continue };
@@ -189,17 +217,16 @@ impl Backup {
         }
         let is_whole = (partitions, keys) == (self.manifest.partitions, self.manifest.keys);
         ensure!(is_whole, "{} is damaged: it does not hold what its manifest says", self.place);
+        for (file, hash) in self.manifest.fragments.iter().flat_map(|it| &it.files) {
+            self.read(file, hash).await?;
+        }
         Ok(())
     }
 
     /// Checks the hash each time, since the file may have changed since it was verified.
     pub(crate) async fn segment(&self, number: usize) -> Result<Vec<Image>> {
         let (place, file) = (&self.place, segment_name(number));
-        let Some(bytes) = place.read(&file).await? else {
-            bail!("{place} is damaged: {file} is missing");
-        };
-        let is_sound = hash(&bytes) == self.manifest.segments[number];
-        ensure!(is_sound, "{place} is damaged: {file} fails its checksum");
+        let bytes = self.read(&file, &self.manifest.segments[number]).await?;
         let (mut images, mut rest) = (Vec::new(), &bytes[..]);
         while !rest.is_empty() {
             let unreadable = || format!("{place} is damaged: {file} cannot be decoded");
@@ -214,6 +241,15 @@ impl Backup {
         }
         Ok(images)
     }
+
+    async fn read(&self, file: &str, its_hash: &str) -> Result<Bytes> {
+        let place = &self.place;
+        let Some(bytes) = place.read(file).await? else {
+            bail!("{place} is damaged: {file} is missing");
+        };
+        ensure!(hash(&bytes) == its_hash, "{place} is damaged: {file} fails its checksum");
+        Ok(bytes)
+    }
 }
 
 impl Writer {
@@ -226,6 +262,13 @@ impl Writer {
         self.manifest.partitions += 1;
         self.manifest.keys += image.keys.len() as u64;
         if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
+    }
+
+    /// Writes a file of the next fragment, and returns its name and its hash.
+    pub(crate) async fn add_file(&self, kind: &str, bytes: Vec<u8>) -> Result<(String, String)> {
+        let file = format!("fragment-{:06}-{kind}.jsonl", self.manifest.fragments.len());
+        let hash = hash(&bytes);
+        self.place.write(&file, bytes.into()).await.map(|()| (file, hash))
     }
 
     pub(crate) async fn finish(mut self) -> Result<Backup> {
@@ -334,6 +377,30 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[tokio::test]
+    async fn no_salvage_is_picked_up_that_is_older_than_all_that_was_given() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        for (started_ms, name) in (1..).zip(["earlier", "full", "first", "second"]) {
+            let (salvaged, cluster_id) =
+                ((name != "full").then(|| "oslo".into()), Some("id".into()));
+            let blank = Manifest { format: FORMAT, name: name.into(), ..Manifest::default() };
+            Writer::new(&root, Manifest { started_ms, salvaged, cluster_id, ..blank })
+                .finish()
+                .await?;
+        }
+        let all: [(_, &[&str]); 3] =
+            [("full", &["first", "second"]), ("first", &["second"]), ("second", &[])];
+        for (given, expected) in all {
+            let given = Backup::open(root.child(given)).await?;
+            let found = Backup::salvages_beside(&[given], "oslo").await?;
+            let mut names: Vec<_> = found.iter().map(|it| &it.manifest.name).collect();
+            names.sort();
+            assert_eq!(names, expected);
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn any_flipped_cut_or_missing_byte_is_noticed() -> Result<()> {

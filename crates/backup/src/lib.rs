@@ -2,13 +2,14 @@
 //!
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
 //! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone
-//! or its disks, by the `evidence` of the nodes, once `salvage` has saved what is left of them. `saved`
+//! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
 mod clock;
+mod damage;
 mod directory;
 mod evidence;
 mod format;
@@ -26,8 +27,9 @@ mod take;
 mod transfers;
 
 pub use admin::{Admin, Pace};
-pub use evidence::{Cause, Remnant};
-pub use format::{Backup, Manifest};
+pub use damage::Damaged;
+pub use evidence::{Cause, Copies, Remnant};
+pub use format::{Backup, Fragment, Manifest};
 pub use import::import;
 pub use lines::{Copied, check_lines, export};
 pub use lost::{Recovery, Replacement, replace};

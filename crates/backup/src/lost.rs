@@ -3,7 +3,8 @@
 //! If their zone is gone, a fence comes first and is settled after the last write-off, so that a zone
 //! which returns in the middle cannot find a partition still in the directory, and go on serving it.
 //! If only their disks are gone there is no fence. In either case, every node that answers drops what
-//! it has of them before anything is restored, so that the old members can elect nobody later.
+//! it has of them before anything is restored, so that the old members can elect nobody later. One that is lost
+//! only by damage could come back by itself, so its damaged replicas first give their states up for good.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,13 +18,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::check_time;
-use crate::evidence::Inquiry;
+use crate::evidence::{Errand, Inquiry};
 use crate::format::{Expiry, Image};
 use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, list};
-use crate::{Admin, Cause, Holdings, Remnant, Saved, Survey, registry};
+use crate::{Admin, Cause, Copies, Holdings, Remnant, Saved, Survey, registry};
 
 const RESUME: &str = "Run the same command again to resume";
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// What lost partitions are to be replaced with.
 pub struct Recovery<'a> {
@@ -123,7 +125,7 @@ fn not_gone(survey: &Survey) -> anyhow::Error {
 
 impl Recovery<'_> {
     fn check(&self, survey: &Survey) -> Result<()> {
-        self.check_salvaged(survey.lost.iter().map(|loss| (&loss.partition, loss.remnant)))?;
+        self.check_salvaged(survey.lost.iter().map(|loss| (&loss.partition, &loss.copies)))?;
         // A lost match that no backup has can only finish. But one that awaits a restore was in some backup.
         let lost =
             survey.lost.iter().map(|it| &it.partition).filter(|it| registry_of(it).is_none());
@@ -139,12 +141,14 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    /// Writing a partition off deletes its remnants, so none may be the best there is.
+    /// Writing a partition off deletes its copies, so none may have anything that is not saved.
     fn check_salvaged<'b>(
         &self,
-        lost: impl Iterator<Item = (&'b Bytes, Option<Remnant>)>,
+        lost: impl Iterator<Item = (&'b Bytes, &'b Copies)>,
     ) -> Result<()> {
-        for (partition, remnant) in lost.filter(|(name, _)| !is_registry(name)) {
+        for (partition, Copies { remnant, damaged, .. }) in
+            lost.filter(|(name, _)| !is_registry(name))
+        {
             let saved = self.holdings.get(partition).unwrap_or_default();
             if let Some(Remnant { node, .. }) = remnant.filter(|it| saved.is_older_than(*it)) {
                 bail!(
@@ -153,8 +157,43 @@ impl Recovery<'_> {
                     partition.escape_ascii()
                 );
             }
+            if let Some(it) = damaged.iter().find(|it| !self.holdings.has_fragment(partition, **it))
+            {
+                bail!(
+                    "n{} has a damaged copy of {}, whose sound pages may hold writes that no backup \
+                     has. Save it with `edgeward lost salvage`, and give that backup too, with \
+                     another --from",
+                    it.node,
+                    partition.escape_ascii()
+                );
+            }
         }
         Ok(())
+    }
+
+    /// Whether these may be written off now. If one could have a leader again, once its damaged replicas
+    /// try their states, it has them stop, and the caller must judge them all again.
+    async fn make_final(
+        &self,
+        admin: &Admin,
+        survey: &Survey,
+        lost: Vec<(&Bytes, &Copies)>,
+        deadline: &mut Option<Instant>,
+    ) -> Result<bool> {
+        let is_live = |(name, _): &(&Bytes, _)| !registry::is_over(name, survey.agreed_ms);
+        self.check_salvaged(lost.iter().copied().filter(is_live))?;
+        let names = lost.into_iter().filter(|(_, copies)| copies.may_return);
+        let names: Vec<_> = names.map(|(name, _)| name.clone()).collect();
+        let Some(name) = names.first().map(|name| name.escape_ascii()) else { return Ok(true) };
+        let deadline = *deadline.get_or_insert(Instant::now() + admin.client.timeout());
+        ensure!(
+            Instant::now() < deadline,
+            "a node has yet to give up its damaged {name}. {RESUME}"
+        );
+        let stop = async { Ok(survey.inquiry.inspect(admin, &names, Errand::StopRetrying).await) };
+        admin.client.change_if(stop, |_| true).await?;
+        sleep(PAUSE).await;
+        Ok(false)
     }
 
     async fn sites(&self, admin: &Admin, survey: &Survey) -> Result<Vec<String>> {
@@ -204,8 +243,14 @@ impl Recovery<'_> {
         let registries: Vec<_> = names.iter().filter(|name| is_registry(name)).cloned().collect();
         for name in registries {
             // Planned again, now that nothing more can move out of the zone, or be born.
-            let plan = survey.plan(admin, &name, self.holdings).await?;
-            self.check_salvaged(plan.lost.iter().map(|(name, remnant)| (name, *remnant)))?;
+            let mut deadline = None;
+            let plan = loop {
+                let plan = survey.plan(admin, &name, self.holdings).await?;
+                let lost = plan.lost.iter().map(|(name, copies)| (name, copies)).collect();
+                if self.make_final(admin, survey, lost, &mut deadline).await? {
+                    break plan;
+                }
+            };
             let registry = Image { name, zone: inquiry.zone.clone(), ..Image::default() };
             let rebuilt = loader.rebuild(&registry, &plan.entries).await;
             rebuilt.map_err(|error| {
@@ -229,14 +274,17 @@ impl Recovery<'_> {
         survey: &Survey,
         mut entries: Vec<Entry>,
     ) -> Result<Vec<(Bytes, u32)>> {
-        let (inquiry, mut written_off) = (&survey.inquiry, Vec::new());
+        let (inquiry, mut written_off, mut deadline) = (&survey.inquiry, Vec::new(), None);
         let is_over = |name: &Bytes| registry::is_over(name, survey.agreed_ms);
         // Only an entry that changes keeps this going, and a partition that is lost sends few more.
         while !entries.is_empty() {
             // Judged again, now that nothing more can move out of the zone.
             let lost = judge(admin, inquiry, entries).await?;
-            let remnants = lost.iter().map(|loss| (&loss.partition, loss.remnant));
-            self.check_salvaged(remnants.filter(|(name, _)| !is_over(name)))?;
+            let copies = lost.iter().map(|loss| (&loss.partition, &loss.copies)).collect();
+            if !self.make_final(admin, survey, copies, &mut deadline).await? {
+                entries = lost.into_iter().filter_map(|loss| loss.entry).collect();
+                continue;
+            }
             let calls = lost.into_iter().filter_map(|loss| loss.entry).map(|entry| {
                 let abandoned =
                     is_over(&entry.partition) || self.holdings.abandons(&entry.partition);
@@ -330,7 +378,7 @@ async fn announce_end(
     let mut deadline = None;
     while !ended.is_empty() {
         let names: Vec<_> = ended.iter().map(|(name, _)| name.clone()).collect();
-        let findings = inquiry.inspect(admin, &names, true).await;
+        let findings = inquiry.inspect(admin, &names, Errand::Inquire).await;
         ended.retain(|(name, last)| {
             findings.partitions.get(name).is_some_and(|it| it.held.range(..=last).next().is_some())
         });
@@ -339,7 +387,7 @@ async fn announce_end(
             // It runs from the first answers, for which a silent node may have made it wait.
             let deadline = *deadline.get_or_insert(Instant::now() + admin.client.timeout());
             ensure!(Instant::now() < deadline, "a node has yet to drop the old {name}. {RESUME}");
-            sleep(Duration::from_millis(200)).await;
+            sleep(PAUSE).await;
         }
     }
     Ok(())

@@ -11,15 +11,15 @@ use bytes::Bytes;
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::{RebuiltEntry, ends_at_ms, registry_of};
 
-use crate::evidence::{Evidence, Findings, Inquiry, Remnant};
+use crate::evidence::{Copies, Errand, Evidence, Findings, Inquiry};
 use crate::{Admin, Holdings};
 
 /// What one registry is to hold.
 #[derive(Default)]
 pub(crate) struct Plan {
     pub(crate) entries: Vec<RebuiltEntry>,
-    /// Those of the names that it writes off, each with its best copy.
-    pub(crate) lost: Vec<(Bytes, Option<Remnant>)>,
+    /// Those of the names that it writes off, each with what is left of it.
+    pub(crate) lost: Vec<(Bytes, Copies)>,
 }
 
 /// Changes nothing. Names whose lifetime is over by `agreed_ms` are left out, unless they are led.
@@ -58,7 +58,10 @@ pub(crate) async fn plan(
                 RebuiltEntry { encoded_floor: record.encoded_floor.clone(), ..Default::default() }
             }
             None => {
-                plan.lost.push((partition.clone(), evidence.remnant(generation)));
+                plan.lost.push((
+                    partition.clone(),
+                    inquiry.copies(&findings, (&partition, generation), None),
+                ));
                 let (lost_with, abandoned) = (inquiry.zone.clone(), holdings.abandons(&partition));
                 RebuiltEntry { lost_with, generation, abandoned, ..Default::default() }
             }
@@ -79,7 +82,7 @@ pub(crate) async fn gather(
     let mut names = inquiry.names(admin, registry).await?;
     names.extend(holdings.partitions.keys().cloned());
     let names: Vec<_> = names.into_iter().filter(is_wanted).collect();
-    let findings = inquiry.inspect(admin, &names, false).await;
+    let findings = inquiry.inspect(admin, &names, Errand::None).await;
     inquiry.check(admin, &findings)?;
     Ok((names, findings))
 }

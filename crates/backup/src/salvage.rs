@@ -3,18 +3,28 @@
 //! Such a copy cannot be elected on, since the lost members may have committed more. It is often far
 //! newer than the last backup, though. It goes into a backup of its own before the partition is
 //! written off, so that it outlives an interrupted recovery.
+//!
+//! A damaged copy is saved too, as a [`Fragment`]. That is for the operator, and no restore uses it.
+
+use std::collections::BTreeMap;
+use std::io::Write;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use edgeward_client::api::ExportPartitionRequest;
+use edgeward_client::api::export_partition_request::Part;
+use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse, is_registry};
+use serde_json::json;
 
 use crate::admin::size;
 use crate::clock::unix_ms;
+use crate::evidence::Errand;
 use crate::format::{Image, Writer};
+use crate::lines::{Text, write_image};
 use crate::take::describe;
-use crate::{Admin, Backup, Place, Remnant, Survey};
+use crate::{Admin, Backup, Damaged, Fragment, Loss, Place, Remnant, Survey};
 
-/// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.
+/// Writes every copy that `survey` found into a new folder of `root`. It changes no partition, but the
+/// damaged replicas do not try their states again until they restart.
 pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
     // An empty backup would read as if there were nothing to save.
     if !survey.answering.is_empty() && survey.lost.is_empty() && survey.ruins.is_empty() {
@@ -22,39 +32,141 @@ pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Bac
     }
     let mut writer = Writer::new(root, describe(admin, survey.keyspace()).await?);
     writer.manifest.salvaged = Some(survey.zone().into());
+    // Asking for a piece keeps a replica as it is, so all are asked before any is read at length.
+    for Loss { partition, copies, .. } in &survey.lost {
+        for Damaged { node, .. } in &copies.damaged {
+            let source = Source { admin, keyspace: survey.keyspace(), partition, node: *node };
+            source.read(Part::Pieces, &[u8::MAX], |_| Ok(())).await?;
+        }
+    }
     for loss in &survey.lost {
-        let Some(remnant) = loss.remnant else { continue };
-        let whole = read(admin, survey.keyspace(), &loss.partition, remnant).await;
-        let (name, node) = (loss.partition.escape_ascii(), remnant.node);
-        let whole = whole.map_err(|error| anyhow!("cannot read {name} from n{node}: {error}"))?;
-        writer.add(&whole).await?;
+        save(admin, survey, loss, &mut writer).await?;
     }
     writer.manifest.finished_ms = unix_ms();
     writer.finish().await
 }
 
-async fn read(admin: &Admin, keyspace: &str, name: &Bytes, remnant: Remnant) -> Result<Image> {
-    let mut cluster = admin.client.cluster(Some(remnant.node)).await?;
-    let (mut keys, mut start) = (Vec::new(), Bytes::new());
-    loop {
-        let (keyspace, partition) = (keyspace.into(), name.clone());
-        let request = ExportPartitionRequest { keyspace, partition, start, own_copy: true };
-        let page = admin.client.in_time(async { Ok(cluster.export_partition(request).await?) });
-        let mut page = page.await?;
-        let version = page.summary.as_ref().map_or(0, |it| it.version);
-        ensure!(version == remnant.version, "it is changing, so it may not be lost");
-        admin.pay(size(&page.items)).await;
-        let (next, mut image) = (page.next.take(), Image::of(name.clone(), 0, page));
-        keys.append(&mut image.keys);
-        match next {
-            Some(next) => start = next,
-            None => {
-                return Ok(Image {
-                    keys,
-                    unsure: version.saturating_sub(remnant.committed),
-                    ..image
-                });
+async fn save(admin: &Admin, survey: &Survey, loss: &Loss, writer: &mut Writer) -> Result<()> {
+    let (Loss { partition, entry, .. }, mut copies) = (loss, loss.copies.clone());
+    let source = |node| Source { admin, keyspace: survey.keyspace(), partition, node };
+    while let Some(remnant) = copies.remnant {
+        let error = match source(remnant.node).whole(remnant).await {
+            Ok(image) => {
+                writer.add(&image).await?;
+                break;
             }
+            Err(error) => error,
+        };
+        // This may have been the first read of a damaged page. The next best copy is then the remnant.
+        let findings =
+            survey.inquiry.inspect(admin, std::slice::from_ref(partition), Errand::None).await;
+        let now = survey.inquiry.copies(&findings, (partition, 0), entry.as_ref());
+        let is_found_out = now.damaged.iter().any(|it| it.node == remnant.node);
+        ensure!(is_found_out && now.damaged.len() > copies.damaged.len(), error);
+        copies = now;
+    }
+    // A registry is rebuilt, and holds nothing of a client's.
+    for replica in copies.damaged.into_iter().filter(|_| !is_registry(partition)) {
+        let fragment = source(replica.node).fragment(replica, writer).await?;
+        writer.manifest.fragments.push(fragment);
+    }
+    Ok(())
+}
+
+/// One node's own copy of a partition.
+struct Source<'a> {
+    admin: &'a Admin,
+    keyspace: &'a str,
+    partition: &'a Bytes,
+    node: u32,
+}
+
+impl Source<'_> {
+    async fn whole(&self, remnant: Remnant) -> Result<Image> {
+        let (mut keys, mut image) = (Vec::new(), Image::default());
+        let take = |page| {
+            image = Image::of(self.partition.clone(), 0, page);
+            keys.append(&mut image.keys);
+            ensure!(image.version == remnant.version, self.changing());
+            Ok(())
+        };
+        self.read(Part::Whole, b"", take).await?;
+        Ok(Image { keys, unsure: remnant.version.saturating_sub(remnant.committed), ..image })
+    }
+
+    async fn fragment(&self, replica: Damaged, writer: &Writer) -> Result<Fragment> {
+        let mut pieces = Vec::new();
+        let take = |page: ExportPartitionResponse| {
+            page.items.into_iter().try_for_each(|it| {
+                Ok(writeln!(
+                    pieces,
+                    "{}",
+                    json!({ "piece": Text(it.key), "bytes": Text(it.value) })
+                )?)
+            })
+        };
+        self.read(Part::Pieces, b"", take).await?;
+        let pieces = writer.add_file("pieces", pieces).await?;
+
+        let (mut keys, mut gaps, mut unapplied) = (BTreeMap::new(), Vec::new(), 0);
+        let (mut last, escape) = (None::<Image>, |key: &Bytes| key.escape_ascii().to_string());
+        let take = |page: ExportPartitionResponse| {
+            gaps.extend(
+                page.gaps.iter().map(|it| (escape(&it.start), it.end.as_ref().map(escape))),
+            );
+            unapplied = page.unapplied;
+            let versions: Vec<_> = page.items.iter().map(|item| item.version).collect();
+            let mut image = Image::of(self.partition.clone(), 0, page);
+            ensure!(last.as_ref().is_none_or(|it| it.version == image.version), self.changing());
+            // With no head to go by, a key may also turn up in a page of an older state.
+            for ((key, held), version) in std::mem::take(&mut image.keys).into_iter().zip(versions)
+            {
+                if keys.get(&key).is_none_or(|(newest, _)| *newest < version) {
+                    keys.insert(key, (version, held));
+                }
+            }
+            last = Some(image);
+            Ok(())
+        };
+        self.read(Part::Fragment, b"", take).await?;
+        gaps.dedup();
+        let keys: Vec<_> = keys.into_iter().map(|(key, (_, held))| (key, held)).collect();
+        let (image, mut lines) = (Image { keys, ..last.unwrap_or_default() }, Vec::new());
+        let (partition, version, keys) =
+            (escape(self.partition), image.version, image.keys.len() as u64);
+        write_image(image, None, &mut lines)?;
+        let files = [writer.add_file("keys", lines).await?, pieces];
+        Ok(Fragment { partition, replica, version, keys, gaps, unapplied, files })
+    }
+
+    /// Gives `take` each page from `start` on.
+    async fn read(
+        &self,
+        part: Part,
+        start: &'static [u8],
+        mut take: impl FnMut(ExportPartitionResponse) -> Result<()>,
+    ) -> Result<()> {
+        let (client, mut next) = (&self.admin.client, Some(Bytes::from_static(start)));
+        let mut cluster = client.cluster(Some(self.node)).await?;
+        while let Some(start) = next {
+            let (keyspace, partition, part) =
+                (self.keyspace.into(), self.partition.clone(), part.into());
+            let request =
+                ExportPartitionRequest { keyspace, partition, start, own_copy: true, part };
+            let page = client.in_time(async { Ok(cluster.export_partition(request).await?) });
+            let mut page = page.await.map_err(|error| self.cannot_read(error))?;
+            self.admin.pay(size(&page.items)).await;
+            next = page.next.take();
+            take(page)?;
         }
+        Ok(())
+    }
+
+    fn changing(&self) -> anyhow::Error {
+        self.cannot_read("it is changing, so it may not be lost")
+    }
+
+    fn cannot_read(&self, why: impl std::fmt::Display) -> anyhow::Error {
+        anyhow!("cannot read {} from n{}: {why}", self.partition.escape_ascii(), self.node)
     }
 }

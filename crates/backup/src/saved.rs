@@ -8,7 +8,7 @@ use edgeward_client::api::registry_of;
 
 use crate::evidence::Rank;
 use crate::format::Image;
-use crate::{Admin, Backup, Manifest, Remnant};
+use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 
 /// What some backups of one keyspace hold.
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub struct Holdings<'a> {
     /// With those of other keyspaces, which a lost directory needs.
     all: &'a [Backup],
     pub(crate) partitions: BTreeMap<Bytes, Saved>,
+    /// By their partitions' escaped names. Nothing is restored from them.
+    fragments: BTreeMap<String, Vec<(&'a Backup, &'a Fragment)>>,
 }
 
 /// The best that some backups have of one partition.
@@ -106,12 +108,28 @@ impl<'a> Holdings<'a> {
             });
             partitions.append(&mut older);
         }
-        Ok(Self { backups, all: self.all, partitions })
+        let mut fragments = BTreeMap::<_, Vec<_>>::new();
+        for backup in &backups {
+            for fragment in &backup.manifest.fragments {
+                fragments.entry(fragment.partition.clone()).or_default().push((*backup, fragment));
+            }
+        }
+        Ok(Self { backups, all: self.all, partitions, fragments })
     }
 
     /// `None` if no backup has the partition.
     pub fn get(&self, partition: &[u8]) -> Option<Saved> {
         self.partitions.get(partition).copied()
+    }
+
+    /// What the backups have saved of a partition's damaged replicas, each with its backup.
+    pub fn fragments(&self, partition: &[u8]) -> impl Iterator<Item = (&Backup, &Fragment)> {
+        let name = partition.escape_ascii().to_string();
+        self.fragments.get(&name).into_iter().flatten().copied()
+    }
+
+    pub(crate) fn has_fragment(&self, partition: &[u8], replica: Damaged) -> bool {
+        self.fragments(partition).any(|(_, it)| it.replica == replica)
     }
 
     /// Whether it is an issued name that cannot go on if it is lost. It never starts again empty.

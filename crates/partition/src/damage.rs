@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Event, ms};
 use edgeward_paxos::{Ballot, Member, Message, Slot, Snapshot};
-use edgeward_schema::{PeerMessage, PreVote};
+use edgeward_schema::{PeerMessage, PreVote, Soundness};
 use edgeward_store::{PageId, State};
 use rand::seq::IndexedRandom;
 
@@ -113,7 +113,31 @@ fn check_state(unchecked: &mut Option<Vec<PageId>>, env: &mut Env) -> Option<boo
 
 fn may_retry(core: &Core, env: &Env) -> bool {
     (core.content().is_damaged() && !core.content().has(Mark::Wrong))
+        && !core.content().has(Mark::Salvaged)
         && (core.live_leader(env.view()).is_none() && !core.snapshots().is_under_way())
+}
+
+/// Gives a damaged state up for good, so that the partition can be written off with no fence. Only a
+/// snapshot brings the replica back.
+pub(crate) fn stop_retrying(core: &mut Core, env: &mut Env) {
+    let (content, _) = core.content_mut();
+    if content.is_damaged() && !content.set(Mark::Wrong, true) {
+        content.mark_unsaved(env);
+    }
+    if content.is_damaged() {
+        core.save(env);
+    }
+}
+
+pub(crate) fn soundness(core: &Core, env: &mut Env) -> Soundness {
+    let content = core.content();
+    let is_saved = !content.is_unsaved() && !env.disk().is_saving(Item::Row);
+    match content.is_damaged() {
+        true if content.has(Mark::Wrong) && is_saved => Soundness::GivenUp,
+        true => Soundness::Damaged,
+        false if content.has(Mark::Retried) => Soundness::Retried,
+        false => Soundness::Sound,
+    }
 }
 
 /// Asks the leader for its state, for as long as this one is damaged and no snapshot is arriving.

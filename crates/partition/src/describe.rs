@@ -4,13 +4,14 @@ use bytes::Bytes;
 use edgeward_cluster::View;
 use edgeward_paxos::{Ballot, Configuration, Slot};
 use edgeward_schema::{
-    Answer, Exported, Inspection, IntentView, Location, Note, Remnant, is_directory_tombstone,
+    Answer, Exported, Fragment, Inspection, IntentView, Location, Note, Remnant,
+    is_directory_tombstone,
 };
 use edgeward_store::{Export, Rejection, Stage, State};
 
 use crate::core::Core;
 use crate::env::Env;
-use crate::{residency, tail};
+use crate::{damage, fragment, residency, tail};
 
 /// A partition lacks a leader, or its leader lacks a member.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +64,7 @@ pub(crate) fn export(
 ) -> Option<Result<Answer, Rejection>> {
     let note = note(core, env)?;
     let page = core.with_state(env, |state, pages| state.export(start, pages))?;
-    Some(page.map(|page| exported(page, note, core, env)))
+    Some(page.map(|page| exported((page, note, None), core, env)))
 }
 
 /// One page of the remnant that [`inspect`] shows. `None` while it waits for the disk.
@@ -75,14 +76,27 @@ pub(crate) fn export_own_copy(
     let Some(mut scratch) = tail::apply(core, env)? else {
         return residency::load_for_export(core, start, env).then(|| export(core, start, env))?;
     };
-    Some(scratch.export(start, env)?.map(|page| exported(page, scratch.note(), core, env)))
+    Some(scratch.export(start, env)?.map(|page| exported((page, scratch.note(), None), core, env)))
 }
 
-fn exported(page: Export, Note { pinned, .. }: Note, core: &Core, env: &Env) -> Answer {
+/// One page of the keys that a damaged state still has. `None` while it waits for the disk.
+pub(crate) fn export_fragment(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Answer> {
+    let (page, note, fragment) = fragment::keys(core, start, env)?;
+    Some(exported((page, note, Some(fragment)), core, env))
+}
+
+/// One page of the stored bytes of a damaged state. `None` while it waits for the disk.
+pub(crate) fn export_pieces(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Answer> {
+    let page = fragment::pieces(core, start, env)?;
+    Some(exported((page, Note::default(), Some(Fragment::default())), core, env))
+}
+
+fn exported(read: (Export, Note, Option<Fragment>), core: &Core, env: &Env) -> Answer {
+    let (page, Note { pinned, .. }, fragment) = read;
     let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
     let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
     let stamp = core.log().stamp();
-    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp }))
+    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp, fragment }))
 }
 
 /// This node's own record of the partition, whoever leads it. `None` while it waits for the disk.
@@ -103,6 +117,9 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
         remnant: versions.or(copy.zip(copy)).map(remnant),
         members: members.into_iter().map(|(_, it)| it.members().to_vec()).collect(),
         floor: core.intents().floor().clone(),
+        soundness: damage::soundness(core, env),
+        applied: core.log().applied(),
+        logged: core.log().from(Slot(1)).next().map(|first| (first.slot, core.log().last())),
     }))
 }
 

@@ -64,6 +64,9 @@ pub trait Disk: Pages {
     /// Writes an item, or deletes it with `None`. The changes of one call are saved atomically.
     fn set(&mut self, item: Item, value: Option<Bytes>);
 
+    /// Whether something that was [set](Self::set) has yet to reach the disk.
+    fn is_saving(&self, item: Item) -> bool;
+
     /// How often [`Self::ask`] has said no.
     fn misses(&self) -> u64;
 

@@ -47,6 +47,8 @@ pub enum Input<'a> {
     Damaged(String),
     /// Its state can be read, but the majority contradicts it.
     Outvoted(String),
+    /// An operator is giving the partition up, so a damaged state must never be tried again.
+    StopRetrying,
     /// It must put the values of its unapplied slots on disk, if it can do without them.
     Offload,
     /// It must read those values back, and is stalled meanwhile.

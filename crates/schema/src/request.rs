@@ -4,9 +4,11 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
+use edgeward_paxos::{Ballot, Floor, Member, PartitionId, Slot};
 use edgeward_prefetch::Step;
-use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
+use edgeward_store::{
+    Body, Changes, Export, Found, Gap, Read, Rejection, RequestId, Version, Written,
+};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -111,15 +113,22 @@ pub enum Operation {
     /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
     Pin { site: Option<String>, id: Option<NonZeroU64> },
     /// One page for a backup. It is linearizable, and does not draw the partition towards it.
-    /// With `own_copy` the node that is asked reads what it holds, however old that is.
+    /// With `own_copy` the node that is asked reads what it holds, however old that is. If its state
+    /// is damaged, that is only a [`Exported::fragment`].
     Export { start: Bytes, own_copy: bool },
+    /// All that the node that is asked has stored of a damaged state, byte for byte: a page of items,
+    /// whose keys name the pieces. The replica then does not try that state again until it restarts.
+    ExportPieces { start: Bytes },
     /// What the node that is asked knows of the partition. It is never passed on.
     Inspect,
     /// Like `Inspect`, and the node then asks the directory whether its record is out of date.
     Inquire,
+    /// Like `Inspect`, after a replica that is damaged has given its state up for good.
+    StopRetrying,
     /// The names in the keyspace that the node has records of, from this place in its table on. If the
     /// address is a registry's, only those that it should list. It is never passed on.
-    Records { start: u32 },
+    /// With `only_unsound`, only those whose [`Soundness`] is not sound.
+    Records { start: u32, only_unsound: bool },
     /// Has the node that is asked take up a newer catalog, and spread it, when the root partition is
     /// lost. The answer is that of `Inspect`.
     Adopt(Box<Catalog>),
@@ -182,6 +191,30 @@ pub struct Exported {
     pub generation: u32,
     /// The last ballot in which the node accepted slots.
     pub stamp: Ballot,
+    /// If it is of a damaged state, what the page lacks. Such pages make no state that the partition had.
+    pub fragment: Option<Fragment>,
+}
+
+/// What a page of a damaged state lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fragment {
+    /// The ranges whose keys may be missing or out of date.
+    pub gaps: Vec<Gap>,
+    /// How many of the slots in the replica's log could not be applied to it.
+    pub unapplied: u64,
+}
+
+/// What a replica knows of the state that it has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Soundness {
+    /// It has met no damage, or has been sent another state since.
+    Sound,
+    /// It was damaged, and is being tried again. The damage may show when the page is next read.
+    Retried,
+    /// It is damaged, and may be tried again.
+    Damaged,
+    /// It is damaged, and the disk has the record that it is never to be tried again.
+    GivenUp,
 }
 
 /// One node's record of a partition.
@@ -200,6 +233,12 @@ pub struct Inspection {
     pub members: Vec<Vec<Member>>,
     /// Its floor, even if that is a directory tombstone.
     pub floor: Floor,
+    /// Of its state.
+    pub soundness: Soundness,
+    /// The last slot that it has applied.
+    pub applied: Slot,
+    /// The first and the last slot of which its log has the value, if it has any.
+    pub logged: Option<(Slot, Slot)>,
 }
 
 /// All that one replica holds of a partition.

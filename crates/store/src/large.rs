@@ -38,6 +38,19 @@ impl LargeValues {
         }
     }
 
+    /// Like [`Self::get`], even of a page that no head names.
+    pub(crate) fn get_if_at_hand(
+        &self,
+        id: PageId,
+        pager: &mut Pager,
+    ) -> Result<Option<Bytes>, Damage> {
+        match self.pages.get(&id) {
+            Some(Some(_)) => self.get(id, pager).map(Some),
+            _ if !pager.pages.is_at_hand(id) => Ok(None),
+            _ => Ok(Some(pager.read(id, Kind::Large)?.slice(SERIAL_BYTES..))),
+        }
+    }
+
     /// It is not kept, so this only has it brought to hand. If it is missing, that shows now, and not
     /// halfway through a command.
     pub(crate) fn preload(&self, id: PageId, pager: &mut Pager) -> Result<(), Damage> {

@@ -215,11 +215,13 @@ impl<T: Content> Paged<T> {
     pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
         match head.byte()? {
             IN_HEAD => Some(Self::new(T::decode(head.string()?)?, ledger)),
-            IN_PAGE => {
-                ledger.stored_leaves += Self::LEAVES;
-                Some(Self { place: Place::Stored, content: T::default(), id: PageId(head.u128()?) })
-            }
+            IN_PAGE => Some(Self::stored(PageId(head.u128()?), ledger)),
             _ => None,
         }
+    }
+
+    pub(crate) fn stored(id: PageId, ledger: &mut Ledger) -> Self {
+        ledger.stored_leaves += Self::LEAVES;
+        Self { place: Place::Stored, content: T::default(), id }
     }
 }

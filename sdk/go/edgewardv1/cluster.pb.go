@@ -202,6 +202,60 @@ func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
+// What may be read of a node's own copy.
+type ExportPartitionRequest_Part int32
+
+const (
+	// All of it. A damaged one is refused.
+	ExportPartitionRequest_PART_WHOLE ExportPartitionRequest_Part = 0
+	// The keys that a damaged one still has. If its head is damaged they are in no order, and may repeat.
+	ExportPartitionRequest_PART_FRAGMENT ExportPartitionRequest_Part = 1
+	// The stored bytes of a damaged one: its head, its pages and its slots, each under a name. The
+	// replica then does not try its state again until it restarts.
+	ExportPartitionRequest_PART_PIECES ExportPartitionRequest_Part = 2
+)
+
+// Enum value maps for ExportPartitionRequest_Part.
+var (
+	ExportPartitionRequest_Part_name = map[int32]string{
+		0: "PART_WHOLE",
+		1: "PART_FRAGMENT",
+		2: "PART_PIECES",
+	}
+	ExportPartitionRequest_Part_value = map[string]int32{
+		"PART_WHOLE":    0,
+		"PART_FRAGMENT": 1,
+		"PART_PIECES":   2,
+	}
+)
+
+func (x ExportPartitionRequest_Part) Enum() *ExportPartitionRequest_Part {
+	p := new(ExportPartitionRequest_Part)
+	*p = x
+	return p
+}
+
+func (x ExportPartitionRequest_Part) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExportPartitionRequest_Part) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[3].Descriptor()
+}
+
+func (ExportPartitionRequest_Part) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[3]
+}
+
+func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
+func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
+}
+
 // What the restore may take the place of. Each includes those before it.
 type RestorePartitionRequest_Replaces int32
 
@@ -239,11 +293,11 @@ func (x RestorePartitionRequest_Replaces) String() string {
 }
 
 func (RestorePartitionRequest_Replaces) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[3].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (RestorePartitionRequest_Replaces) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[3]
+	return &file_edgeward_v1_cluster_proto_enumTypes[4]
 }
 
 func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
@@ -252,7 +306,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // One of these.
@@ -296,11 +350,11 @@ func (x RestorePartitionResponse_Outcome) String() string {
 }
 
 func (RestorePartitionResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[4].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (RestorePartitionResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[4]
+	return &file_edgeward_v1_cluster_proto_enumTypes[5]
 }
 
 func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -309,7 +363,64 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36, 0}
+}
+
+// What a replica knows of the state that it has stored.
+type InspectPartitionsResponse_Health int32
+
+const (
+	// It has met no damage, or has been sent another state since.
+	InspectPartitionsResponse_HEALTH_SOUND InspectPartitionsResponse_Health = 0
+	// It was damaged, and is being tried again. The damage may show when the page is next read.
+	InspectPartitionsResponse_HEALTH_RETRIED InspectPartitionsResponse_Health = 1
+	// It is damaged, and may be tried again.
+	InspectPartitionsResponse_HEALTH_DAMAGED InspectPartitionsResponse_Health = 2
+	// It is damaged, and is never tried again, even after a restart.
+	InspectPartitionsResponse_HEALTH_GIVEN_UP InspectPartitionsResponse_Health = 3
+)
+
+// Enum value maps for InspectPartitionsResponse_Health.
+var (
+	InspectPartitionsResponse_Health_name = map[int32]string{
+		0: "HEALTH_SOUND",
+		1: "HEALTH_RETRIED",
+		2: "HEALTH_DAMAGED",
+		3: "HEALTH_GIVEN_UP",
+	}
+	InspectPartitionsResponse_Health_value = map[string]int32{
+		"HEALTH_SOUND":    0,
+		"HEALTH_RETRIED":  1,
+		"HEALTH_DAMAGED":  2,
+		"HEALTH_GIVEN_UP": 3,
+	}
+)
+
+func (x InspectPartitionsResponse_Health) Enum() *InspectPartitionsResponse_Health {
+	p := new(InspectPartitionsResponse_Health)
+	*p = x
+	return p
+}
+
+func (x InspectPartitionsResponse_Health) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InspectPartitionsResponse_Health) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[6].Descriptor()
+}
+
+func (InspectPartitionsResponse_Health) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[6]
+}
+
+func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
+func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Asks for the topology.
@@ -2428,7 +2539,9 @@ type ExportPartitionRequest struct {
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Reads this very node's copy, however old. It is for partitions that can have no leader. If the node
 	// knows of none, the copy includes the writes that it has accepted, and that may not be committed.
-	OwnCopy       bool `protobuf:"varint,4,opt,name=own_copy,json=ownCopy,proto3" json:"own_copy,omitempty"`
+	OwnCopy bool `protobuf:"varint,4,opt,name=own_copy,json=ownCopy,proto3" json:"own_copy,omitempty"`
+	// With `own_copy`. A copy that is not damaged has no part but the whole.
+	Part          ExportPartitionRequest_Part `protobuf:"varint,5,opt,name=part,proto3,enum=edgeward.v1.ExportPartitionRequest_Part" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2491,6 +2604,13 @@ func (x *ExportPartitionRequest) GetOwnCopy() bool {
 	return false
 }
 
+func (x *ExportPartitionRequest) GetPart() ExportPartitionRequest_Part {
+	if x != nil {
+		return x.Part
+	}
+	return ExportPartitionRequest_PART_WHOLE
+}
+
 // One page. Pages of different versions are made one snapshot by watching the changes between.
 type ExportPartitionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2511,7 +2631,11 @@ type ExportPartitionResponse struct {
 	// Which generation of its name the partition is.
 	Generation uint32 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The last ballot in which the node accepted writes. Every later leader has all that it had committed.
-	Stamp         *Ballot `protobuf:"bytes,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp *Ballot `protobuf:"bytes,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// For a fragment: the ranges whose keys may be missing or out of date.
+	Gaps []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// For a fragment: how many of the replica's slots could not be applied to it.
+	Unapplied     uint64 `protobuf:"varint,13,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2623,6 +2747,75 @@ func (x *ExportPartitionResponse) GetStamp() *Ballot {
 	return nil
 }
 
+func (x *ExportPartitionResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetUnapplied() uint64 {
+	if x != nil {
+		return x.Unapplied
+	}
+	return 0
+}
+
+// Keys that a damaged replica cannot read.
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Absent if it goes on to the last key.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Gap) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Gap) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // One part of a restore. Repeating a part changes nothing.
 type RestorePartitionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2649,7 +2842,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2854,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2867,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2773,7 +2966,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2978,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2991,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -2853,7 +3046,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3058,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3071,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -2895,14 +3088,16 @@ type ListRecordsRequest struct {
 	// If it is given, only the issued names of this registry are listed.
 	Registry []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Zero for the first page.
-	Start         uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	// Lists only the partitions whose state on this node is not sound.
+	OnlyUnsound   bool `protobuf:"varint,4,opt,name=only_unsound,json=onlyUnsound,proto3" json:"only_unsound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3109,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3122,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -2951,6 +3146,13 @@ func (x *ListRecordsRequest) GetStart() uint32 {
 	return 0
 }
 
+func (x *ListRecordsRequest) GetOnlyUnsound() bool {
+	if x != nil {
+		return x.OnlyUnsound
+	}
+	return false
+}
+
 // Some names, in no order. A record that is there from the first page to the last is in one of them,
 // except that of an issued name which has finished and was never restored.
 type ListRecordsResponse struct {
@@ -2966,7 +3168,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3180,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3193,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -3022,14 +3224,16 @@ type InspectPartitionsRequest struct {
 	// At most 1,000.
 	Partitions [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Has the node also ask the directory about each. A later call shows what it learned.
-	Inquire       bool `protobuf:"varint,3,opt,name=inquire,proto3" json:"inquire,omitempty"`
+	Inquire bool `protobuf:"varint,3,opt,name=inquire,proto3" json:"inquire,omitempty"`
+	// In place of that, has each replica that is damaged give its state up for good. That cannot be undone.
+	StopRetrying  bool `protobuf:"varint,4,opt,name=stop_retrying,json=stopRetrying,proto3" json:"stop_retrying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3245,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3258,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -3074,6 +3278,13 @@ func (x *InspectPartitionsRequest) GetPartitions() [][]byte {
 func (x *InspectPartitionsRequest) GetInquire() bool {
 	if x != nil {
 		return x.Inquire
+	}
+	return false
+}
+
+func (x *InspectPartitionsRequest) GetStopRetrying() bool {
+	if x != nil {
+		return x.StopRetrying
 	}
 	return false
 }
@@ -3098,7 +3309,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3321,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3334,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -3175,7 +3386,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3398,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3411,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -3235,7 +3446,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3458,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3471,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -3289,7 +3500,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3512,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3525,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -3370,7 +3581,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3593,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3606,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -3424,7 +3635,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3647,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3660,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -3498,7 +3709,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3721,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3734,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -3548,7 +3759,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3771,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3827,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3839,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3886,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3898,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3953,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3965,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +4019,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +4031,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,14 +4122,20 @@ type InspectPartitionsResponse_Record struct {
 	// Whether that is a directory tombstone which awaits a restore.
 	WrittenOff bool `protobuf:"varint,8,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	// What `own_copy` would read, if anything.
-	Remnant       *InspectPartitionsResponse_Remnant `protobuf:"bytes,9,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Remnant *InspectPartitionsResponse_Remnant `protobuf:"bytes,9,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Health  InspectPartitionsResponse_Health   `protobuf:"varint,10,opt,name=health,proto3,enum=edgeward.v1.InspectPartitionsResponse_Health" json:"health,omitempty"`
+	// The last slot that it has applied.
+	Applied uint64 `protobuf:"varint,11,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The first and the last slot of which its log has the value. Zero if it has none.
+	FirstLogged   uint64 `protobuf:"varint,12,opt,name=first_logged,json=firstLogged,proto3" json:"first_logged,omitempty"`
+	LastLogged    uint64 `protobuf:"varint,13,opt,name=last_logged,json=lastLogged,proto3" json:"last_logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4147,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4160,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -4009,6 +4226,34 @@ func (x *InspectPartitionsResponse_Record) GetRemnant() *InspectPartitionsRespon
 	return nil
 }
 
+func (x *InspectPartitionsResponse_Record) GetHealth() InspectPartitionsResponse_Health {
+	if x != nil {
+		return x.Health
+	}
+	return InspectPartitionsResponse_HEALTH_SOUND
+}
+
+func (x *InspectPartitionsResponse_Record) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Record) GetFirstLogged() uint64 {
+	if x != nil {
+		return x.FirstLogged
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Record) GetLastLogged() uint64 {
+	if x != nil {
+		return x.LastLogged
+	}
+	return 0
+}
+
 // All that one replica holds.
 type InspectPartitionsResponse_Remnant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4024,7 +4269,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4281,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4294,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -4083,7 +4328,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4340,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4353,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 2}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -4341,12 +4586,18 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"=\n" +
 	"\tTimeRange\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\x83\x01\n" +
+	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\xfd\x01\n" +
 	"\x16ExportPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x19\n" +
-	"\bown_copy\x18\x04 \x01(\bR\aownCopy\"\xb8\x04\n" +
+	"\bown_copy\x18\x04 \x01(\bR\aownCopy\x12<\n" +
+	"\x04part\x18\x05 \x01(\x0e2(.edgeward.v1.ExportPartitionRequest.PartR\x04part\":\n" +
+	"\x04Part\x12\x0e\n" +
+	"\n" +
+	"PART_WHOLE\x10\x00\x12\x11\n" +
+	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
+	"\vPART_PIECES\x10\x02\"\xfc\x04\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -4362,13 +4613,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\n" +
 	" \x01(\rR\n" +
 	"generation\x12)\n" +
-	"\x05stamp\x18\v \x01(\v2\x13.edgeward.v1.BallotR\x05stamp\x1aD\n" +
+	"\x05stamp\x18\v \x01(\v2\x13.edgeward.v1.BallotR\x05stamp\x12$\n" +
+	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
+	"\tunapplied\x18\r \x01(\x04R\tunapplied\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\t\n" +
 	"\a_pinnedB\r\n" +
-	"\v_guessed_ms\"\x8a\x05\n" +
+	"\v_guessed_ms\":\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
+	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
+	"\x04_end\"\x8a\x05\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -4404,30 +4661,32 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"b\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\"\x85\x01\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\rR\x05start\"\x80\x01\n" +
+	"\x05start\x18\x03 \x01(\rR\x05start\x12!\n" +
+	"\fonly_unsound\x18\x04 \x01(\bR\vonlyUnsound\"\x80\x01\n" +
 	"\x13ListRecordsResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\fR\n" +
 	"partitions\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
-	"\x05_next\"p\n" +
+	"\x05_next\"\x95\x01\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
 	"partitions\x12\x18\n" +
-	"\ainquire\x18\x03 \x01(\bR\ainquire\"\x92\a\n" +
+	"\ainquire\x18\x03 \x01(\bR\ainquire\x12#\n" +
+	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\"\x90\t\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
 	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12\x14\n" +
-	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\x9f\x03\n" +
+	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\xc4\x04\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
@@ -4438,7 +4697,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rencoded_floor\x18\a \x01(\fR\fencodedFloor\x12\x1f\n" +
 	"\vwritten_off\x18\b \x01(\bR\n" +
 	"writtenOff\x12H\n" +
-	"\aremnant\x18\t \x01(\v2..edgeward.v1.InspectPartitionsResponse.RemnantR\aremnantB\a\n" +
+	"\aremnant\x18\t \x01(\v2..edgeward.v1.InspectPartitionsResponse.RemnantR\aremnant\x12E\n" +
+	"\x06health\x18\n" +
+	" \x01(\x0e2-.edgeward.v1.InspectPartitionsResponse.HealthR\x06health\x12\x18\n" +
+	"\aapplied\x18\v \x01(\x04R\aapplied\x12!\n" +
+	"\ffirst_logged\x18\f \x01(\x04R\vfirstLogged\x12\x1f\n" +
+	"\vlast_logged\x18\r \x01(\x04R\n" +
+	"lastLoggedB\a\n" +
 	"\x05_copy\x1al\n" +
 	"\aRemnant\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -4449,7 +4714,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\\\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
+	"\x06Health\x12\x10\n" +
+	"\fHEALTH_SOUND\x10\x00\x12\x12\n" +
+	"\x0eHEALTH_RETRIED\x10\x01\x12\x12\n" +
+	"\x0eHEALTH_DAMAGED\x10\x02\x12\x13\n" +
+	"\x0fHEALTH_GIVEN_UP\x10\x03\"\\\n" +
 	"\x10FenceZoneRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -4519,165 +4789,171 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_cluster_proto_rawDescData
 }
 
-var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
 	(SetNodeStateRequest_State)(0),            // 2: edgeward.v1.SetNodeStateRequest.State
-	(RestorePartitionRequest_Replaces)(0),     // 3: edgeward.v1.RestorePartitionRequest.Replaces
-	(RestorePartitionResponse_Outcome)(0),     // 4: edgeward.v1.RestorePartitionResponse.Outcome
-	(*GetTopologyRequest)(nil),                // 5: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                          // 6: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),              // 7: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),             // 8: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                          // 9: edgeward.v1.Keyspace
-	(*Rule)(nil),                              // 10: edgeward.v1.Rule
-	(*Grant)(nil),                             // 11: edgeward.v1.Grant
-	(*SigningKey)(nil),                        // 12: edgeward.v1.SigningKey
-	(*ListSigningKeysRequest)(nil),            // 13: edgeward.v1.ListSigningKeysRequest
-	(*ListSigningKeysResponse)(nil),           // 14: edgeward.v1.ListSigningKeysResponse
-	(*RetireSigningKeyRequest)(nil),           // 15: edgeward.v1.RetireSigningKeyRequest
-	(*RevokeTokenRequest)(nil),                // 16: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 17: edgeward.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                  // 18: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 19: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 20: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 21: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 22: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 23: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 24: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 25: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 26: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 27: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 28: edgeward.v1.Reliance
-	(*ListPartitionsRequest)(nil),             // 29: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 30: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 31: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 32: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 33: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 34: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                         // 35: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 36: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 37: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),           // 38: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 39: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 40: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 41: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 42: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 43: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 44: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 45: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 46: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 47: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 48: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 49: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 50: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 51: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 52: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 53: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 54: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),      // 55: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 56: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	nil,                                       // 57: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 58: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Remnant)(nil), // 59: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 60: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 61: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 62: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 63: edgeward.v1.Item
-	(*Ballot)(nil), // 64: edgeward.v1.Ballot
-	(*Intent)(nil), // 65: edgeward.v1.Intent
+	(ExportPartitionRequest_Part)(0),          // 3: edgeward.v1.ExportPartitionRequest.Part
+	(RestorePartitionRequest_Replaces)(0),     // 4: edgeward.v1.RestorePartitionRequest.Replaces
+	(RestorePartitionResponse_Outcome)(0),     // 5: edgeward.v1.RestorePartitionResponse.Outcome
+	(InspectPartitionsResponse_Health)(0),     // 6: edgeward.v1.InspectPartitionsResponse.Health
+	(*GetTopologyRequest)(nil),                // 7: edgeward.v1.GetTopologyRequest
+	(*Topology)(nil),                          // 8: edgeward.v1.Topology
+	(*ListKeyspacesRequest)(nil),              // 9: edgeward.v1.ListKeyspacesRequest
+	(*ListKeyspacesResponse)(nil),             // 10: edgeward.v1.ListKeyspacesResponse
+	(*Keyspace)(nil),                          // 11: edgeward.v1.Keyspace
+	(*Rule)(nil),                              // 12: edgeward.v1.Rule
+	(*Grant)(nil),                             // 13: edgeward.v1.Grant
+	(*SigningKey)(nil),                        // 14: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),            // 15: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),           // 16: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),           // 17: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),                // 18: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 19: edgeward.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                  // 20: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 21: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 22: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 23: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 24: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 25: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 26: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 27: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 28: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 29: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 30: edgeward.v1.Reliance
+	(*ListPartitionsRequest)(nil),             // 31: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 32: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 33: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 34: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 35: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 36: edgeward.v1.PartitionSummary
+	(*TimeRange)(nil),                         // 37: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 38: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 39: edgeward.v1.ExportPartitionResponse
+	(*Gap)(nil),                               // 40: edgeward.v1.Gap
+	(*RestorePartitionRequest)(nil),           // 41: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 42: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 43: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 44: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 45: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 46: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 47: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 48: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 49: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 50: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 51: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 52: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 53: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 54: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 55: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 56: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 57: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),      // 58: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 59: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	nil,                                       // 60: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 61: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Remnant)(nil), // 62: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 63: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 64: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 65: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 66: edgeward.v1.Item
+	(*Ballot)(nil), // 67: edgeward.v1.Ballot
+	(*Intent)(nil), // 68: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	51, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
-	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
+	54, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	11, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
-	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
-	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
-	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	12, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	12, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	14, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	54, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	57, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	22, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	24, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	25, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	23, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	55, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	55, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	58, // 15: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	35, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	34, // 17: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	63, // 18: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	56, // 19: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	64, // 20: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	3,  // 21: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	34, // 22: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	63, // 23: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	57, // 24: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	39, // 25: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	4,  // 26: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	58, // 27: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	61, // 28: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	62, // 29: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	31, // 30: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	52, // 31: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	53, // 32: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	64, // 33: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	31, // 34: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	65, // 35: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	60, // 36: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	64, // 37: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	59, // 38: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	64, // 39: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	31, // 40: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	5,  // 41: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 42: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 43: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 44: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 45: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 46: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 47: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 48: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 49: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 50: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 51: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 52: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 53: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	32, // 54: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	36, // 55: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	38, // 56: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	41, // 57: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	43, // 58: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	45, // 59: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	47, // 60: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	49, // 61: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	6,  // 62: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 63: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 64: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 65: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 66: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 67: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 68: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 69: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 70: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 71: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 72: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 73: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 74: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	33, // 75: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	37, // 76: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	40, // 77: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	42, // 78: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	44, // 79: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	46, // 80: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	48, // 81: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	50, // 82: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	62, // [62:83] is the sub-list for method output_type
-	41, // [41:62] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	58, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	58, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	61, // 15: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	37, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	3,  // 17: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	36, // 18: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	66, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	59, // 20: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	67, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	40, // 22: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	4,  // 23: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	36, // 24: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	66, // 25: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	60, // 26: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	42, // 27: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	5,  // 28: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	61, // 29: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	64, // 30: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	65, // 31: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	33, // 32: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	55, // 33: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	56, // 34: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	67, // 35: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	33, // 36: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	68, // 37: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	63, // 38: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	67, // 39: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	62, // 40: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	6,  // 41: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	67, // 42: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	33, // 43: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	7,  // 44: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	20, // 45: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	9,  // 46: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	11, // 47: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	31, // 48: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	15, // 49: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	14, // 50: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	17, // 51: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	18, // 52: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	26, // 53: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	27, // 54: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	28, // 55: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	29, // 56: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	34, // 57: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	38, // 58: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	41, // 59: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	44, // 60: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	46, // 61: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	48, // 62: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	50, // 63: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	52, // 64: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	8,  // 65: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	21, // 66: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	10, // 67: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	11, // 68: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	32, // 69: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	16, // 70: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	14, // 71: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	14, // 72: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	19, // 73: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	27, // 74: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 75: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 76: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	30, // 77: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	35, // 78: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	39, // 79: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	43, // 80: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	45, // 81: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	47, // 82: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	49, // 83: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	51, // 84: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	53, // 85: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	65, // [65:86] is the sub-list for method output_type
+	44, // [44:65] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -4691,16 +4967,17 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[50].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   58,
+			NumEnums:      7,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

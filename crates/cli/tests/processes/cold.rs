@@ -49,6 +49,7 @@ async fn streams_are_served_while_an_inspection_waits_for_the_disk() {
         keyspace: "local".into(),
         partitions: vec!["cold".into()],
         inquire: false,
+        stop_retrying: false,
     };
     for node in cluster.nodes() {
         let mut admin = client.cluster(Some(node.0.into())).await.unwrap();

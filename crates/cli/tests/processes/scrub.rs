@@ -10,12 +10,12 @@ use crate::players::Players;
 use crate::support::{PATIENCE, TestCluster, until};
 
 const VICTIM: NodeId = NodeId(1);
-const MARK: &[u8] = b"an irreplaceable value";
+pub(crate) const MARK: &[u8] = b"an irreplaceable value";
 const EAGER: &[&str] = &["--scrub-every-s", "1", "--scrub-kb-per-s", "100000"];
 
 /// Changes every saved head or page that holds [`MARK`]. The engine's own checksums stay right, as
 /// they would if memory had failed before the save. Returns whether there was any.
-fn plant(cluster: &TestCluster, node: NodeId, spoil: impl Fn(&mut Vec<u8>)) -> bool {
+pub(crate) fn plant(cluster: &TestCluster, node: NodeId, spoil: impl Fn(&mut Vec<u8>)) -> bool {
     let (path, id) = (cluster.data_folder(node), cluster.topology().cluster_id());
     let mut disk = folder::open(&path, id, node.0, 1, folder::Options::default()).unwrap();
     let mut changes = Vec::new();

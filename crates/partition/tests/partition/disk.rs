@@ -75,6 +75,10 @@ impl Disk for ScriptedDisk {
         };
     }
 
+    fn is_saving(&self, _: Item) -> bool {
+        false
+    }
+
     fn misses(&self) -> u64 {
         self.misses
     }

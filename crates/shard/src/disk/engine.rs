@@ -70,6 +70,11 @@ impl Engine {
         is_at_hand
     }
 
+    /// Whether a change to `key` has yet to reach the disk.
+    pub(crate) fn is_saving(&self, key: Key) -> bool {
+        self.unsaved.contains_key(&key)
+    }
+
     pub(crate) fn lacked(&self) -> u64 {
         self.lacked
     }

@@ -231,6 +231,10 @@ impl partition::Disk for PartitionDisk<'_> {
         self.disk.engine.set(Key::of(self.id, item), value);
     }
 
+    fn is_saving(&self, item: Item) -> bool {
+        self.disk.engine.is_saving(Key::of(self.id, item))
+    }
+
     fn misses(&self) -> u64 {
         self.disk.engine.lacked()
     }

@@ -207,6 +207,8 @@ pub(super) fn answer(
         | Operation::Export { .. }
         | Operation::Inspect
         | Operation::Inquire
+        | Operation::StopRetrying
+        | Operation::ExportPieces { .. }
         | Operation::Adopt(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(Read::Get { .. }) => Finding::Item(None),

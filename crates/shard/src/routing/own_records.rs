@@ -1,7 +1,7 @@
 //! The requests that a node answers from its own records, whoever leads. A recovery asks these.
 
 use edgeward_cluster::View;
-use edgeward_partition::{DirectoryTask, Partition};
+use edgeward_partition::{DirectoryTask, Input, Partition};
 use edgeward_schema::creation::is_spent;
 use edgeward_schema::issued::registry_zone;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
@@ -18,6 +18,8 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
         operation,
         Operation::Inspect
             | Operation::Inquire
+            | Operation::StopRetrying
+            | Operation::ExportPieces { .. }
             | Operation::Adopt(_)
             | Operation::Records { .. }
             | Operation::Export { own_copy: true, .. }
@@ -36,12 +38,22 @@ pub(super) fn answer(
         traffic.offer_catalog(catalog.clone(), view);
     }
     match (&request.operation, index) {
-        (Operation::Records { start }, _) => Some(Ok(names(&request.address, *start, partitions))),
+        (Operation::Records { start, only_unsound }, _) => {
+            Some(Ok(names(&request.address, *start, *only_unsound, partitions)))
+        }
+        (Operation::ExportPieces { start }, Some(index)) => {
+            partitions.run(index, traffic, view, |it, env| it.export_pieces(start, env))
+        }
         (Operation::Export { start, .. }, Some(index)) => {
             partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))
         }
-        (Operation::Export { .. }, None) => Some(Err(Failure::NoSuchPartition)),
+        (Operation::Export { .. } | Operation::ExportPieces { .. }, None) => {
+            Some(Err(Failure::NoSuchPartition))
+        }
         (operation, Some(index)) => {
+            if *operation == Operation::StopRetrying {
+                partitions.handle(index, Input::StopRetrying, traffic, view);
+            }
             let inspection = partitions.run(index, traffic, view, Partition::inspect)?;
             if *operation == Operation::Inquire {
                 partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
@@ -53,7 +65,7 @@ pub(super) fn answer(
 }
 
 /// A record keeps its index until the node restarts.
-fn names(like: &Address, start: u32, partitions: &Partitions) -> Answer {
+fn names(like: &Address, start: u32, only_unsound: bool, partitions: &Partitions) -> Answer {
     let (table, zone) = (partitions.table(), registry_zone(like.name()));
     let end = start.saturating_add(RECORDS_AT_ONCE).min(table.len() as u32);
     let name = |index| {
@@ -65,6 +77,7 @@ fn names(like: &Address, start: u32, partitions: &Partitions) -> Answer {
         (is_wanted && !is_spent(floor)).then(|| descriptor.name.to_vec().into())
     };
     let indexes = (start..end).map(Index).filter(|index| !table.is_vacant(*index));
+    let indexes = indexes.filter(|index| !only_unsound || table[*index].has_met_damage());
     Answer::Records(
         indexes.filter_map(name).collect(),
         ((end as usize) < table.len()).then_some(end),

@@ -60,6 +60,16 @@ impl Cluster {
         assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
     }
 
+    /// Damages only the page at this place among those of a replica. Returns whether it has so many.
+    pub fn rot_page(&mut self, node: NodeId, partition: usize, place: usize) -> bool {
+        say!(self, "FAULT rotten page on {node}");
+        let (id, passed) = (self.addresses[partition].id().to_bytes(), std::cell::Cell::new(0));
+        let is_chosen = |key: &[u8]| {
+            key.starts_with(&id) && key != id && passed.replace(passed.get() + 1) == place
+        };
+        self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0
+    }
+
     /// Takes away the files that hold every node's heads and pages, or puts them back.
     pub fn set_pages_mislaid(&mut self, are_mislaid: bool) {
         say!(self, "FAULT pages mislaid: {are_mislaid}");

@@ -6,10 +6,10 @@ use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
 
 const PARTITIONS: usize = 4;
-const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+pub(crate) const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
 /// Partitions of many pages, which node 0 leads and no node has in memory.
-fn saved() -> Result<Cluster, Violation> {
+pub(crate) fn saved() -> Result<Cluster, Violation> {
     saved_with_cache(0)
 }
 
@@ -36,7 +36,11 @@ fn damaged(cluster: &Cluster, node: NodeId) -> u64 {
     status(cluster, node).map_or(0, |it| it.stats.at_risk.damaged)
 }
 
-fn scan(cluster: &mut Cluster, node: NodeId, partition: usize) -> Result<bool, Violation> {
+pub(crate) fn scan(
+    cluster: &mut Cluster,
+    node: NodeId,
+    partition: usize,
+) -> Result<bool, Violation> {
     let scan = Operation::Read(Read::Scan { start: "k00".into(), end: None, limit: 0 });
     Ok(cluster.ask(node, partition, scan)?.is_ok())
 }
@@ -318,25 +322,4 @@ fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Vio
         cluster.finish()?;
     }
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "bad pages left nothing to salvage")]
-    fn a_last_replica_with_damaged_pages_gives_what_it_can_still_read() {
-        let mut cluster = saved().unwrap();
-        NODES[1..].iter().for_each(|node| cluster.inflict(Harm::Kill.on(*node)));
-        cluster.wait(2000).unwrap();
-        let gives = |cluster: &mut Cluster, start: &'static [u8]| {
-            let export = Operation::Export { start: start.into(), own_copy: true };
-            cluster.ask(NODES[0], 0, export).unwrap().is_ok()
-        };
-        assert!(gives(&mut cluster, b""));
-        cluster.rot(NODES[0], 0, false);
-        gives(&mut cluster, b"");
-        // No key comes after this one, and the head is sound.
-        assert!(gives(&mut cluster, &[u8::MAX; 16]), "bad pages left nothing to salvage");
-    }
 }

@@ -2,10 +2,12 @@
 
 mod preload;
 mod ranges;
+mod salvage;
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 
+pub use self::salvage::Gap;
 use crate::codec::{Cursor, Encode};
 use crate::deadline::{Deadline, NEVER};
 use crate::large::LargeValues;

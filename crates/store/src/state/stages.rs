@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::{Contents, State};
 use crate::deadline::Deadline;
 use crate::key_range::{Direction, KeyRange};
-use crate::keys::{Entry, weight};
+use crate::keys::{Entry, Gap, Keys, weight};
 use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
-    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, RestoreTime, Retention,
+    Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, Restore, RestoreTime, Retention,
     Summary, Version, Written,
 };
 
@@ -33,7 +33,7 @@ pub enum Stage {
 }
 
 /// A page of a scan, with what else a backup needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Export {
     /// The partition when the page was read.
     pub summary: Summary,
@@ -117,17 +117,40 @@ impl State {
             let ttl_ms = deadline.and_then(Deadline::provisional_ttl_ms);
             provisional_ttls_ms.extend(ttl_ms.map(|ttl_ms| (at, ttl_ms)));
         }
-        let summary = Summary {
-            version: contents.version,
-            expires_at_ms: contents.deadline.map(Deadline::at_ms),
-            provisional_ttl_ms: contents.deadline.and_then(Deadline::provisional_ttl_ms),
-            issue_times: contents.retention.issue_times(),
-        };
+        let summary = contents.summary();
         Ok(Ok(Export { summary, deleted: contents.deleted, items, provisional_ttls_ms, next }))
+    }
+
+    /// Like [`State::export`] of a damaged state: the keys that can be read, and the ranges that cannot.
+    /// The result holds only if every page that it asked for was at hand.
+    pub fn export_spared(&mut self, start: &[u8], pages: &mut dyn Pages) -> (Export, Vec<Gap>) {
+        let (contents, mut pager) = (&mut self.contents, Pager { pages, ledger: &mut self.ledger });
+        let spared = contents.keys.scan_spared(start, &mut pager);
+        let ttls = (0..).zip(&spared.items).filter_map(|(at, (_, ttl_ms))| Some((at, (*ttl_ms)?)));
+        let provisional_ttls_ms = ttls.collect();
+        let items = spared.items.into_iter().map(|(item, _)| item).collect();
+        let (summary, deleted, next) = (contents.summary(), contents.deleted, spared.next);
+        (Export { summary, deleted, items, provisional_ttls_ms, next }, spared.gaps)
+    }
+
+    /// For [`State::export_spared`] alone: the keys in one page of a state whose head is lost.
+    pub fn of_page(id: PageId) -> Self {
+        let mut state = Self::new(Version(0), Retention::default());
+        state.contents.keys = Keys::of_page(id, &mut state.ledger);
+        state
     }
 }
 
 impl Contents {
+    fn summary(&self) -> Summary {
+        Summary {
+            version: self.version,
+            expires_at_ms: self.deadline.map(Deadline::at_ms),
+            provisional_ttl_ms: self.deadline.and_then(Deadline::provisional_ttl_ms),
+            issue_times: self.retention.issue_times(),
+        }
+    }
+
     /// Retires the partition if its version and its retention are all that is left of it.
     pub(super) fn retire_if_spent(&mut self) {
         if self.is_deleted_and_still()

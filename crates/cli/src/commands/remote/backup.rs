@@ -177,6 +177,10 @@ fn row(Backup { place, manifest }: &Backup, state: &str) -> String {
         0 => state.to_owned(),
         count => format!("{state}, but for {count} partitions"),
     };
+    let state = match manifest.fragments.len() {
+        0 => state,
+        count => format!("{state}, with fragments of {count} damaged copies"),
+    };
     let (partitions, keys) = (manifest.partitions, manifest.keys);
     format!("{place}\t{started}\t{partitions}\t{keys}\t{mebibytes:.1}\t{state}\n")
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use edgeward_backup::{Backup, Cause, Holdings, Place, Recovery, Replacement, Saved, Survey};
+use edgeward_backup::{
+    Backup, Cause, Copies, Fragment, Holdings, Place, Recovery, Replacement, Saved, Survey,
+};
 use edgeward_client::api::{is_registry, registry_of};
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
@@ -25,7 +27,7 @@ pub(crate) struct Args {
 enum Action {
     /// List the partitions that went with a zone, or with its disks. It changes nothing
     List(Subject),
-    /// Back up the copies that are left of them. It changes nothing
+    /// Back up the copies that are left of them, sound or damaged. It changes no data
     Salvage {
         #[command(flatten)]
         subject: Subject,
@@ -85,6 +87,7 @@ impl Run for Args {
                 let backup = edgeward_backup::salvage(&admin, &survey, &Place::open(to)?).await?;
                 options.footprint.add();
                 show(&backup, "complete", output)?;
+                backup.manifest.fragments.iter().for_each(|it| warn_of_fragment(&backup, it));
                 warn_of_unread(keyspace, &names(&survey.unread));
             }
             Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
@@ -98,12 +101,10 @@ impl Run for Args {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { holdings, empty_if_missing, sites };
                 let before = Before::of(&survey);
-                report(
-                    subject,
-                    &edgeward_backup::replace(&admin, &recovery, survey).await?,
-                    before,
-                    output,
-                )?;
+                let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
+                report(subject, &replaced, before, output)?;
+                let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
+                fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));
             }
         }
         Ok(is_whole)
@@ -138,19 +139,25 @@ impl Before {
 
 fn list(survey: &Survey, holdings: &Holdings, output: &mut Output) -> Result<()> {
     let (keyspace, zone) = (survey.keyspace(), survey.zone());
-    let lost = survey.lost.iter().map(|loss| (&loss.partition, "lost", loss.remnant));
-    let awaiting = survey.awaiting.iter().map(|name| (name, "written off", None));
+    let lost = survey.lost.iter().map(|loss| (&loss.partition, "lost", &loss.copies));
+    let nothing = Copies::default();
+    let awaiting = survey.awaiting.iter().map(|name| (name, "written off", &nothing));
     let mut table = "PARTITION\tSTATE\tIN THE BACKUPS\tON OTHER NODES\n".to_owned();
     let mut objects = Vec::new();
-    for (name, state, remnant) in lost.chain(awaiting) {
+    for (name, state, Copies { remnant, damaged, .. }) in lost.chain(awaiting) {
         let (saved, name) = (holdings.get(name), printable(name));
         let copy = remnant.map(|it| json!({ "node": it.node, "version": it.version }));
-        objects.push(
-            json!({ "partition": name, "state": state, "saved": object(saved), "copy": copy }),
-        );
+        let mut row =
+            json!({ "partition": name, "state": state, "saved": object(saved), "copy": copy });
+        if !damaged.is_empty() {
+            row["damaged"] = damaged.iter().map(|it| it.node).collect();
+        }
+        objects.push(row);
         let saved = saved.map_or("-".into(), describe);
-        let copy =
-            remnant.map_or("-".into(), |it| format!("version {} on n{}", it.version, it.node));
+        let sound = remnant.map(|it| format!("version {} on n{}", it.version, it.node));
+        let damaged = damaged.iter().map(|it| format!("damaged on n{}", it.node));
+        let copy = Vec::from_iter(sound.into_iter().chain(damaged)).join(", ");
+        let copy = if copy.is_empty() { "-" } else { &copy };
         table += &format!("{keyspace}/{name}\t{state}\t{saved}\t{copy}\n");
     }
     let escaped = names(&survey.escaped);
@@ -172,7 +179,7 @@ fn list(survey: &Survey, holdings: &Holdings, output: &mut Output) -> Result<()>
     output.line(match survey.cause() {
         Cause::Zone => format!("{count} partitions of {keyspace} went with zone {zone}."),
         Cause::Disks if !survey.lost.is_empty() => {
-            format!("{count} partitions of {keyspace} have lost too many disks in zone {zone}.")
+            format!("{count} partitions of {keyspace} have lost too many disks, or every sound copy, in zone {zone}.")
         }
         Cause::Disks | Cause::Returned => format!("{}.", survey.why_nothing_is_lost()),
     })
@@ -257,6 +264,19 @@ fn warn_of_directory(survey: &Survey) {
             "warning: that also removes the nodes of zone {zone} from the cluster, for good."
         );
     }
+}
+
+fn warn_of_fragment(Backup { place, manifest }: &Backup, fragment: &Fragment) {
+    let Fragment { partition, replica, keys, gaps, unapplied, files: [(file, _), _], .. } =
+        fragment;
+    eprintln!(
+        "warning: the copy of {}/{partition} on n{} is damaged, so no restore uses it. {place}/{file} \
+         has the {keys} keys that could be read, which may be newer than any backup. They lack {} \
+         ranges of keys, which the manifest names, and the last {unapplied} slots.",
+        manifest.keyspace,
+        replica.node,
+        gaps.len()
+    );
 }
 
 fn warn_of_unread(keyspace: &str, registries: &[String]) {

@@ -9,12 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use edgeward_api::export_partition_request::Part;
+use edgeward_api::inspect_partitions_response::Health as Shown;
 use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, CATALOG_KEY, Catalog, Failure, IssuedName, Listing, Member, Operation,
-    Request, Response, SYSTEM_KEYSPACE, WriteOff, is_registry,
+    Address, Answer, CATALOG_KEY, Catalog, Failure, Inspection, IssuedName, Listing, Member,
+    Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
@@ -143,10 +145,19 @@ impl Recovery {
     ) -> Result<api::ExportPartitionResponse, Error> {
         self.admit_or_system(&request.keyspace, None).await?;
         let address = address(&request.keyspace, &request.partition)?;
-        let export = Operation::Export { start: request.start, own_copy: request.own_copy };
+        let (part, start, own_copy) = (request.part(), request.start, request.own_copy);
+        let export = match part {
+            Part::Pieces if own_copy => Operation::ExportPieces { start },
+            _ => Operation::Export { start, own_copy },
+        };
         let response = self.call(address, export, None).await;
         let leader = response.leader.unwrap_or(self.caller.handle.me());
         let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
+        if exported.fragment.is_some() != (part != Part::Whole) {
+            let state = if exported.fragment.is_some() { "damaged" } else { "not damaged" };
+            return Err(Error::new(Reason::NoSuchPartition, format!("this copy is {state}")));
+        }
+        let fragment = exported.fragment.unwrap_or_default();
         let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
         let Summary { version, expires_at_ms, provisional_ttl_ms, issue_times } = page.summary;
         let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
@@ -168,6 +179,8 @@ impl Recovery {
             guessed_ms: exported.guessed_ms,
             generation: exported.generation,
             stamp: Some(answers::ballot(exported.stamp)),
+            gaps: fragment.gaps.into_iter().map(|(start, end)| api::Gap { start, end }).collect(),
+            unapplied: fragment.unapplied,
         })
     }
 
@@ -216,10 +229,11 @@ impl Recovery {
         self,
         request: api::ListRecordsRequest,
     ) -> Result<api::ListRecordsResponse, Error> {
-        let api::ListRecordsRequest { keyspace, registry, start } = request;
+        let api::ListRecordsRequest { keyspace, registry, start, only_unsound } = request;
         self.admit(&keyspace, None).await?;
         let like = Address::new(keyspace.into(), registry);
-        let records = answer(self.call(like, Operation::Records { start }, None).await)?;
+        let records =
+            answer(self.call(like, Operation::Records { start, only_unsound }, None).await)?;
         let Answer::Records(partitions, next) = records else { unreachable!("it listed records") };
         Ok(api::ListRecordsResponse { partitions, next, catalog_version: self.catalog.version })
     }
@@ -228,13 +242,18 @@ impl Recovery {
         self,
         request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
-        self.admit_or_system(&request.keyspace, None).await?;
+        let action = request.stop_retrying.then_some("give up damaged replicas for good");
+        self.admit_or_system(&request.keyspace, action).await?;
         if request.partitions.len() > MAX_INSPECTED {
             let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
             return Err(Error::new(Reason::RequestTooLarge, message));
         }
         let inspect = async |name: &Bytes| {
-            let operation = if request.inquire { Operation::Inquire } else { Operation::Inspect };
+            let operation = match (request.stop_retrying, request.inquire) {
+                (true, _) => Operation::StopRetrying,
+                (_, true) => Operation::Inquire,
+                _ => Operation::Inspect,
+            };
             answer(self.call(address(&request.keyspace, name)?, operation, None).await)
         };
         let answers = try_join_all(request.partitions.iter().map(inspect)).await?;
@@ -256,27 +275,45 @@ impl Recovery {
             for node in seen.live_intents.iter().flat_map(|it| it.data_groups.iter().flatten()) {
                 response.zones.insert(answers::number(*node), self.zone_of(*node));
             }
-            let members = |it: &Vec<_>| api::inspect_partitions_response::Members {
-                members: self.members(it),
-            };
-            let (encoded_floor, written_off) = Listing::encode_record(&seen.floor);
-            response.records.push(api::inspect_partitions_response::Record {
-                members: seen.members.iter().map(members).collect(),
-                floor: Some(answers::ballot(seen.floor.ballot)),
-                encoded_floor,
-                written_off,
-                partition,
-                live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
-                leading: seen.is_leading,
-                copy: seen.copy.map(|version| version.0),
-                remnant: seen.remnant.map(|it| api::inspect_partitions_response::Remnant {
-                    committed: it.committed.0,
-                    version: it.version.0,
-                    stamp: Some(answers::ballot(it.stamp)),
-                }),
-            });
+            response.records.push(self.record(partition, *seen));
         }
         Ok(response)
+    }
+
+    fn record(
+        &self,
+        partition: Bytes,
+        seen: Inspection,
+    ) -> api::inspect_partitions_response::Record {
+        let members =
+            |it: &Vec<_>| api::inspect_partitions_response::Members { members: self.members(it) };
+        let (encoded_floor, written_off) = Listing::encode_record(&seen.floor);
+        let (first_logged, last_logged) = seen.logged.unwrap_or_default();
+        let health = match seen.soundness {
+            Soundness::Sound => Shown::Sound,
+            Soundness::Retried => Shown::Retried,
+            Soundness::Damaged => Shown::Damaged,
+            Soundness::GivenUp => Shown::GivenUp,
+        };
+        api::inspect_partitions_response::Record {
+            members: seen.members.iter().map(members).collect(),
+            floor: Some(answers::ballot(seen.floor.ballot)),
+            encoded_floor,
+            written_off,
+            partition,
+            live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
+            leading: seen.is_leading,
+            copy: seen.copy.map(|version| version.0),
+            remnant: seen.remnant.map(|it| api::inspect_partitions_response::Remnant {
+                committed: it.committed.0,
+                version: it.version.0,
+                stamp: Some(answers::ballot(it.stamp)),
+            }),
+            health: health.into(),
+            applied: seen.applied.0,
+            first_logged: first_logged.0,
+            last_logged: last_logged.0,
+        }
     }
 
     pub(super) async fn fence(

@@ -1,0 +1,125 @@
+//! Partitions that damage has left with no sound replica, in a zone that goes on.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use edgeward_client::{Partition, Reason};
+use edgeward_topology::NodeId;
+use serde_json::{Value as Json, json};
+
+use super::{names, text};
+use crate::scrub::{MARK, plant};
+use crate::support::{PATIENCE, TestCluster, until};
+
+/// A partition in z2 whose `gold` is newer than the backup, as is a `relic` with a page of its own.
+async fn with_news() -> (TestCluster, Partition, String) {
+    let cluster = TestCluster::running(3, &["--checkpoint-mb", "1"]);
+    let ada = cluster.client_at("z2-s0").await.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    ada.put("relic", MARK.repeat(1000)).await.unwrap();
+    ada.put("gold", "2").await.unwrap();
+    ada.get("gold").await.unwrap();
+    (cluster, ada, backup)
+}
+
+/// Leaves the zone stopped, with the relic's page damaged on these nodes.
+async fn damage(cluster: &TestCluster, nodes: &[NodeId]) {
+    let filler = cluster.client_at("z2-s0").await.partition("local", "filler");
+    // The value must have left the log for the engine, which takes a checkpoint.
+    for attempt in 1..=8 {
+        for _ in 0..16 * attempt {
+            filler.put("key", vec![0; 256 << 10]).await.unwrap();
+        }
+        cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+        if nodes.iter().all(|node| is_saved(cluster, *node)) {
+            return nodes.iter().for_each(|node| assert!(plant(cluster, *node, |_| ())));
+        }
+        cluster.start_and_wait();
+        cluster.wait_ready(PATIENCE).unwrap();
+    }
+    panic!("the value never reached the engines");
+}
+
+/// It changes the page, and changes it back.
+fn is_saved(cluster: &TestCluster, node: NodeId) -> bool {
+    plant(cluster, node, |page| {
+        let at = page.windows(MARK.len() - 1).position(|it| it == &MARK[1..]).unwrap();
+        page[at - 1] = MARK[0];
+    })
+}
+
+/// Salvages, and checks that each of these nodes has given all but the relic, apart from the backup proper.
+fn salvage(cluster: &TestCluster, nodes: &[NodeId]) {
+    let salvaged = cluster.run("lost salvage z2 --to backups");
+    let folder = cluster.folder().join(Path::new(salvaged["backup"].as_str().unwrap()));
+    let fragments = salvaged["manifest"]["fragments"].as_array().unwrap();
+    let holders: Vec<_> = fragments.iter().map(|it| it["replica"]["node"].clone()).collect();
+    assert_eq!(holders, Vec::from_iter(nodes.iter().map(|it| json!(it.0))));
+    for fragment in fragments {
+        assert_eq!(fragment["gaps"], json!([["relic", "relic\\x00"]]));
+        let file =
+            fs::read_to_string(folder.join(fragment["files"][0][0].as_str().unwrap())).unwrap();
+        let keys = file.lines().skip(1).map(|line| serde_json::from_str::<Json>(line).unwrap());
+        assert_eq!(
+            Vec::from_iter(keys),
+            [json!({ "partition": "ada", "key": "gold", "value": "2" })]
+        );
+    }
+}
+
+async fn check_is_as_the_backup_has_it(cluster: &TestCluster, ada: &Partition, restore: &str) {
+    let output = cluster.operator(restore).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("fragment-000000-keys.jsonl"), "{output:?}");
+    assert_eq!(text(ada, "gold").await.unwrap(), "1", "a fragment was passed off as whole");
+    while ada.put("gold", "3").await.is_err_and(|it| it.reason() == Reason::RequestIdExpired) {}
+    cluster.run(restore);
+    assert_eq!(text(ada, "gold").await.unwrap(), "3");
+    cluster.back_up("local", "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_last_replica_that_is_damaged_is_not_deleted_before_its_sound_pages_are_saved() {
+    let (cluster, ada, backup) = with_news().await;
+    let zone = cluster.zone("z2");
+    damage(&cluster, &zone[..1]).await;
+    zone[1..].iter().for_each(|node| fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
+    zone.iter().for_each(|node| cluster.start(*node).unwrap());
+    until("the nodes", || zone.iter().all(|node| cluster.is_ready(*node)));
+    until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada", "filler"]);
+
+    // The first salvage is what finds the damage. Without it, the restore refuses for the damaged copy.
+    salvage(&cluster, &zone[..1]);
+    let aside = cluster.folder().join("aside");
+    fs::create_dir(&aside).unwrap();
+    fs::rename(&backup, aside.join("backup")).unwrap();
+    let words =
+        |from: &str| format!("lost restore z2 --from {from} --confirm z2 --empty-if-missing");
+    cluster.refused(&words("aside/backup"), "has a damaged copy of ada");
+    fs::rename(aside.join("backup"), &backup).unwrap();
+    check_is_as_the_backup_has_it(&cluster, &ada, &words(&backup)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_place() {
+    let (cluster, ada, backup) = with_news().await;
+    let zone = cluster.zone("z2");
+    damage(&cluster, &zone).await;
+    cluster.start_and_wait();
+    let is_found = || {
+        zone.iter().any(|it| cluster.metric(*it, "edgeward_damaged_replicas_total").unwrap() > 0.0)
+    };
+    while !is_found() {
+        assert!(ada.get("relic").timeout(Duration::from_secs(1)).await.is_err());
+    }
+    // The replicas try their states again, and the partition then seems well.
+    ada.locate().timeout(2 * PATIENCE).await.unwrap();
+    until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada"]);
+
+    let restore = format!("lost restore z2 --from {backup} --confirm z2");
+    salvage(&cluster, &zone);
+    check_is_as_the_backup_has_it(&cluster, &ada, &restore).await;
+    assert_eq!(ada.locate().await.unwrap().zone, "z2");
+}
