@@ -1,12 +1,40 @@
-# The `lost` commands know nothing of damage
+# The `lost` commands knew nothing of damage
 
-Both parts are open. A review found them, and no fix has been tried. Neither gives a wrong answer.
+## A damaged last replica was deleted unsaved
 
-**All copies damaged.** A partition counts as lost only if a majority of its disks are gone. One whose replicas are all damaged has no leader, yet is not listed.
-That it reports no copy is not enough to give it up: one that is being created or restored reports the same. And a write-off with no fence is safe only if the
-partition can never have a leader, while a damaged replica tries its state again every 30 s. A fix must report damage in a record, and stop those attempts first.
-Test: `evidence::tests::known_issues`, in the backup crate.
+**How it showed.** One bad page made a last replica report no copy. `lost salvage` saved nothing of it, and `lost restore` deleted it, with every write since the backup.
 
-**A damaged last replica.** One bad page makes a replica give up its whole state, so it reports no copy, and `lost restore` does not refuse for its sake. Writes
-since the backup are lost although sound pages hold them. Those pages alone are no state that the partition ever had, and laid over a backup they could hold half
-of a transaction. So a fix can only hand them to the operator, apart from the restore. Test: `damage::known_issues`, in the simulator.
+**Cause.** A replica gives up its whole state for one bad page, and only a whole state could be exported.
+
+**Fix.** A damaged replica reports that it is damaged, and `lost restore` refuses until a salvage has it. Its sound pages are no state that the partition ever had, and laid over a backup
+they could hold half of a transaction. So they go to the operator as a *fragment*, in files that no restore reads: the keys that can be read, after as much of the log as
+can be applied, with the ranges that are missing; and every stored byte of the head, pages and log. If the head is damaged, the keys come from the pages one by one.
+The API gives a fragment only to a caller that asks for one.
+
+**Test.** `salvages` in the simulator, and `recovery::damaged` with processes.
+
+**Cost.** A salvage holds each damaged replica about twice. A restore needs a salvage first even if the backup happens to be as new, since a damaged replica may not know its version.
+
+## A partition with no sound replica was not listed
+
+**How it showed.** With all its replicas damaged, a partition refused for good, yet `edgeward lost` did not list it, since a majority of its disks remained.
+
+**Cause.** Only the loss of disks counted. That a replica reports no copy would not do, since one that is being created reports the same.
+
+**Fix.** Records now show their replica's damage and which slots it has. A partition is lost if every member answers, and no sound one can reach the last slot that a damaged one has applied.
+
+Damaged replicas try their states again every 30 s, and the partition then seems well until the page is next read. That had three consequences:
+- The survey asks the zone's nodes which states they have taken up again, and reads those partitions through before it judges them.
+- A salvage holds the retries off until the node restarts, or else the state could change between the salvage and the restore, every time.
+- A write-off with no fence is safe only if there can be no leader. So the restore first has the damaged replicas give their states up for good, waits until that is on their disks, and judges again.
+
+Checking every page before a retry would have been simpler. But replicas with different bad pages repair each other only because one of them leads again.
+
+**Test.** `evidence::tests` in the backup crate, `salvages::damaged_replicas_that_are_salvaged_or_given_up_do_not_come_back`, and `recovery::damaged`.
+
+**Cost.** After a salvage, damage that goes away needs a restart to be forgotten. A node that restarts forgets that it had taken a state up again, so the damage must be met once more, as a backup does.
+
+## Earlier salvages were picked up
+
+A run that was given only salvages also used every earlier salvage of that zone in the folder, which could be of an earlier loss. It now uses only those that were begun after the first that it is given.
+Test: `format::tests::no_salvage_is_picked_up_that_is_older_than_all_that_was_given`.

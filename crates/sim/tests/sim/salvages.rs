@@ -7,9 +7,10 @@ use edgeward_store::Item;
 
 use crate::damage::{NODES, saved, scan};
 
-/// Node 0 has the last replica.
-fn alone() -> Result<Cluster, Violation> {
+/// Node 0 has the last replica. Its values are in its leaves up to 8 KiB, or else in pages of their own.
+fn alone(value_bytes: usize) -> Result<Cluster, Violation> {
     let mut cluster = saved()?;
+    cluster.enlarge(0, value_bytes)?;
     cluster.put(0)?;
     NODES[1..].iter().for_each(|node| cluster.inflict(Harm::Kill.on(*node)));
     cluster.wait(8000)?;
@@ -55,9 +56,13 @@ fn a_last_replica_with_damaged_pages_gives_what_it_can_still_read() {
 #[test]
 fn each_key_of_a_damaged_replica_is_given_or_in_a_gap_and_no_page_passes_for_whole()
 -> Result<(), Violation> {
+    [7000, 9000].into_iter().try_for_each(check_each_page)
+}
+
+fn check_each_page(value_bytes: usize) -> Result<(), Violation> {
     let mut partial = 0;
     for place in 0..16 {
-        let mut cluster = alone()?;
+        let mut cluster = alone(value_bytes)?;
         let whole = items(&pages(&mut cluster, own_copy)?);
         cluster.wait(40_000)?;
         if !cluster.rot_page(NODES[0], 0, place) {
@@ -85,7 +90,7 @@ fn each_key_of_a_damaged_replica_is_given_or_in_a_gap_and_no_page_passes_for_who
 #[test]
 fn a_replica_whose_head_is_damaged_gives_the_keys_and_the_bytes_of_its_pages()
 -> Result<(), Violation> {
-    let mut cluster = alone()?;
+    let mut cluster = alone(7000)?;
     let whole = items(&pages(&mut cluster, own_copy)?);
     cluster.wait(40_000)?;
     cluster.rot(NODES[0], 0, true);
