@@ -4,6 +4,7 @@
 //! it has as many as the reporter had it is in *debt*: it may have voted for them, and forgotten. It
 //! goes on voting, but a candidate counts its promise only if those slots turn up elsewhere.
 
+use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Intents, Log, Member, Slot};
@@ -74,6 +75,10 @@ impl FormerMates {
         self.0 & bits(member) == bits(member)
     }
 
+    pub(crate) fn may_include_node(self, node: NodeId) -> bool {
+        self.0 & node_bit(node) != 0
+    }
+
     pub(crate) fn with(self, members: impl Iterator<Item = Member>) -> Self {
         Self(members.fold(self.0, |set, member| set | bits(member)))
     }
@@ -82,13 +87,15 @@ impl FormerMates {
 /// One bit for the node and one for its disk. The nodes of a zone mostly have consecutive numbers, so a
 /// new disk is seldom taken for any but its own node's earlier ones.
 fn bits(member: Member) -> u64 {
-    1 << (member.node.0 % 48) | 1 << (48 + member.incarnation.0 % 16)
+    node_bit(member.node) | 1 << (48 + member.incarnation.0 % 16)
+}
+
+fn node_bit(node: NodeId) -> u64 {
+    1 << (node.0 % 48)
 }
 
 #[cfg(test)]
 mod tests {
-    use edgeward_topology::NodeId;
-
     use super::*;
     use crate::Incarnation;
 

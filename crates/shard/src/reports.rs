@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, timeouts, tombstone_keepers};
-use edgeward_paxos::{Member, Replica};
-use edgeward_schema::{Descriptor, Header, PeerMessage, ReportPage, is_directory_tombstone};
+use edgeward_cluster::{Instant, View, timeouts};
+use edgeward_paxos::Member;
+use edgeward_schema::{Header, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
+use crate::heirs::is_heir;
 use crate::partitions::{Index, Partitions, take_report, withhold_forgotten};
 use crate::traffic::Traffic;
 
@@ -225,7 +226,7 @@ pub(crate) fn send_page(
         let replica = (!table.is_vacant(index)).then(|| table[index].replica());
         let Some(replica) = replica else { continue };
         let acceptor = replica.acceptor();
-        let handed_on = || is_handed_on(replica, to.node, view).then(|| acceptor.report());
+        let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
         let Some(report) = acceptor.report_for(to, neighbours).or_else(handed_on) else { continue };
         reports.push((replica.id(), report));
         for group in neighbours.own_groups(acceptor.intents()).filter(|it| it.len() > 3) {
@@ -242,15 +243,6 @@ pub(crate) fn send_page(
         forgotten: table.forgotten().clone(),
     };
     traffic.send(to.node, PeerMessage::Reports(Box::new(page)), view);
-}
-
-/// No leader repairs a name that has finished. Yet if its registry is lost, only a record of its end
-/// keeps a backup from bringing it back. So some nodes are given that, whatever their disks once held.
-fn is_handed_on(replica: &Replica, to: NodeId, view: View) -> bool {
-    let floor = replica.acceptor().intents().floor();
-    is_directory_tombstone(&floor.configuration)
-        && Descriptor::of(floor).issued_name().is_some()
-        && tombstone_keepers(view.topology(), view.zone(), replica.id()).contains(&to)
 }
 
 fn is_stranded(partitions: &Partitions, view: View) -> bool {

@@ -23,6 +23,6 @@ pub use groups::{
 };
 pub use place::{Profile, Target, Wish, place};
 pub use quota::Quota;
-pub use registrars::{registrars, tombstone_keepers};
+pub use registrars::registrars;
 pub use room::SATURATED_US;
 pub use rule::Rule;

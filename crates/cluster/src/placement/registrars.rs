@@ -18,11 +18,3 @@ pub fn registrars(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId
     let second = others().find(|node| site(*node) != site(first));
     [first, second.or_else(|| others().find(|node| *node != first)).unwrap_or(first)]
 }
-
-/// The nodes of a zone that are handed the tombstone of an issued name when they start: its registrars,
-/// which its last leader told of the end, and one more.
-pub fn tombstone_keepers(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId; 3] {
-    let ([first, second], nodes) = (registrars(topology, zone, id), &topology.zone(zone).nodes);
-    let after = nodes.iter().skip_while(|node| **node != first).chain(nodes);
-    [first, second, after.copied().find(|node| ![first, second].contains(node)).unwrap_or(first)]
-}

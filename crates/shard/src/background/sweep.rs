@@ -16,6 +16,7 @@ use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
+use crate::heirs::heirs;
 use crate::partitions::{Index, Partitions};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
@@ -246,6 +247,11 @@ impl Pass {
         self.stats.at_risk.behind += u64::from(is_behind(index, partitions, view));
         let acceptor = partitions.table()[index].replica().acceptor();
         self.creditors.extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
+        if purpose.register_all {
+            for heir in heirs(partitions.table()[index].replica(), view) {
+                partitions.tell_of_deletion(index, heir, traffic, view);
+            }
+        }
         // A drain waits for every replica that missed its partition's end, so those cannot take turns.
         let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
         let visit = Visit {

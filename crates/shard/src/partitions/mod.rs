@@ -35,6 +35,7 @@ use table::Table;
 use usage::Usage;
 
 use crate::disk::Disk;
+use crate::heirs::heirs;
 use crate::requests::{PendingRequest, Place};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
@@ -390,7 +391,7 @@ impl Partitions {
         view: View,
     ) {
         self.queues.deletion_notices().entry(node).or_default().insert(index);
-        traffic.send(node, deletion_notice(&self.table[index]), view);
+        traffic.send(node, deletion_notice(&self.table[index], view), view);
     }
 
     pub(crate) fn on_deletion_noted(&mut self, id: PartitionId, node: NodeId) {
@@ -412,7 +413,7 @@ impl Partitions {
             for index in
                 untold.iter().take(if view.peers().is_node_up(*node) { NOTICES_AT_ONCE } else { 0 })
             {
-                traffic.send(*node, deletion_notice(&self.table[*index]), view);
+                traffic.send(*node, deletion_notice(&self.table[*index], view), view);
             }
         }
     }
@@ -555,9 +556,13 @@ fn apply_to_traffic(effect: Effect, traffic: &mut Traffic, view: View) -> Option
     None
 }
 
-fn deletion_notice(partition: &Partition) -> PeerMessage {
+fn deletion_notice(partition: &Partition, view: View) -> PeerMessage {
     let replica = partition.replica();
-    PeerMessage::Ended(replica.id(), Box::new(replica.acceptor().intents().floor().clone()))
+    let (id, floor) = (replica.id(), Box::new(replica.acceptor().intents().floor().clone()));
+    match heirs(replica, view).is_empty() {
+        true => PeerMessage::Ended(id, floor),
+        false => PeerMessage::Bequest(id, floor),
+    }
 }
 
 fn share(configuration: &mut Configuration, shared: &mut FxHashSet<Configuration>) {

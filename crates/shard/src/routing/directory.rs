@@ -11,8 +11,9 @@ use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Address, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Read, RequestId};
-use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
+use edgeward_topology::{NodeId, Topology, Zone};
 
+use crate::heirs::is_directory_local;
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
 
@@ -63,8 +64,7 @@ pub(super) fn home_number(id: PartitionId, topology: &Topology) -> u16 {
 /// one, and the zones take turns, so of two neighbours one is outside the birth zone.
 pub(super) fn epitaph_homes(id: PartitionId, topology: &Topology) -> Vec<u16> {
     let (own, count) = (home_number(id, topology), topology.file().directory_partitions);
-    let is_whole = |zone: &&Zone| zone.nodes.len() >= Tolerance::REGIONAL.group_size();
-    let is_local = topology.zones().iter().filter(is_whole).count() < Tolerance::REGIONAL.groups();
+    let is_local = is_directory_local(topology);
     let neighbour = own.checked_sub(1).or((count > 1).then_some(1)).filter(|_| is_local);
     [own].into_iter().chain(neighbour).collect()
 }

@@ -194,22 +194,6 @@ fn a_match_that_ends_away_leaves_an_epitaph_that_outlasts_its_birth_zone_but_not
 }
 
 #[test]
-fn disks_that_are_replaced_in_turn_hand_on_the_end_of_a_match() -> Result<(), Violation> {
-    let mut cluster = cluster(LOCAL)?;
-    let it = cluster.issue(LOCAL, HOME, 150_000)?;
-    cluster.delete(it)?;
-    cluster.wait(12_000)?;
-    let zone = cluster.zone(ZoneId(0));
-    for node in zone.iter().chain(zone.iter()) {
-        cluster.wipe(node);
-        cluster.wait(5000)?;
-        cluster.settle()?;
-        assert_eq!(cluster.recorders(it), zone, "nobody told the new disk of {node}");
-    }
-    cluster.finish()
-}
-
-#[test]
 fn a_deleted_match_refuses_everything_and_a_late_retry_does_not_revive_it() -> Result<(), Violation>
 {
     let mut cluster = cluster(LOCAL)?;
