@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edgeward_client::{Partition, Reason};
 use edgeward_topology::NodeId;
@@ -108,10 +108,11 @@ async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_pl
     let zone = cluster.zone("z2");
     damage(&cluster, &zone).await;
     cluster.start_and_wait();
-    let is_found = || {
-        zone.iter().any(|it| cluster.metric(*it, "edgeward_damaged_replicas_total").unwrap() > 0.0)
-    };
-    while !is_found() {
+    let has_found =
+        |it: &NodeId| cluster.metric(*it, "edgeward_damaged_replicas_total").unwrap() > 0.0;
+    let deadline = Instant::now() + PATIENCE;
+    while !zone.iter().all(has_found) {
+        assert!(Instant::now() < deadline, "some replica never met its damage");
         assert!(ada.get("relic").timeout(Duration::from_secs(1)).await.is_err());
     }
     // The replicas try their states again, and the partition then seems well.
