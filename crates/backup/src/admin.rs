@@ -65,6 +65,7 @@ pub struct Admin {
 pub(crate) struct Listing {
     pub(crate) entries: Vec<Entry>,
     pub(crate) open_fences: Vec<String>,
+    pub(crate) settled_fences: Vec<String>,
     pub(crate) fenced_zones: Vec<String>,
     pub(crate) agreed_ms: Option<u64>,
     pub(crate) registries: Vec<Entry>,
@@ -246,6 +247,7 @@ impl Admin {
             listing.entries.extend(page.entries);
             listing.registries.extend(page.registries);
             listing.epitaphs.extend(page.epitaphs);
+            listing.settled_fences = page.settled_fences;
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
             (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);
         }

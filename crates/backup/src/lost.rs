@@ -79,7 +79,9 @@ pub async fn replace(
     let is_repeat =
         survey.cause() == Cause::Disks && survey.lost.is_empty() && survey.over.is_empty();
     if is_repeat && !has_work && survey.replaced.is_empty() && survey.abandoned.is_empty() {
-        return Err(not_gone(&survey));
+        // A run that the zone's return cut short may have given nothing up, and so left no mark.
+        let is_whole_again = survey.is_fence_settled && survey.inquiry.silent.is_empty();
+        return if is_whole_again { Ok(Vec::new()) } else { Err(not_gone(&survey)) };
     }
     recovery.check(&survey)?;
     let (keyspace, sites) = (survey.keyspace().to_owned(), recovery.sites(admin, &survey).await?);

@@ -2167,7 +2167,9 @@ type ListPartitionsResponse struct {
 	AgreedMs *uint64 `protobuf:"varint,6,opt,name=agreed_ms,json=agreedMs,proto3,oneof" json:"agreed_ms,omitempty"`
 	// With `with_ended`: the issued names that finished outside their birth zones, and whose lifetimes
 	// may not be over. Each is like the record of a node that knows of the end.
-	Epitaphs      []*InspectPartitionsResponse_Record `protobuf:"bytes,7,rep,name=epitaphs,proto3" json:"epitaphs,omitempty"`
+	Epitaphs []*InspectPartitionsResponse_Record `protobuf:"bytes,7,rep,name=epitaphs,proto3" json:"epitaphs,omitempty"`
+	// The zones whose fence for this keyspace is settled.
+	SettledFences []string `protobuf:"bytes,8,rep,name=settled_fences,json=settledFences,proto3" json:"settled_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2247,6 +2249,13 @@ func (x *ListPartitionsResponse) GetAgreedMs() uint64 {
 func (x *ListPartitionsResponse) GetEpitaphs() []*InspectPartitionsResponse_Record {
 	if x != nil {
 		return x.Epitaphs
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetSettledFences() []string {
+	if x != nil {
+		return x.SettledFences
 	}
 	return nil
 }
@@ -4540,7 +4549,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bregistry\x18\x04 \x01(\fR\bregistry\x12\x1d\n" +
 	"\n" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
-	"\askipped\x18\x06 \x03(\rR\askipped\"\xe5\x05\n" +
+	"\askipped\x18\x06 \x03(\rR\askipped\"\x8c\x06\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -4551,7 +4560,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"registries\x12!\n" +
 	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
 	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x12I\n" +
-	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x1a\xba\x02\n" +
+	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x12%\n" +
+	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xba\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +

@@ -13,8 +13,8 @@ use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
-    Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, Restore, RestoreTime, Retention,
-    Summary, Version, Written,
+    Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, Restore, RestoreTime,
+    Retention, Summary, Version, Written,
 };
 
 /// How many finished restores a partition knows again, so that running one again undoes nothing.

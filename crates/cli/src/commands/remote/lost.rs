@@ -80,7 +80,7 @@ impl Run for Args {
         let holdings = &Holdings::read(&admin, keyspace, &backups).await?;
         let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
         warn_of_directory(&survey);
-        let is_whole = survey.unread.is_empty();
+        let mut is_whole = survey.unread.is_empty();
         match &self.action {
             Action::List(_) => list(&survey, holdings, output)?,
             Action::Salvage { to, .. } => {
@@ -100,8 +100,15 @@ impl Run for Args {
             Action::Restore { empty_if_missing, at, .. } => {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { holdings, empty_if_missing, sites };
-                let before = Before::of(&survey);
+                let mut before = Before::of(&survey);
                 let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
+                // The zone's own registries could not be read until its fence was settled.
+                if before.cause == Cause::Returned && !is_whole {
+                    let now = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+                    if now.awaiting.is_empty() {
+                        (is_whole, before.unread) = (now.unread.is_empty(), names(&now.unread));
+                    }
+                }
                 report(subject, &replaced, before, output)?;
                 let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
                 fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));

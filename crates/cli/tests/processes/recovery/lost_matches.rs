@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use edgeward_client::api::FenceZoneRequest;
 use edgeward_client::{Partition, Reason};
 use edgeward_topology::NodeId;
 use serde_json::json;
@@ -194,4 +195,26 @@ async fn a_match_that_finished_where_it_was_born_stays_so_when_its_registry_lose
     until("the leaders resign", || lost() == 2);
     let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
     check_only_live_is_restored(&cluster, &matches, &restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_that_was_killed_just_after_its_fence_can_be_finished_and_repeated_once_the_zone_is_back()
+ {
+    let cluster = TestCluster::running(3, &[]);
+    let inside = cluster.client_at("z2-s0").await;
+    let game = issue(&inside, "local", HOUR).await;
+    let restore = format!("lost restore z2 --from {} --confirm z2", cluster.back_up("local", ""));
+    game.put("gold", "2").await.unwrap();
+    let fence = FenceZoneRequest { keyspace: "local".into(), zone: "z2".into(), settled: false };
+    cluster.client().await.cluster(Some(0)).await.unwrap().fence_zone(fence).await.unwrap();
+    let is_fenced = || {
+        !cluster.operator_for("ls local", Duration::from_secs(1)).output().unwrap().status.success()
+    };
+    until("the fence", is_fenced);
+
+    for _ in 0..2 {
+        assert_eq!(cluster.run(&restore)["restored"], json!([]));
+        assert_eq!(text(&game, "gold").await.unwrap(), "2");
+    }
+    cluster.refused("lost restore z2 --keyspace regional --confirm z2", "the zone is not gone");
 }

@@ -107,7 +107,7 @@ impl Recovery {
             tokio::task::yield_now().await;
         }
         entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
-        let (next_page_token, open_fences) = (cursor.encode(), self.open_fences(&keyspace));
+        let (next_page_token, open_fences) = (cursor.encode(), self.fences(&keyspace, false));
         let fenced_zones = self.catalog.fences.iter().map(|fence| fence.zone.clone()).collect();
         Ok(api::ListPartitionsResponse {
             entries,
@@ -117,6 +117,7 @@ impl Recovery {
             fenced_zones,
             agreed_ms,
             epitaphs,
+            settled_fences: self.fences(&keyspace, true),
         })
     }
 
@@ -353,7 +354,7 @@ impl Recovery {
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
         self.admit(&keyspace, Some(&action)).await?;
-        if !disks_gone && !self.open_fences(&keyspace).contains(&zone) {
+        if !disks_gone && !self.fences(&keyspace, false).contains(&zone) {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
         }
@@ -457,9 +458,12 @@ impl Recovery {
         &self.catalog.topology
     }
 
-    fn open_fences(&self, keyspace: &str) -> Vec<String> {
+    fn fences(&self, keyspace: &str, is_settled: bool) -> Vec<String> {
         let fences = self.catalog.fences.iter().filter(|fence| fence.keyspace == keyspace);
-        fences.filter(|fence| !fence.is_settled).map(|fence| fence.zone.clone()).collect()
+        fences
+            .filter(|fence| fence.is_settled == is_settled)
+            .map(|fence| fence.zone.clone())
+            .collect()
     }
 
     fn zone_of(&self, node: NodeId) -> String {
