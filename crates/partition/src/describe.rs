@@ -87,8 +87,9 @@ pub(crate) fn export_fragment(core: &mut Core, start: &[u8], env: &mut Env) -> O
 
 /// One page of the stored bytes of a damaged state. `None` while it waits for the disk.
 pub(crate) fn export_pieces(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Answer> {
-    let page = fragment::pieces(core, start, env)?;
-    Some(exported((page, Note::default(), Some(Fragment::default())), core, env))
+    let is_damaged = core.content().is_damaged();
+    let page = if is_damaged { fragment::pieces(core, start, env)? } else { Export::default() };
+    Some(exported((page, Note::default(), is_damaged.then(Fragment::default)), core, env))
 }
 
 fn exported(read: (Export, Note, Option<Fragment>), core: &Core, env: &Env) -> Answer {

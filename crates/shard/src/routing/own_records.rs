@@ -42,7 +42,7 @@ pub(super) fn answer(
             Some(Ok(names(&request.address, *start, *only_unsound, partitions)))
         }
         (Operation::ExportPieces { start }, Some(index)) => {
-            partitions.run(index, traffic, view, |it, env| it.export_pieces(start, env))
+            partitions.run(index, traffic, view, |it, env| it.export_pieces(start, env)).map(Ok)
         }
         (Operation::Export { start, .. }, Some(index)) => {
             partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))

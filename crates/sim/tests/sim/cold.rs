@@ -72,7 +72,9 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::Export { own_copy: false, .. } => Operation::Export { start, own_copy: true },
         Operation::Export { .. } => Operation::Inspect,
         Operation::Inspect => Operation::Inquire,
-        Operation::Inquire => Operation::Records { start: 0 },
+        Operation::Inquire => Operation::StopRetrying,
+        Operation::StopRetrying => Operation::ExportPieces { start },
+        Operation::ExportPieces { .. } => Operation::Records { start: 0, only_unsound: false },
         Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
         Operation::Adopt(_) => return None,
     })
