@@ -23,16 +23,15 @@ The API gives a fragment only to a caller that asks for one.
 
 **Fix.** Records now show their replica's damage and which slots it has. A partition is lost if every member answers, and no sound one can reach the last slot that a damaged one has applied.
 
-Damaged replicas try their states again every 30 s, and the partition then seems well until the page is next read. That had three consequences:
-- The survey asks the zone's nodes which states they have taken up again, and reads those partitions through before it judges them.
-- A salvage holds the retries off until the node restarts, or else the state could change between the salvage and the restore, every time.
-- A write-off with no fence is safe only if there can be no leader. So the restore first has the damaged replicas give their states up for good, waits until that is on their disks, and judges again.
+A write-off with no fence is safe only if there can be no leader, and a damaged replica takes its state up again if the damage goes away. So the restore first has the
+damaged replicas give their states up for good, waits until that is on their disks, and judges again.
 
-Checking every page before a retry would have been simpler. But replicas with different bad pages repair each other only because one of them leads again.
+A first version also tracked the replicas that had taken a damaged state up again, and read their partitions through, since those seemed well until the page was next read.
+That went when a retry came to check every page first.
 
-**Test.** `evidence::tests` in the backup crate, `salvages::damaged_replicas_that_are_salvaged_or_given_up_do_not_come_back`, and `recovery::damaged`.
+**Test.** `evidence::tests` in the backup crate, `salvages::damaged_replicas_come_back_after_a_salvage_but_not_once_they_are_given_up`, and `recovery::damaged`.
 
-**Cost.** After a salvage, damage that goes away needs a restart to be forgotten. A node that restarts forgets that it had taken a state up again, so the damage must be met once more, as a backup does.
+**Cost.** One more round of questions, and a save on each damaged replica. Only damage that has been met counts, so a partition may be listed only after a backup or the scrubber has read it.
 
 ## Earlier salvages were picked up
 

@@ -47,11 +47,6 @@ impl Replicas {
         all
     }
 
-    /// Whether one is damaged, or was before it tried its state again.
-    pub(crate) fn have_met_damage(&self, generation: u32) -> bool {
-        self.of(generation).any(|it| it.health != Health::Sound)
-    }
-
     /// Whether one that is damaged may yet take its state up again.
     pub(crate) fn may_retry(&self, generation: u32) -> bool {
         self.of(generation).any(|it| it.health == Health::Damaged)

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Admin;
-use crate::admin::{ATTEMPT, size};
+use crate::admin::ATTEMPT;
 use crate::damage::{Damaged, Replicas};
 
 pub(crate) const NODES_AT_ONCE: usize = 64;
@@ -130,25 +130,7 @@ impl Inquiry {
         registry: &Bytes,
     ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
         let (keyspace, registry) = (self.keyspace.clone(), registry.clone());
-        self.list(admin, ListRecordsRequest { keyspace, registry, ..Default::default() }).await
-    }
-
-    /// The partitions of which a node of the zone has a damaged state, or has taken one up again.
-    pub(crate) async fn unsound_names(&self, admin: &Admin) -> BTreeSet<Bytes> {
-        let (topology, mut inquiry) = (admin.client.topology(), self.clone());
-        inquiry
-            .silent
-            .extend(topology.zones.iter().filter(|it| it.name != self.zone).flat_map(nodes));
-        let keyspace = self.keyspace.clone();
-        let request = ListRecordsRequest { keyspace, only_unsound: true, ..Default::default() };
-        inquiry.list(admin, request).await.0
-    }
-
-    async fn list(
-        &self,
-        admin: &Admin,
-        request: ListRecordsRequest,
-    ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
+        let request = ListRecordsRequest { keyspace, registry, start: 0 };
         let list = async |node: &mut Node| {
             let (mut names, mut next) = (Vec::new(), Some(0));
             while let Some(start) = next {
@@ -390,11 +372,6 @@ impl Evidence {
             .then_some(Remnant { committed: surest.committed, ..longest })
     }
 
-    /// Whether a replica of its newest generation is damaged, or has been.
-    pub(crate) fn has_met_damage(&self) -> bool {
-        self.replicas.have_met_damage(self.generation())
-    }
-
     /// Whether its newest generation is known to take requests.
     pub(crate) fn has_opened(&self) -> bool {
         self.opened >= Some(self.generation())
@@ -433,23 +410,6 @@ pub(crate) async fn is_closed(
         match admin.attempt(&export).await {
             Err(error) if error.reason() != Reason::Finished => {}
             _ => return false,
-        }
-    }
-    true
-}
-
-/// Whether every page of a partition can be read. Its leaders meet any damage to its keys on the way.
-pub(crate) async fn reads_whole(admin: &Admin, keyspace: &str, partition: Bytes) -> bool {
-    let (keyspace, mut next) = (keyspace.into(), Some(Bytes::new()));
-    let mut request = ExportPartitionRequest { keyspace, partition, ..Default::default() };
-    while let Some(start) = next {
-        request.start = start;
-        match admin.attempt(async |mut it| it.export_partition(request.clone()).await).await {
-            Ok(page) => {
-                admin.pay(size(&page.items)).await;
-                next = page.next;
-            }
-            Err(_) => return false,
         }
     }
     true
@@ -583,7 +543,7 @@ mod tests {
         for (replicas, is_lost, why) in [
             ([sound(0, 0); 3], false, "it is being created, and so reports no copy"),
             ([damaged(9, 9), damaged(9, 9), (None, 0, 0)], false, "the silent one may be sound"),
-            ([damaged(9, 9), damaged(9, 9), (Some(Health::Retried), 9, 9)], false, "it may lead"),
+            ([damaged(9, 9), damaged(9, 9), sound(9, 9)], false, "it may lead"),
             ([damaged(9, 9), damaged(9, 12), sound(8, 9)], false, "it has the slot in its log"),
             ([damaged(9, 9), damaged(4, 9), sound(3, 5)], false, "another has it in its log"),
             ([damaged(9, 9), damaged(6, 9), sound(3, 5)], true, "only damaged states have slot 6"),

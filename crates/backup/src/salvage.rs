@@ -23,8 +23,7 @@ use crate::lines::{Text, write_image};
 use crate::take::describe;
 use crate::{Admin, Backup, Damaged, Fragment, Loss, Place, Remnant, Survey};
 
-/// Writes every copy that `survey` found into a new folder of `root`. It changes no partition, but the
-/// damaged replicas do not try their states again until they restart.
+/// Writes every copy that `survey` found into a new folder of `root`. Changes nothing else.
 pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
     // An empty backup would read as if there were nothing to save.
     if !survey.answering.is_empty() && survey.lost.is_empty() && survey.ruins.is_empty() {
@@ -32,13 +31,6 @@ pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Bac
     }
     let mut writer = Writer::new(root, describe(admin, survey.keyspace()).await?);
     writer.manifest.salvaged = Some(survey.zone().into());
-    // Asking for a piece keeps a replica as it is, so all are asked before any is read at length.
-    for Loss { partition, copies, .. } in &survey.lost {
-        for Damaged { node, .. } in &copies.damaged {
-            let source = Source { admin, keyspace: survey.keyspace(), partition, node: *node };
-            source.read(Part::Pieces, &[u8::MAX], |_| Ok(())).await?;
-        }
-    }
     for loss in &survey.lost {
         save(admin, survey, loss, &mut writer).await?;
     }
@@ -90,7 +82,7 @@ impl Source<'_> {
             ensure!(image.version == remnant.version, self.changing());
             Ok(())
         };
-        self.read(Part::Whole, b"", take).await?;
+        self.read(Part::Whole, take).await?;
         Ok(Image { keys, unsure: remnant.version.saturating_sub(remnant.committed), ..image })
     }
 
@@ -105,7 +97,7 @@ impl Source<'_> {
                 )?)
             })
         };
-        self.read(Part::Pieces, b"", take).await?;
+        self.read(Part::Pieces, take).await?;
         let pieces = writer.add_file("pieces", pieces).await?;
 
         let (mut keys, mut gaps, mut unapplied) = (BTreeMap::new(), Vec::new(), 0);
@@ -128,7 +120,7 @@ impl Source<'_> {
             last = Some(image);
             Ok(())
         };
-        self.read(Part::Fragment, b"", take).await?;
+        self.read(Part::Fragment, take).await?;
         gaps.dedup();
         let keys: Vec<_> = keys.into_iter().map(|(key, (_, held))| (key, held)).collect();
         let (image, mut lines) = (Image { keys, ..last.unwrap_or_default() }, Vec::new());
@@ -139,14 +131,13 @@ impl Source<'_> {
         Ok(Fragment { partition, replica, version, keys, gaps, unapplied, files })
     }
 
-    /// Gives `take` each page from `start` on.
+    /// Gives `take` each page.
     async fn read(
         &self,
         part: Part,
-        start: &'static [u8],
         mut take: impl FnMut(ExportPartitionResponse) -> Result<()>,
     ) -> Result<()> {
-        let (client, mut next) = (&self.admin.client, Some(Bytes::from_static(start)));
+        let (client, mut next) = (&self.admin.client, Some(Bytes::new()));
         let mut cluster = client.cluster(Some(self.node)).await?;
         while let Some(start) = next {
             let (keyspace, partition, part) =

@@ -112,7 +112,6 @@ impl Content {
     pub(crate) fn retry(&mut self, env: &mut Env) {
         assert!(self.is_damaged() && !self.has(Mark::Wrong));
         self.head = Head::Saved;
-        self.marks.set(Mark::Retried, true);
         self.mark_unsaved(env);
     }
 
@@ -306,9 +305,7 @@ impl Content {
     /// are known. A snapshot is installed only after [`Self::load_head`] has succeeded.
     pub(crate) fn replace(&mut self, head: Option<&Bytes>, env: &mut Env) -> Vec<PageId> {
         let old = self.state.take();
-        for mark in [Mark::Retried, Mark::HasEpitaph, Mark::Salvaged] {
-            self.marks.set(mark, false);
-        }
+        self.marks.set(Mark::HasEpitaph, false);
         // A changed state that is not in memory was dropped before, and its pages are known.
         if old.is_none() && self.has_head() && !self.is_changed {
             self.head = Head::Orphaned;

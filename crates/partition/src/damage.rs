@@ -113,7 +113,6 @@ fn check_state(unchecked: &mut Option<Vec<PageId>>, env: &mut Env) -> Option<boo
 
 fn may_retry(core: &Core, env: &Env) -> bool {
     (core.content().is_damaged() && !core.content().has(Mark::Wrong))
-        && !core.content().has(Mark::Salvaged)
         && (core.live_leader(env.view()).is_none() && !core.snapshots().is_under_way())
 }
 
@@ -135,7 +134,6 @@ pub(crate) fn soundness(core: &Core, env: &mut Env) -> Soundness {
     match content.is_damaged() {
         true if content.has(Mark::Wrong) && is_saved => Soundness::GivenUp,
         true => Soundness::Damaged,
-        false if content.has(Mark::Retried) => Soundness::Retried,
         false => Soundness::Sound,
     }
 }

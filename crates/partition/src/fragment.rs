@@ -42,7 +42,6 @@ pub(crate) fn keys(
 /// One page of pieces, each under a name. `None` while it waits for the disk.
 pub(crate) fn pieces(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Export> {
     let misses = prepare(core, env)?;
-    core.content_mut().0.set(Mark::Salvaged, true);
     // A source is an item of the engine, or else the value of a slot.
     let pages = core.snapshots().spare_pages().into_iter();
     let pages = pages.map(|page| (format!("page {page:?}"), Ok(Item::Page(page))));

@@ -1,4 +1,4 @@
-//! What is noted about a replica's content. The flags share two bytes, since every replica has them.
+//! What is noted about a replica's content. The flags share a byte, since every replica has them.
 
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
@@ -14,28 +14,24 @@ pub(crate) enum Mark {
     Wrong = 16,
     /// A damaged state is being read, to see whether it is sound again.
     RetryDue = 32,
-    /// The state was damaged, and has been taken up again.
-    Retried = 64,
     /// The state has retired, and the directory has its epitaph.
-    HasEpitaph = 128,
-    /// The damaged state is being salvaged, so it is not tried again in this run.
-    Salvaged = 256,
+    HasEpitaph = 64,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Marks(u16);
+pub(crate) struct Marks(u8);
 
 impl Marks {
     #[inline]
     pub(crate) fn has(self, mark: Mark) -> bool {
-        self.0 & mark as u16 != 0
+        self.0 & mark as u8 != 0
     }
 
     /// Returns what the mark was before.
     #[inline]
     pub(crate) fn set(&mut self, mark: Mark, is_set: bool) -> bool {
         let before = self.has(mark);
-        self.0 = if is_set { self.0 | mark as u16 } else { self.0 & !(mark as u16) };
+        self.0 = if is_set { self.0 | mark as u8 } else { self.0 & !(mark as u8) };
         before
     }
 }

@@ -117,7 +117,7 @@ pub enum Operation {
     /// is damaged, that is only a [`Exported::fragment`].
     Export { start: Bytes, own_copy: bool },
     /// All that the node that is asked has stored of a damaged state, byte for byte: a page of items,
-    /// whose keys name the pieces. The replica then does not try that state again until it restarts.
+    /// whose keys name the pieces.
     ExportPieces { start: Bytes },
     /// What the node that is asked knows of the partition. It is never passed on.
     Inspect,
@@ -127,8 +127,7 @@ pub enum Operation {
     StopRetrying,
     /// The names in the keyspace that the node has records of, from this place in its table on. If the
     /// address is a registry's, only those that it should list. It is never passed on.
-    /// With `only_unsound`, only those whose [`Soundness`] is not sound.
-    Records { start: u32, only_unsound: bool },
+    Records { start: u32 },
     /// Has the node that is asked take up a newer catalog, and spread it, when the root partition is
     /// lost. The answer is that of `Inspect`.
     Adopt(Box<Catalog>),
@@ -207,10 +206,8 @@ pub struct Fragment {
 /// What a replica knows of the state that it has stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Soundness {
-    /// It has met no damage, or has been sent another state since.
+    /// It has met no damage, or has a sound state again.
     Sound,
-    /// It was damaged, and is being tried again. The damage may show when the page is next read.
-    Retried,
     /// It is damaged, and may be tried again.
     Damaged,
     /// It is damaged, and the disk has the record that it is never to be tried again.

@@ -210,8 +210,7 @@ const (
 	ExportPartitionRequest_PART_WHOLE ExportPartitionRequest_Part = 0
 	// The keys that a damaged one still has. If its head is damaged they are in no order, and may repeat.
 	ExportPartitionRequest_PART_FRAGMENT ExportPartitionRequest_Part = 1
-	// The stored bytes of a damaged one: its head, its pages and its slots, each under a name. The
-	// replica then does not try its state again until it restarts.
+	// The stored bytes of a damaged one: its head, its pages and its slots, each under a name.
 	ExportPartitionRequest_PART_PIECES ExportPartitionRequest_Part = 2
 )
 
@@ -370,29 +369,25 @@ func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
 type InspectPartitionsResponse_Health int32
 
 const (
-	// It has met no damage, or has been sent another state since.
+	// It has met no damage, or has a sound state again.
 	InspectPartitionsResponse_HEALTH_SOUND InspectPartitionsResponse_Health = 0
-	// It was damaged, and is being tried again. The damage may show when the page is next read.
-	InspectPartitionsResponse_HEALTH_RETRIED InspectPartitionsResponse_Health = 1
 	// It is damaged, and may be tried again.
-	InspectPartitionsResponse_HEALTH_DAMAGED InspectPartitionsResponse_Health = 2
+	InspectPartitionsResponse_HEALTH_DAMAGED InspectPartitionsResponse_Health = 1
 	// It is damaged, and is never tried again, even after a restart.
-	InspectPartitionsResponse_HEALTH_GIVEN_UP InspectPartitionsResponse_Health = 3
+	InspectPartitionsResponse_HEALTH_GIVEN_UP InspectPartitionsResponse_Health = 2
 )
 
 // Enum value maps for InspectPartitionsResponse_Health.
 var (
 	InspectPartitionsResponse_Health_name = map[int32]string{
 		0: "HEALTH_SOUND",
-		1: "HEALTH_RETRIED",
-		2: "HEALTH_DAMAGED",
-		3: "HEALTH_GIVEN_UP",
+		1: "HEALTH_DAMAGED",
+		2: "HEALTH_GIVEN_UP",
 	}
 	InspectPartitionsResponse_Health_value = map[string]int32{
 		"HEALTH_SOUND":    0,
-		"HEALTH_RETRIED":  1,
-		"HEALTH_DAMAGED":  2,
-		"HEALTH_GIVEN_UP": 3,
+		"HEALTH_DAMAGED":  1,
+		"HEALTH_GIVEN_UP": 2,
 	}
 )
 
@@ -3097,9 +3092,7 @@ type ListRecordsRequest struct {
 	// If it is given, only the issued names of this registry are listed.
 	Registry []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Zero for the first page.
-	Start uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	// Lists only the partitions whose state on this node is not sound.
-	OnlyUnsound   bool `protobuf:"varint,4,opt,name=only_unsound,json=onlyUnsound,proto3" json:"only_unsound,omitempty"`
+	Start         uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3153,13 +3146,6 @@ func (x *ListRecordsRequest) GetStart() uint32 {
 		return x.Start
 	}
 	return 0
-}
-
-func (x *ListRecordsRequest) GetOnlyUnsound() bool {
-	if x != nil {
-		return x.OnlyUnsound
-	}
-	return false
 }
 
 // Some names, in no order. A record that is there from the first page to the last is in one of them,
@@ -4671,12 +4657,11 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"\x85\x01\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\"b\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\rR\x05start\x12!\n" +
-	"\fonly_unsound\x18\x04 \x01(\bR\vonlyUnsound\"\x80\x01\n" +
+	"\x05start\x18\x03 \x01(\rR\x05start\"\x80\x01\n" +
 	"\x13ListRecordsResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\fR\n" +
@@ -4690,7 +4675,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x02 \x03(\fR\n" +
 	"partitions\x12\x18\n" +
 	"\ainquire\x18\x03 \x01(\bR\ainquire\x12#\n" +
-	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\"\x90\t\n" +
+	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\"\xfc\b\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
@@ -4724,12 +4709,11 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"W\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
 	"\x06Health\x12\x10\n" +
 	"\fHEALTH_SOUND\x10\x00\x12\x12\n" +
-	"\x0eHEALTH_RETRIED\x10\x01\x12\x12\n" +
-	"\x0eHEALTH_DAMAGED\x10\x02\x12\x13\n" +
-	"\x0fHEALTH_GIVEN_UP\x10\x03\"\\\n" +
+	"\x0eHEALTH_DAMAGED\x10\x01\x12\x13\n" +
+	"\x0fHEALTH_GIVEN_UP\x10\x02\"\\\n" +
 	"\x10FenceZoneRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +

@@ -38,9 +38,7 @@ pub(super) fn answer(
         traffic.offer_catalog(catalog.clone(), view);
     }
     match (&request.operation, index) {
-        (Operation::Records { start, only_unsound }, _) => {
-            Some(Ok(names(&request.address, *start, *only_unsound, partitions)))
-        }
+        (Operation::Records { start }, _) => Some(Ok(names(&request.address, *start, partitions))),
         (Operation::ExportPieces { start }, Some(index)) => {
             partitions.run(index, traffic, view, |it, env| it.export_pieces(start, env)).map(Ok)
         }
@@ -65,7 +63,7 @@ pub(super) fn answer(
 }
 
 /// A record keeps its index until the node restarts.
-fn names(like: &Address, start: u32, only_unsound: bool, partitions: &Partitions) -> Answer {
+fn names(like: &Address, start: u32, partitions: &Partitions) -> Answer {
     let (table, zone) = (partitions.table(), registry_zone(like.name()));
     let end = start.saturating_add(RECORDS_AT_ONCE).min(table.len() as u32);
     let name = |index| {
@@ -77,7 +75,6 @@ fn names(like: &Address, start: u32, only_unsound: bool, partitions: &Partitions
         (is_wanted && !is_spent(floor)).then(|| descriptor.name.to_vec().into())
     };
     let indexes = (start..end).map(Index).filter(|index| !table.is_vacant(*index));
-    let indexes = indexes.filter(|index| !only_unsound || table[*index].has_met_damage());
     Answer::Records(
         indexes.filter_map(name).collect(),
         ((end as usize) < table.len()).then_some(end),

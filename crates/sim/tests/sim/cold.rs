@@ -74,7 +74,7 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::Inspect => Operation::Inquire,
         Operation::Inquire => Operation::StopRetrying,
         Operation::StopRetrying => Operation::ExportPieces { start },
-        Operation::ExportPieces { .. } => Operation::Records { start: 0, only_unsound: false },
+        Operation::ExportPieces { .. } => Operation::Records { start: 0 },
         Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
         Operation::Adopt(_) => return None,
     })

@@ -107,7 +107,8 @@ fn a_replica_whose_head_is_damaged_gives_the_keys_and_the_bytes_of_its_pages()
 }
 
 #[test]
-fn damaged_replicas_that_are_salvaged_or_given_up_do_not_come_back() -> Result<(), Violation> {
+fn damaged_replicas_come_back_after_a_salvage_but_not_once_they_are_given_up()
+-> Result<(), Violation> {
     for is_given_up in [false, true] {
         let mut cluster = saved()?;
         cluster.set_pages_mislaid(true);
@@ -132,7 +133,7 @@ fn damaged_replicas_that_are_salvaged_or_given_up_do_not_come_back() -> Result<(
             }
         }
         cluster.wait(70_000)?;
-        assert!(!scan(&mut cluster, NODES[0], 0)?);
+        assert_eq!(scan(&mut cluster, NODES[0], 0)?, !is_given_up);
         cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
         cluster.wait(70_000)?;
         assert_eq!(scan(&mut cluster, NODES[0], 0)?, !is_given_up);

@@ -27,7 +27,7 @@ pub(crate) struct Args {
 enum Action {
     /// List the partitions that went with a zone, or with its disks. It changes nothing
     List(Subject),
-    /// Back up the copies that are left of them, sound or damaged. It changes no data
+    /// Back up the copies that are left of them, sound or damaged. It changes nothing
     Salvage {
         #[command(flatten)]
         subject: Subject,

@@ -115,8 +115,6 @@ async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_pl
         assert!(Instant::now() < deadline, "some replica never met its damage");
         assert!(ada.get("relic").timeout(Duration::from_secs(1)).await.is_err());
     }
-    // The replicas try their states again, and the partition then seems well.
-    ada.locate().timeout(2 * PATIENCE).await.unwrap();
     until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada"]);
 
     let restore = format!("lost restore z2 --from {backup} --confirm z2");

@@ -230,11 +230,10 @@ impl Recovery {
         self,
         request: api::ListRecordsRequest,
     ) -> Result<api::ListRecordsResponse, Error> {
-        let api::ListRecordsRequest { keyspace, registry, start, only_unsound } = request;
+        let api::ListRecordsRequest { keyspace, registry, start } = request;
         self.admit(&keyspace, None).await?;
         let like = Address::new(keyspace.into(), registry);
-        let records =
-            answer(self.call(like, Operation::Records { start, only_unsound }, None).await)?;
+        let records = answer(self.call(like, Operation::Records { start }, None).await)?;
         let Answer::Records(partitions, next) = records else { unreachable!("it listed records") };
         Ok(api::ListRecordsResponse { partitions, next, catalog_version: self.catalog.version })
     }
@@ -292,7 +291,6 @@ impl Recovery {
         let (first_logged, last_logged) = seen.logged.unwrap_or_default();
         let health = match seen.soundness {
             Soundness::Sound => Shown::Sound,
-            Soundness::Retried => Shown::Retried,
             Soundness::Damaged => Shown::Damaged,
             Soundness::GivenUp => Shown::GivenUp,
         };
