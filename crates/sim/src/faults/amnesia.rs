@@ -63,6 +63,7 @@ impl Cluster {
     /// Damages only the page at this place among those of a replica. Returns whether it has so many.
     pub fn rot_page(&mut self, node: NodeId, partition: usize, place: usize) -> bool {
         say!(self, "FAULT rotten page on {node}");
+        self.checks.disks.worn(self.machines[node.index()].member);
         let (id, passed) = (self.addresses[partition].id().to_bytes(), std::cell::Cell::new(0));
         let is_chosen = |key: &[u8]| {
             key.starts_with(&id) && key != id && passed.replace(passed.get() + 1) == place
