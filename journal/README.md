@@ -159,6 +159,8 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [One busy partition kept a new disk from being filled](busy-snapshots.md)
 - [An old disk voted](old-disks.md), and an acknowledged write was lost: every start is now treated as one.
 - [An old disk that was alone in its zone outvoted another zone](old-disks-across-zones.md)
+- [A zone of old disks vouched for itself](old-zones.md), and outvoted the zone that still had the write.
+- [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
 

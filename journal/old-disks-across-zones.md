@@ -19,10 +19,4 @@ It now lapses an hour either way.
 **Cost.** With f_d = 0 and f_z = 1, a restart while another zone is silent is two failures. In a cluster with such a keyspace, any node that starts while another
 is silent serves 1.5 s later, and `status` says that it waits.
 
-## What is left
-
-With f_d = 1, a group whose disks mostly go back together vouches for itself. If the other data zone is silent, it wins an election with the witnesses, and a write that the
-silent zone still holds is lost. That takes two failed zones, but the answer should be a refusal. `old_disks::known_issues` shows it.
-
-No fix has been tried. One would be for a node to ask the other groups too, unless f_d + 1 of its own had caught up. After a power cut of all nodes, `regional` partitions
-and the directory would then wait for every zone.
+With f_d = 1 a whole group could do the same, which was [mended later](old-zones.md).

@@ -53,5 +53,5 @@ One run in twenty destroys more disks than its partitions survive, and demands t
 before it had caught up, destroyed the only other disk that had a write. Seed 603964 put back the only disk of a group of one. [No design can detect that](../docs/guarantees.md). Those runs now go beyond the tolerance only with disks that are
 destroyed, or that went back where a peer must notice, as they did before. Within the tolerance nothing has changed.
 
-A review found that this rule counts each zone's disks and ignores f_z. So the seeds also leave out two cases in which a refusal can be demanded. One is an unnoticed rollback with f_d = 0 and f_z ≥ 1, which
-[a story and the Paxos walks](old-disks-across-zones.md) now hold. The other is a `regional` partition with two old or lost disks in one zone, which is [still open](old-disks-across-zones.md#what-is-left).
+A review found that this rule counts each zone's disks and ignores f_z. So the seeds also left out two cases in which a refusal can be demanded: an unnoticed rollback with f_d = 0 and f_z ≥ 1,
+and a `regional` partition with two old or lost disks in one zone. [They now draw both](old-zones.md), and demand recovery too.

@@ -202,8 +202,13 @@ impl Cluster {
             }
             PeerMessage::Runs { version, runs } => {
                 let others = runs.into_iter().filter(|(node, _)| *node != view.me().node);
-                let runs = others.map(|run| (run, view.is_neighbour(run.0))).collect();
+                // What a neighbour passes on, this node may have known before it restarted.
+                let is_near = |node| view.is_neighbour(node) || view.is_neighbour(from.node);
+                let runs = others.map(|run| (run, is_near(run.0))).collect();
                 self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
+            }
+            PeerMessage::ReportWanted(_) => {
+                self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
             }
             PeerMessage::RunWanted { run_id, question } => {
                 self.outputs.send(from.node, PeerMessage::Run { run_id, question });

@@ -1,6 +1,6 @@
 //! What a node tells its driver about itself, for logs, metrics and operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -151,8 +151,9 @@ pub struct AtRisk {
     pub short_of_replicas: u64,
     /// Partitions in which it has yet to catch up since it started, and so counts as failed.
     pub behind: u64,
-    /// The nodes of its zone that have not told it what they hold since it started.
-    pub awaited: Vec<NodeId>,
+    /// The nodes that have not told it what they hold since it started: those of its zone, and any others
+    /// that one of its partitions waits for.
+    pub awaited: BTreeSet<NodeId>,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
     /// Those of them that have a lost disk to replace, and still can.

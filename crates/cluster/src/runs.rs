@@ -33,6 +33,7 @@ pub struct Runs {
 
 #[derive(Default)]
 struct Known {
+    /// Whether its runs are passed on: it is a neighbour, or has asked this zone for reports.
     is_near: bool,
     /// Those that may be the present one.
     possible: Vec<u32>,
@@ -107,6 +108,11 @@ impl Runs {
             let (run_id, question) = (self.own, known.question);
             outputs.send(node, PeerMessage::RunWanted { run_id, question });
         }
+    }
+
+    /// The sender wants a report, so from now on its runs are passed on like a neighbour's.
+    pub(crate) fn on_report_wanted(&mut self, header: &Header, outputs: &mut Outputs) {
+        self.on_run((header.from.node, header.run_id), true, outputs);
     }
 
     /// Takes a version of the list of `from`, with whether each run in it is a neighbour's.

@@ -72,11 +72,9 @@ impl Configuration {
         self.0.members.chunks_exact(size).find(|mates| mates.contains(&member))
     }
 
-    /// Whether they are mates that both hold data.
+    /// Whether both hold data, so that one may have what the other has forgotten.
     pub(crate) fn are_data_mates(&self, one: Member, other: Member) -> bool {
-        self.mates_of(one).is_some_and(|mates| mates.contains(&other))
-            && self.holds_data(one)
-            && self.holds_data(other)
+        self.holds_data(one) && self.holds_data(other)
     }
 
     /// Whether the voters are a majority of every data group.

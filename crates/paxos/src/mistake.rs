@@ -59,6 +59,16 @@ pub enum Mistake {
     TrustingOwnPart,
     /// A leader hands off although nobody else of its group would remember that it led.
     HandingOffUnwitnessed,
+    /// A group whose members have all restarted votes on its own reports alone.
+    TrustingOwnZone,
+    /// A node says that it is sound while it still lacks slots that were reported to it.
+    VouchingInDebt,
+    /// A debt counts as covered by its creditor's promise, although that is in debt itself.
+    TrustingIndebtedCreditor,
+    /// A report from another group counts although its sender restarted before its mates had reported.
+    CountingEndedReporters,
+    /// A leader hands off although no other group would remember that it led.
+    HandingOffWithinZone,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
@@ -71,7 +81,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 9] = [
+    pub const WITH_OLD_DISKS: [Self; 14] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -81,6 +91,11 @@ impl Mistake {
         Self::CountingPartialPromises,
         Self::TrustingOwnPart,
         Self::HandingOffUnwitnessed,
+        Self::TrustingOwnZone,
+        Self::VouchingInDebt,
+        Self::TrustingIndebtedCreditor,
+        Self::CountingEndedReporters,
+        Self::HandingOffWithinZone,
     ];
 
     /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.

@@ -1,8 +1,9 @@
 //! What a node has heard from its neighbours since it started, and so where it may vote.
 //!
 //! **The rule: any start may be on an old disk, so a node votes in a partition only once the rest of
-//! its group there has reported what it holds.** Whatever a vote of this node's once decided, a
-//! majority of its own group voted for, so one of those reports shows it. [`crate::Report`] is what
+//! its group there has reported what it holds, and the other groups too unless most of its own is
+//! sound.** Whatever a vote of this node's once decided, a majority of its own group voted for, and a
+//! majority of f_z other groups, so one of those reports shows it. [`crate::Report`] is what
 //! they say of one partition. The other half of the rule is that nobody goes on counting the votes
 //! of a run that may have ended, since the next run may have forgotten them.
 
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_topology::NodeId;
 
-use crate::{Intents, Member, PartitionId};
+use crate::{Configuration, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority};
 
 /// The part of an [`crate::Outbox`] that holds for all of a node's partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,10 +20,20 @@ pub struct Neighbours {
     run: u32,
     /// False only in tests whose disks never go back, where nobody need report.
     may_be_old: bool,
-    /// The other nodes of its zone, and any others that may be its mates. One that is not listed has not reported.
-    zone: BTreeMap<NodeId, Heard>,
-    /// Whether nobody in `zone` is awaited.
-    has_heard_all: bool,
+    /// The other nodes of its zone, and any others that it has had to ask. One that is not listed has not reported.
+    asked: BTreeMap<NodeId, Heard>,
+    /// Those of them that it always asks.
+    near: BTreeSet<NodeId>,
+    /// Whether `asked` is the whole cluster.
+    asks_everybody: bool,
+    /// What each disk that has reported said of itself.
+    reporters: BTreeMap<Member, Reporter>,
+    /// Where it is sound itself, once its debts are paid.
+    gaps: Gaps,
+    /// The same, going only by whom it has heard out of the whole cluster.
+    gaps_by_all: Gaps,
+    /// Whether the disk is new, or an operator has said that it is the latest.
+    is_trusted: bool,
     /// Disks that their nodes no longer have.
     lost: BTreeSet<Member>,
     /// Partitions of which a neighbour may have forgotten all, so that its report says nothing of them.
@@ -34,37 +45,56 @@ pub struct Neighbours {
     restarted_at: BTreeMap<NodeId, Epoch>,
     /// The nodes that asked for a vote which was withheld.
     ignored: BTreeSet<NodeId>,
+    #[cfg(feature = "mistakes")]
+    pub(crate) mistake: Option<Mistake>,
 }
 
 /// How many restarts of its peers a node has been told of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Epoch(u32);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Heard {
     Nothing,
-    /// Its whole report, and the groups in which it had caught up itself.
-    Report(BTreeSet<Vec<Member>>),
+    /// Its whole report, or else it is not needed.
+    Enough,
     /// It will never report or vote again.
     Removed,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Reporter {
+    testimony: Testimony,
+    /// The run that reported last, and when it first did so.
+    run: Option<u32>,
+    heard_at: Epoch,
+    /// When that run was found to have ended, if it has.
+    ended_at: Option<Epoch>,
+}
+
 impl Neighbours {
     pub(crate) fn new(me: Member) -> Self {
-        let (zone, lost, withheld, runs, epoch, restarted_at, ignored) = Default::default();
-        let (may_be_old, has_heard_all) = (false, true);
+        let (asked, near, reporters, gaps, gaps_by_all, lost, withheld) = Default::default();
+        let (runs, epoch, restarted_at, ignored) = Default::default();
         Self {
             me,
             run: 0,
-            may_be_old,
-            zone,
-            has_heard_all,
+            may_be_old: false,
+            asked,
+            near,
+            asks_everybody: false,
+            reporters,
+            gaps,
+            gaps_by_all,
+            is_trusted: false,
             lost,
             withheld,
             runs,
             epoch,
             restarted_at,
             ignored,
+            #[cfg(feature = "mistakes")]
+            mistake: None,
         }
     }
 
@@ -73,27 +103,99 @@ impl Neighbours {
         (self.run, self.may_be_old) = (run, true);
     }
 
-    /// `node` may share a group with this one. Returns whether that is news.
-    pub fn expect(&mut self, node: NodeId) -> bool {
-        let is_news = !self.zone.contains_key(&node);
-        if is_news {
-            self.set(node, Heard::Nothing);
-        }
-        is_news
+    /// The disk is known not to be old.
+    pub fn trust(&mut self) {
+        (self.is_trusted, self.gaps) = (true, Gaps::none());
     }
 
-    /// Every [`crate::Report`] that `node` had for this run has been taken. It began them after it had
-    /// heard of this run, and had caught up itself in the groups that are `proven`.
-    pub fn on_reported(&mut self, node: NodeId, mut proven: BTreeSet<Vec<Member>>) {
-        if let Some(Heard::Report(earlier)) = self.zone.get_mut(&node) {
-            proven.append(earlier);
+    /// Whether [`Self::trust`] has been called.
+    pub fn is_trusted(&self) -> bool {
+        self.is_trusted
+    }
+
+    /// `node` may share a group with this one.
+    pub fn expect(&mut self, node: NodeId) {
+        self.near.insert(node);
+        self.ask(node);
+    }
+
+    /// These are all the nodes that there are. Once they have reported it is sound, whatever its zone says.
+    pub fn ask_everybody(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.asks_everybody = true;
+        nodes.for_each(|node| self.ask(node));
+    }
+
+    /// Whether it has had to, or should now: its zone has reported, and cannot show it to be sound.
+    pub fn must_ask_everybody(&self) -> bool {
+        let is_silent = |node| self.near.contains(&node) && !self.has_reported(node);
+        self.asks_everybody || !self.is_trusted && !self.gaps_by_zone().are_within(is_silent)
+    }
+
+    /// Some partition cannot do without a report from `node`.
+    pub fn ask(&mut self, node: NodeId) {
+        if node != self.me.node {
+            self.asked.entry(node).or_insert(Heard::Nothing);
         }
-        self.set(node, Heard::Report(proven));
+    }
+
+    /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
+    /// heard of this run, and no later run of it is known.
+    pub fn on_reported(&mut self, from: Member, Testimony { mut proven, gaps }: Testimony) {
+        let fresh = Reporter { heard_at: self.epoch, ..Reporter::default() };
+        let reporter = self.reporters.entry(from).or_insert(fresh);
+        reporter.run = self.runs.get(&from.node).copied();
+        if reporter.ended_at.take().is_some() {
+            reporter.heard_at = self.epoch;
+        }
+        reporter.testimony.proven.append(&mut proven);
+        reporter.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
+        self.asked.insert(from.node, Heard::Enough);
+    }
+
+    /// Works out where the reports so far make it sound. The owner must have named every node that
+    /// the reporters know of, as far as [`Self::expect`] and [`Self::ask_everybody`] call for them.
+    pub fn take_stock(&mut self) {
+        let mut gaps = std::mem::take(&mut self.gaps);
+        let is_costly = |node| self.near.contains(&node) && self.has_reported(node);
+        gaps.keep_better(self.gaps_by_zone(), is_costly);
+        if self.asks_everybody {
+            let present = self.reporters.keys().filter(|it| !self.is_lost(**it));
+            let outdated = present.filter(|it| self.is_outdated(**it));
+            let by_all = Gaps::of(self.unheard().chain(outdated.map(|it| it.node)));
+            gaps.keep_better(by_all.clone(), is_costly);
+            self.gaps_by_all.keep_better(by_all, |_| false);
+        }
+        self.gaps = gaps;
+    }
+
+    /// Where it is sound, in the partitions that [say so too](crate::Acceptor::may_vouch).
+    pub fn gaps(&self) -> &Gaps {
+        &self.gaps
+    }
+
+    /// Whether another report from this disk might let it do without the silent. If it is not `held_up`
+    /// anywhere, that is only to be sound when its own mates restart.
+    pub fn may_say_more(&self, disk: Member, is_held_up: bool) -> bool {
+        let is_gap = self.gaps.contains(disk.node);
+        let is_needed = || match is_held_up {
+            true => self.unheard().any(|it| !self.near.contains(&it)),
+            false => is_gap && self.near.contains(&disk.node),
+        };
+        let has_gaps = self.reporters.get(&disk).is_some_and(|it| !it.testimony.gaps.is_empty());
+        has_gaps && is_needed()
+            || (is_held_up || self.asks_everybody && !self.gaps.is_empty())
+                && self.is_outdated(disk)
+    }
+
+    /// A trusted disk does without the nodes that have not answered.
+    pub fn stop_waiting(&mut self) {
+        let unheard = self.asked.values_mut().filter(|it| **it == Heard::Nothing);
+        unheard.for_each(|heard| *heard = Heard::Enough);
     }
 
     /// `node` has been removed from the cluster.
     pub fn on_removed(&mut self, node: NodeId) {
-        self.set(node, Heard::Removed);
+        self.asked.insert(node, Heard::Removed);
     }
 
     /// These disks have been replaced. Nothing can be learned from them, so nothing waits for them.
@@ -121,17 +223,44 @@ impl Neighbours {
     pub fn on_restart(&mut self, node: NodeId) {
         self.epoch.0 += 1;
         self.restarted_at.insert(node, self.epoch);
+        for (_, reporter) in self.reporters.iter_mut().filter(|(disk, _)| disk.node == node) {
+            reporter.ended_at.get_or_insert(self.epoch);
+        }
     }
 
-    /// Handoffs to `node` are to be meant for this run of it.
+    /// This is the present run of `node`. Handoffs are to be meant for it, and if it has reported it did not end.
     pub fn on_run(&mut self, node: NodeId, run: u32) {
+        let disks = self.reporters.iter_mut().filter(|(disk, _)| disk.node == node);
+        disks.filter(|(_, it)| it.run == Some(run)).for_each(|(_, it)| it.ended_at = None);
         self.runs.insert(node, run);
     }
 
-    /// The nodes of the zone that have yet to report.
+    /// The nodes that it has asked, and that have yet to report.
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        self.asked.iter().filter(|(_, heard)| **heard == Heard::Nothing).map(|(node, _)| *node)
+    }
+
+    /// Those of them that may share a group with it.
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        let zone = self.zone.iter().take(if self.has_heard_all { 0 } else { usize::MAX });
-        zone.filter(|(_, heard)| **heard == Heard::Nothing).map(|(node, _)| *node)
+        self.unheard().filter(|node| self.near.contains(node))
+    }
+
+    /// The members of `intents` that have yet to report, in the groups that it cannot do without. A
+    /// mate that is lost cannot be asked again, so with `debts_to_lost` those are all the groups.
+    pub fn missing(&self, intents: &Intents, debts_to_lost: bool) -> BTreeSet<NodeId> {
+        let mut groups = Vec::new();
+        for configuration in intents.live() {
+            let Some(own) = configuration.mates_of(self.me) else { continue };
+            groups.extend(Some(own).filter(|it| !self.has_heard_mates(it)));
+            if (debts_to_lost || !self.is_vouched_for(own, configuration))
+                && !self.has_heard_other_groups(configuration)
+            {
+                let others = configuration.groups().filter(|it| !it.contains(&self.me));
+                groups.extend(others.filter(|it| !self.has_heard_group(it, configuration)));
+            }
+        }
+        let members = groups.into_iter().flat_map(|group| self.others(group));
+        members.map(|it| it.node).filter(|node| !self.has_reported(*node)).collect()
     }
 
     /// The nodes whose requests for votes have gone unanswered since the last call.
@@ -139,9 +268,15 @@ impl Neighbours {
         std::mem::take(&mut self.ignored)
     }
 
-    /// Whether enough of its group has reported, in each of these that it is a member of.
+    /// Whether enough have reported, in each of these that it is a member of.
     pub fn may_vote(&self, intents: &Intents) -> bool {
-        !self.may_be_old || self.own_groups(intents).all(|group| self.has_heard(group))
+        let has_heard = |it: &Configuration| {
+            it.mates_of(self.me).is_none_or(|own| {
+                self.has_heard_mates(own)
+                    && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
+            })
+        };
+        !self.may_be_old || intents.live().all(has_heard)
     }
 
     /// The groups that it is a member of. Groups of one count together, as a single group.
@@ -155,7 +290,20 @@ impl Neighbours {
 
     /// Whether the disk is gone for good.
     pub fn is_lost(&self, member: Member) -> bool {
-        self.lost.contains(&member) || self.zone.get(&member.node) == Some(&Heard::Removed)
+        self.lost.contains(&member) || self.asked.get(&member.node) == Some(&Heard::Removed)
+    }
+
+    /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
+    /// and so will any f_z + 1 that are mostly sound.
+    pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
+        let others = || of.groups().filter(|it| !it.contains(&self.me));
+        self.is_trusted
+            || self.gaps_by_all.spare(of)
+            || !of.members().contains(&self.me)
+            || of.tolerance().f_d == 0
+            || self.makes(Mistake::TrustingOwnZone)
+            || others().all(|group| self.has_heard_group(group, of))
+            || others().filter(|it| self.is_sound(it, of)).count() > of.tolerance().f_z.into()
     }
 
     pub(crate) fn me(&self) -> Member {
@@ -164,12 +312,6 @@ impl Neighbours {
 
     pub(crate) fn may_be_old(&self) -> bool {
         self.may_be_old
-    }
-
-    /// Whether there may be a group in which it may not vote.
-    #[inline]
-    pub(crate) fn is_partial(&self) -> bool {
-        self.may_be_old && !(self.has_heard_all && self.withheld.is_empty())
     }
 
     pub(crate) fn ignore(&mut self, from: Member) {
@@ -189,20 +331,93 @@ impl Neighbours {
         self.restarted_at.get(&member.node).is_some_and(|at| *at > epoch)
     }
 
-    /// A majority that had this node in it had f_d others, and with up to f_d old disks one of those
-    /// remembers. So all the others will do, and so will any f_d + 1 that are known not to be old.
-    fn has_heard(&self, group: &[Member]) -> bool {
-        let others = || group.iter().filter(|it| **it != self.me && !self.is_lost(**it));
-        let report = |member: &Member| match self.zone.get(&member.node) {
-            Some(Heard::Report(proven)) => Some(proven),
-            _ => None,
-        };
-        others().all(|it| report(it).is_some())
-            || others().filter_map(report).filter(|it| it.contains(group)).count() > group.len() / 2
+    /// Whether this mistake was planted.
+    #[cfg(feature = "mistakes")]
+    pub(crate) fn makes(&self, mistake: Mistake) -> bool {
+        self.mistake == Some(mistake)
     }
 
-    fn set(&mut self, node: NodeId, heard: Heard) {
-        self.zone.insert(node, heard);
-        self.has_heard_all = !self.zone.values().any(|it| *it == Heard::Nothing);
+    /// Whether this mistake was planted, which it cannot be in this build.
+    #[cfg(not(feature = "mistakes"))]
+    #[inline]
+    pub(crate) fn makes(&self, _: Mistake) -> bool {
+        false
+    }
+
+    fn has_reported(&self, node: NodeId) -> bool {
+        self.asked.get(&node).is_some_and(|it| *it != Heard::Nothing)
+    }
+
+    fn others<'a>(&'a self, group: &'a [Member]) -> impl Iterator<Item = Member> {
+        group.iter().copied().filter(|it| *it != self.me && !self.is_lost(*it))
+    }
+
+    /// A majority that had this node in it had f_d others, and with up to f_d old disks one of those
+    /// remembers. So all the others will do, and so will any f_d + 1 that are known not to be old.
+    fn has_heard_mates(&self, group: &[Member]) -> bool {
+        self.others(group).all(|it| self.has_reported(it.node))
+            || self.has_majority(group, |it| it.proven.contains(group))
+    }
+
+    /// Whether its own group is enough, although all of a group's disks may have gone back together.
+    fn is_vouched_for(&self, own: &[Member], of: &Configuration) -> bool {
+        // A mate that restarts must hear from this node, unless the group is larger.
+        let is_sound = |it| self.reporters.get(&it).is_some_and(|it| it.testimony.gaps.spare(of));
+        self.is_trusted
+            || own.len() == of.members().len()
+            || if own.len() == 3 { is_majority(own, is_sound) } else { self.is_sound(own, of) }
+    }
+
+    /// The same test as for its mates, of a group that it is not in.
+    fn has_heard_group(&self, group: &[Member], of: &Configuration) -> bool {
+        let latest = self.latest_of(group);
+        let has_reported = |it: Member| match self.reporters.contains_key(&it) {
+            true => self.report_at(it, latest).is_some(),
+            // It has replaced a disk that reported, and so is younger than this run.
+            false => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
+        };
+        self.others(group).all(has_reported) || self.is_sound(group, of)
+    }
+
+    fn is_sound(&self, group: &[Member], of: &Configuration) -> bool {
+        self.has_majority(group, |it| it.gaps.spare(of))
+    }
+
+    fn has_majority(&self, group: &[Member], test: impl Fn(&Testimony) -> bool) -> bool {
+        let mut moments = group.iter().filter_map(|it| Some(self.reporters.get(it)?.heard_at));
+        moments.any(|at| is_majority(group, |it| self.report_at(it, Some(at)).is_some_and(&test)))
+    }
+
+    fn latest_of(&self, group: &[Member]) -> Option<Epoch> {
+        self.others(group).filter_map(|it| Some(self.reporters.get(&it)?.heard_at)).max()
+    }
+
+    /// Reports count together only if their runs were all alive at one moment. A reporter that restarted
+    /// before its mates had heard of this run may vote with no news of it.
+    fn report_at(&self, disk: Member, moment: Option<Epoch>) -> Option<&Testimony> {
+        let is_alive = |it: &&Reporter| {
+            Some(it.heard_at) <= moment && it.ended_at.is_none_or(|end| Some(end) > moment)
+                || self.makes(Mistake::CountingEndedReporters)
+        };
+        self.reporters.get(&disk).filter(is_alive).map(|it| &it.testimony)
+    }
+
+    /// Whether the run that reported ended before some other node had, so that the two do not count together.
+    fn is_outdated(&self, disk: Member) -> bool {
+        let ended_at = self.reporters.get(&disk).and_then(|it| it.ended_at);
+        ended_at.is_some_and(|end| self.reporters.values().any(|it| it.heard_at >= end))
+    }
+
+    /// It is sound wherever the rest of its group is.
+    fn gaps_by_zone(&self) -> Gaps {
+        let mut gaps = Gaps::of(self.awaited());
+        let is_mate = |disk: &Member| self.near.contains(&disk.node) && !self.is_lost(*disk);
+        for (disk, reporter) in self.reporters.iter().filter(|(disk, _)| is_mate(disk)) {
+            match reporter.testimony.gaps.contains(self.me.node) {
+                true => gaps.add(&Gaps::of([disk.node])),
+                false => gaps.add(&reporter.testimony.gaps),
+            }
+        }
+        gaps
     }
 }

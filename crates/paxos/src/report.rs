@@ -27,15 +27,15 @@ pub(crate) struct Extent {
     last: Slot,
 }
 
-/// Slots that `creditor` reported, and that an acceptor of its group does not hold yet.
+/// Slots that `creditor` reported, and that another data member does not hold yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Debt {
     pub(crate) creditor: Member,
     pub(crate) extent: Extent,
 }
 
-/// The members that an acceptor has shared a group with, in intents that it has since dropped. Their
-/// old disks may still believe in those groups, so they are told of its promise too. It is a set of
+/// The members that an acceptor has shared a configuration with, in intents that it has since dropped. Their
+/// old disks may still believe in those, so they are told of its promise too. It is a set of
 /// 64 bits, which may take in other members.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FormerMates(u64);
@@ -62,6 +62,11 @@ impl Extent {
     /// all. The floor's own quorum holds all that lower ballots committed.
     pub(crate) fn needed(self, floor: Ballot) -> Option<Slot> {
         (self.stamp >= floor).then_some(if self.stamp == floor { self.stamped } else { self.last })
+    }
+
+    /// Whether a debt for `other` takes in one for this.
+    pub(crate) fn is_part_of(self, other: Self) -> bool {
+        self.stamp <= other.stamp && self.stamped <= other.stamped && self.last <= other.last
     }
 
     /// Whether `log` holds every committed value that an election above `floor` may need from here.

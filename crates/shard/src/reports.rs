@@ -1,14 +1,15 @@
-//! Asks the other nodes of the zone what they hold, after every start, and answers when they ask.
+//! Asks the other nodes of the zone what they hold, after every start, and answers when they ask. It asks
+//! other zones only if its own cannot show it to be sound, as when that has restarted as a whole.
 //!
-//! Each neighbour lists every partition in which it shares a group with this node, or once did, a page
+//! Each neighbour lists every partition in which it shares a configuration with this node, or once did, a page
 //! at a time. Asking only about its own records would not do: an old disk also forgets which partitions
 //! it is in. `paxos` decides [where the node may then vote](edgeward_paxos::Neighbours).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
-use edgeward_paxos::Member;
+use edgeward_paxos::{Gaps, Member, Testimony};
 use edgeward_schema::{Header, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
@@ -30,13 +31,16 @@ pub(crate) struct Reports {
     neighbours: BTreeMap<NodeId, Progress>,
     /// The catalog and the records of disks that were last gone by.
     seen: Option<(u64, u32)>,
+    started_at: Instant,
     /// When a neighbour that is awaited last sent a page, or else when the node started.
     progress_at: Instant,
     /// Whether it has groups, and too few have reported for any of them. `None` after a change.
     is_stranded: Option<bool>,
     remind_at: Instant,
-    /// Whether the disk is new, or an operator has said that it is the latest.
-    is_trusted: bool,
+    /// The newest catalog that a reporter had. An older one may lack nodes that it should ask.
+    reporters_catalog: u64,
+    /// Whether it has heard anything since it last worked out its gaps.
+    has_news: bool,
 }
 
 #[derive(Default)]
@@ -49,17 +53,15 @@ struct Progress {
     wanted: Option<u32>,
     /// The larger groups that its pages have named, and whether it had caught up in each.
     groups: BTreeMap<Vec<Member>, bool>,
+    /// What its pages have said of where it is sound.
+    gaps: Gaps,
     ask_at: Instant,
     patience: Duration,
 }
 
 impl Reports {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { progress_at: now, ..Self::default() }
-    }
-
-    pub(crate) fn trust_disk(&mut self) {
-        self.is_trusted = true;
+        Self { started_at: now, progress_at: now, ..Self::default() }
     }
 
     /// Whether a node that has just started had better not serve yet. It had if a neighbour is still
@@ -82,28 +84,35 @@ impl Reports {
         view: View,
     ) -> bool {
         let mut has_changed = self.follow_cluster(partitions, view);
-        for node in partitions.neighbours().awaited() {
+        self.has_news |= has_changed;
+        self.take_stock(partitions, view);
+        let neighbours = partitions.outbox_mut().neighbours_mut();
+        // A node that the catalog lacks cannot be reached yet.
+        for node in neighbours.unheard().filter(|it| view.zone_of(*it).is_some()) {
             self.neighbours.entry(node).or_default();
         }
-        if self.is_trusted && view.now() - self.progress_at >= timeouts::START {
-            for node in Vec::from_iter(partitions.neighbours().awaited()) {
-                partitions.outbox_mut().neighbours_mut().on_reported(node, BTreeSet::new());
-                has_changed = true;
-            }
+        let has_silent = neighbours.unheard().next().is_some();
+        if has_silent && neighbours.is_trusted() && view.now() - self.progress_at >= timeouts::START
+        {
+            neighbours.stop_waiting();
+            has_changed = true;
         }
-        // A larger group can do without a silent member once enough of the others have caught up.
-        let is_held_up = (is_behind || self.is_stranded == Some(true))
-            && partitions.neighbours().awaited().next().is_some();
+        // It can do without a silent member once enough of the others have caught up.
+        let is_held_up = is_behind || self.is_stranded == Some(true);
         let may_do_without = || {
             view.catalog().keyspaces.values().any(|it| it.tolerance.f_d > 1 || it.tolerance.f_z > 1)
         };
         for (node, progress) in &mut self.neighbours {
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
+            let may_say_more = |disk| {
+                has_silent && is_held_up && may_do_without()
+                    || neighbours.may_say_more(disk, is_held_up)
+            };
             if progress.wanted.is_none()
-                && (has_other_disk || is_due && is_held_up && may_do_without())
+                && (has_other_disk || is_due && progress.reported.is_some_and(may_say_more))
             {
-                (progress.wanted, progress.groups) = (Some(0), BTreeMap::new());
+                progress.begin();
                 (progress.ask_at, progress.patience) = (view.now(), Duration::ZERO);
             }
             if view.now() >= progress.ask_at {
@@ -118,6 +127,7 @@ impl Reports {
 
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
     pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
+        self.has_news = true;
         if let Some(progress) = self.neighbours.get_mut(&node).filter(|it| it.wanted.is_some()) {
             (progress.ask_at, progress.patience) = (now, Duration::ZERO);
         }
@@ -140,7 +150,7 @@ impl Reports {
         };
         if std::mem::replace(&mut progress.run_id, header.run_id) != header.run_id && page.start > 0
         {
-            (progress.wanted, progress.groups) = (Some(0), BTreeMap::new());
+            progress.begin();
             progress.ask(from.node, traffic, view);
             return false;
         }
@@ -150,6 +160,7 @@ impl Reports {
         for (group, is_proven) in page.groups {
             *progress.groups.entry(group).or_insert(true) &= is_proven;
         }
+        progress.gaps.add(&page.gaps);
         (progress.wanted, progress.patience) = (page.next, Duration::ZERO);
         if page.next.is_some() {
             self.progress_at =
@@ -162,12 +173,31 @@ impl Reports {
         progress.reported = Some(from);
         withhold_forgotten(partitions, from.node, page.forgotten);
         let proven = std::mem::take(&mut progress.groups).into_iter().filter(|(_, it)| *it);
-        partitions
-            .outbox_mut()
-            .neighbours_mut()
-            .on_reported(from.node, proven.map(|(it, _)| it).collect());
+        let (proven, gaps) =
+            (proven.map(|(it, _)| it).collect(), std::mem::take(&mut progress.gaps));
+        partitions.outbox_mut().neighbours_mut().on_reported(from, Testimony { proven, gaps });
+        self.reporters_catalog = self.reporters_catalog.max(header.catalog_version);
+        self.has_news = true;
         self.remind(partitions, traffic, view);
         true
+    }
+
+    /// Works out where this node is sound, and asks the other zones if its own is not enough.
+    fn take_stock(&mut self, partitions: &mut Partitions, view: View) {
+        if view.catalog().version < self.reporters_catalog || !std::mem::take(&mut self.has_news) {
+            return;
+        }
+        let neighbours = partitions.outbox_mut().neighbours_mut();
+        if neighbours.must_ask_everybody() {
+            // In a cold start, strangers that heard of each other before they served would all connect.
+            // Its partitions ask those that they need meanwhile.
+            self.has_news = view.now() - self.started_at < timeouts::START
+                && view.topology().nodes().count() > view.settings().mesh_limit;
+            if !self.has_news {
+                neighbours.ask_everybody(view.topology().nodes().map(|it| it.id));
+            }
+        }
+        neighbours.take_stock();
     }
 
     /// Notes who is in the zone, and which disks are gone. Returns whether that may have changed.
@@ -201,6 +231,10 @@ impl Reports {
 }
 
 impl Progress {
+    fn begin(&mut self) {
+        (self.wanted, self.groups, self.gaps) = (Some(0), BTreeMap::new(), Gaps::none());
+    }
+
     fn ask(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {
         let Some(start) = self.wanted else { return };
         self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
@@ -220,14 +254,20 @@ pub(crate) fn send_page(
 ) {
     let (to, table, neighbours) = (header.from, partitions.table(), partitions.neighbours());
     let (mut reports, mut groups, mut at) = (Vec::new(), BTreeMap::new(), start as usize);
+    let (mut gaps, is_neighbour) = (neighbours.gaps().clone(), view.is_neighbour(to.node));
     while at < table.len().min(start as usize + PAGE_PARTITIONS) && reports.len() < PAGE_REPORTS {
         let index = Index(at as u32);
         at += 1;
         let replica = (!table.is_vacant(index)).then(|| table[index].replica());
         let Some(replica) = replica else { continue };
         let acceptor = replica.acceptor();
+        let spans_zones = acceptor.intents().floor().configuration.tolerance().f_z > 0;
+        let report = acceptor.report_for(to, neighbours).filter(|_| is_neighbour || spans_zones);
         let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
-        let Some(report) = acceptor.report_for(to, neighbours).or_else(handed_on) else { continue };
+        let Some(report) = report.or_else(handed_on) else { continue };
+        if !acceptor.may_vouch(neighbours) || spans_zones && neighbours.is_withheld(replica.id()) {
+            gaps = Gaps::default();
+        }
         reports.push((replica.id(), report));
         for group in neighbours.own_groups(acceptor.intents()).filter(|it| it.len() > 3) {
             *groups.entry(group.to_vec()).or_insert(true) &= acceptor.has_caught_up(neighbours);
@@ -240,6 +280,7 @@ pub(crate) fn send_page(
         next,
         reports,
         groups,
+        gaps,
         forgotten: table.forgotten().clone(),
     };
     traffic.send(to.node, PeerMessage::Reports(Box::new(page)), view);

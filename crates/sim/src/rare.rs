@@ -55,6 +55,7 @@ rare! {
     DoubtedCopyGivenUp: "a restored folder that no peer could show to be old was given up",
     RollbackCaught: "a rolled-back disk was found to be old",
     RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
+    ZoneRolledBack: "most disks of a zone were rolled back while another zone was silent",
     LeftGracefully: "a node left gracefully",
     AmbushedSnapshot: "a fault struck as a snapshot was sent",
     AmbushedDeclaration: "a fault struck during a declaration",

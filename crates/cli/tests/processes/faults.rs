@@ -146,24 +146,32 @@ async fn an_old_disk_is_set_aside_and_refilled() {
     check_is_refilled(&cluster, load).await;
 }
 
+fn snapshot_volume(cluster: &TestCluster, node: NodeId) {
+    cluster.pause(node).unwrap();
+    copy(&cluster.data_folder(node).join("disk"), &cluster.folder().join(format!("backup-{node}")));
+    cluster.resume(node).unwrap();
+}
+
 /// The label is left alone, as by a restored volume, so the disk cannot tell that it is old.
+fn put_back_volume(cluster: &TestCluster, node: NodeId) {
+    cluster.kill(node).unwrap();
+    let (disk, backup) = (cluster.data_folder(node).join("disk"), cluster.folder().join("backup"));
+    let (disk, backup) = (disk.display(), backup.display());
+    let others = "-mindepth 1 -maxdepth 1 ! -name label ! -name origin";
+    run(cluster, 0, &format!("find {disk} {others} -exec rm -r {{}} +"));
+    run(cluster, 0, &format!("find {backup}-{node} {others} -exec cp -r {{}} {disk} \\;"));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_old_volume_waits_for_the_peer_that_saw_more_and_says_so() {
     let (old, behind, cluster) = (NodeId(1), NodeId(2), TestCluster::running(1, &[]));
-    let (disk, backup) = (cluster.data_folder(old).join("disk"), cluster.folder().join("backup"));
     run(&cluster, 0, "edgeward put local/ada gold 100");
     until("all to be well", || shell(&cluster, "edgeward status --check").status.success());
     cluster.kill(behind).unwrap();
-    cluster.pause(old).unwrap();
-    copy(&disk, &backup);
-    cluster.resume(old).unwrap();
+    snapshot_volume(&cluster, old);
     run(&cluster, 0, "edgeward put local/ada gold 200");
     cluster.pause(LEADER).unwrap();
-    cluster.kill(old).unwrap();
-    let (disk, backup) = (disk.display(), backup.display());
-    let others = "-mindepth 1 -maxdepth 1 ! -name label ! -name origin";
-    run(&cluster, 0, &format!("find {disk} {others} -exec rm -r {{}} +"));
-    run(&cluster, 0, &format!("find {backup} {others} -exec cp -r {{}} {disk} \\;"));
+    put_back_volume(&cluster, old);
     cluster.start_all().unwrap();
 
     let address = &cluster.topology().node(behind).unwrap().client_address;
@@ -179,6 +187,34 @@ async fn an_old_volume_waits_for_the_peer_that_saw_more_and_says_so() {
     assert_eq!(String::from_utf8_lossy(&ask("get local/ada gold").stdout).trim(), "200");
 }
 
+/// The third zone is dead during the write, so only the first two have it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_zone_of_old_volumes_waits_for_the_zone_that_saw_more_and_says_so() {
+    let cluster = TestCluster::running(3, &[]);
+    let [home, old, away] = [0, 3, 6].map(|first| [0, 1, 2].map(|at| NodeId(first + at)));
+    let address = &cluster.topology().node(old[0]).unwrap().client_address;
+    let ask =
+        |command: &str| shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {command}"));
+    run(&cluster, 0, "edgeward put regional/ada gold 100");
+    until("all to be well", || shell(&cluster, "edgeward status --check").status.success());
+    away.iter().for_each(|node| cluster.kill(*node).unwrap());
+    old.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    until("a write", || shell(&cluster, "edgeward put regional/ada gold 200").status.success());
+    home.iter().for_each(|node| cluster.pause(*node).unwrap());
+    old.iter().for_each(|node| put_back_volume(&cluster, *node));
+    cluster.start_all().unwrap();
+
+    until("the status to say why", || {
+        let read = ask("get regional/ada gold --timeout 2s");
+        assert!(!read.status.success(), "it read {}", String::from_utf8_lossy(&read.stdout));
+        String::from_utf8_lossy(&ask("status").stdout)
+            .contains("n3, n4, n5, n6, n7, n8: restarted, and waiting for n0, n1, n2")
+    });
+    home.iter().for_each(|node| cluster.resume(*node).unwrap());
+    until("a read", || ask("get regional/ada gold").status.success());
+    assert_eq!(String::from_utf8_lossy(&ask("get regional/ada gold").stdout).trim(), "200");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
     let (cluster, load) = loaded(&[]).await;
@@ -191,6 +227,45 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
     load.advance(20);
     load.finish().await;
     assert!(!cluster.data_folder(LEADER).join("adopted").exists(), "it holds for one start");
+}
+
+/// The snapshot has the note that `disk adopt` leaves. It is put back after a write that only n0 still has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_snapshot_of_an_adopted_volume_does_not_keep_the_operators_word() {
+    let (old, behind, cluster) = (NodeId(1), NodeId(2), TestCluster::running(1, &[]));
+    let (note, kept) = (cluster.data_folder(old).join("adopted"), cluster.folder().join("note"));
+    run(&cluster, 0, "edgeward put local/ada gold 100");
+    until("all to be well", || shell(&cluster, "edgeward status --check").status.success());
+    [behind, old].iter().for_each(|node| cluster.kill(*node).unwrap());
+    let adopt = |node| {
+        let data = cluster.data_folder(node);
+        run(&cluster, 0, &format!("edgeward disk adopt --data {}", data.display()));
+    };
+    adopt(old);
+    copy(&cluster.data_folder(old).join("disk"), &cluster.folder().join(format!("backup-{old}")));
+    fs::copy(&note, &kept).unwrap();
+    cluster.start(old).unwrap();
+    until("a write", || shell(&cluster, "edgeward put local/ada gold 200").status.success());
+    cluster.pause(LEADER).unwrap();
+    put_back_volume(&cluster, old);
+    fs::copy(&kept, &note).unwrap();
+    // This disk really is the latest, so only the old one keeps the two from electing.
+    adopt(behind);
+    cluster.start_all().unwrap();
+
+    let address = &cluster.topology().node(behind).unwrap().client_address;
+    let ask =
+        |command: &str| shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {command}"));
+    until("the third node to serve", || cluster.is_ready(behind));
+    until("the status to say why", || {
+        let read = ask("get local/ada gold --timeout 3s");
+        assert!(!read.status.success(), "it read {}", String::from_utf8_lossy(&read.stdout));
+        String::from_utf8_lossy(&ask("status").stdout).contains("n1: restarted, and waiting for n0")
+    });
+    cluster.until_logged(old, "adoption is void");
+    cluster.resume(LEADER).unwrap();
+    until("a read", || ask("get local/ada gold").status.success());
+    assert_eq!(String::from_utf8_lossy(&ask("get local/ada gold").stdout).trim(), "200");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -1,5 +1,7 @@
 //! The leader's part in the Restart rule: a member that has restarted may have forgotten its votes.
 
+use edgeward_topology::Tolerance;
+
 use super::{Follower, Leader};
 use crate::outbox::Port;
 use crate::{Acceptor, Ballot, Member, Mistake, ReadRound, Slot, is_majority};
@@ -42,13 +44,14 @@ impl Leader {
         }
     }
 
-    /// Whether a majority of its own group has accepted in its ballot. Until then, its old disk could
-    /// say that the ballot never led, and nobody would contradict that.
+    /// Whether a majority of its own group knows that it has led, and of f_z other groups. Until then, its
+    /// old disk could say that the ballot never led, and nobody would contradict that.
     pub(super) fn is_witnessed(&self, port: &Port<'_>) -> bool {
         let me = port.me();
         let own = self.configuration.mates_of(me).filter(|_| self.configuration.holds_data(me));
-        // With groups of one, a member that syncs a declaration takes over the leader's part.
-        let declared = self.declaration.iter().filter(|_| self.configuration.tolerance().f_d == 0);
+        // With groups of one, or several groups, a member that syncs a declaration takes over the leader's part.
+        let Tolerance { f_d, f_z } = self.configuration.tolerance();
+        let declared = self.declaration.iter().filter(|_| f_d == 0 || f_z > 0);
         let knows = |it| {
             it == me
                 || self.holds(it, Slot(0))
@@ -58,6 +61,8 @@ impl Leader {
             || port.makes(Mistake::HandingOffUnwitnessed)
             || self.has_raised_floor()
             || own.is_some_and(|own| is_majority(own, knows))
+                && (self.configuration.is_election_quorum(knows)
+                    || port.makes(Mistake::HandingOffWithinZone))
     }
 
     fn forget_votes(&mut self, at: usize, starts_afresh: bool) {

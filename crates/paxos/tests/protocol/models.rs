@@ -420,6 +420,89 @@ fn a_transferee_on_an_old_disk_races_the_withdrawal_of_its_intent() {
     a_transferee_forgets().catch(Mistake::TrustingOwnPart);
 }
 
+/// The disks of n4 and n5 go back at any moments, to before a write that only n1 and n2 may have. Their
+/// mate n6 campaigns, and reaches only the witnesses.
+fn a_zone_goes_back() -> Scenario {
+    Scenario {
+        opening: "found 9 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n old-disks 3 \n \
+                  campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n4,n5 \n \
+                  propose n1 x \n run n1,n2,n4",
+        moves: "roll-back n4; roll-back n5; consult n4 n5,n6; consult n5 n4,n6; \
+                consult n5 n2,n3,n7,n8; campaign n6 n4,n5,n6/n7,n8,n9/n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n1>n3,n6", "n6>n1,n2,n3,n9", "n6>* accept"],
+        outcomes: vec![
+            ("the candidate wins after the write", |it| it.committed("x") && it.has_led("2.n6.0")),
+            ("the candidate wins despite an old disk", |it| {
+                it.has_led("2.n6.0") && it.world.node(member(4)).is_old()
+            }),
+        ],
+    }
+}
+
+#[test]
+fn a_zone_of_old_disks_races_a_write_and_an_election() {
+    a_zone_goes_back().explore();
+    a_zone_goes_back().catch(Mistake::TrustingOwnZone);
+    a_zone_goes_back().catch(Mistake::VouchingInDebt);
+    a_zone_goes_back().catch(Mistake::TrustingIndebtedCreditor);
+}
+
+/// The witnesses n7 and n8 forget that they elected n1 for other members. Only its own zone knows that too.
+fn the_witnesses_go_back() -> Scenario {
+    Scenario {
+        opening: "found 12 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n old-disks 3 \n \
+                  campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n7,n8 \n \
+                  campaign n1 n1,n2,n3/n10,n11,n12/n7,n8,n9 \n run n1,n2,n7,n8,n10,n11 -collect \n \
+                  propose n1 x \n run n1,n2,n10,n11 -collect \n lose",
+        moves: "roll-back n7; roll-back n8; consult n7 n8,n9; consult n7 n2,n3,n4,n5; \
+                campaign n4 n4,n5,n6/n7,n8,n9/n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n4>n1,n2,n3,n6,n8,n12", "accept"],
+        outcomes: vec![("the candidate wins", |it| it.has_led("2.n4.0"))],
+    }
+}
+
+#[test]
+fn old_witnesses_race_an_election_that_must_expand() {
+    the_witnesses_go_back().explore();
+    the_witnesses_go_back().catch(Mistake::TrustingOwnZone);
+}
+
+/// n2 has x, which it keeps apart from its log at any moment. n3 campaigns, and may give that slot to y.
+#[test]
+fn offloaded_values_race_an_election_and_a_crash() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n slow-disk n1 \n \
+                  propose n1 x \n run n1>n2 \n lose n1>n3",
+        moves: "offload n2; crash n2; campaign n3 n1,n2,n3; propose n3 y; crash n1; \
+                campaign n2 n1,n2,n3 n1",
+        repeats: false,
+        lost: &["collect", "refused", "n3>n1 accept", "n2>n1 accept", "n2>n1 prepare"],
+        outcomes: vec![
+            ("the offloaded value commits", |it| it.committed("x") && it.has_led("2.n3.0")),
+            ("it is overwritten", |it| it.committed("y") && !it.committed("x")),
+        ],
+    }
+    .explore();
+}
+
+/// n2 votes with a damaged state, and is given that of n3, which may be behind what n2's disk would replay.
+#[test]
+fn a_reinstalled_state_races_writes_a_crash_and_an_election() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n damage n2 \n propose n1 x \n \
+                  run \n propose n1 y \n run \n slow-disk n2",
+        moves: "propose n1 z; reinstall n2 n3; checkpoint n2; crash n2; campaign n2 n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n2>n1 prepare", "n2>n1 accept"],
+        outcomes: vec![("it leads after the last write", |it| {
+            it.committed("z") && it.has_led("2.n2.0")
+        })],
+    }
+    .explore();
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
@@ -512,7 +595,9 @@ impl Model for Exploration {
                     action,
                     Action::LeadFirst | Action::Ask(_) | Action::BackUp | Action::RollBack
                 )
-                || matches!(action, Action::Consult(_)) && !state.world.node(*at).has_caught_up();
+                || matches!(action, Action::Offload | Action::Checkpoint | Action::Reinstall(_))
+                || matches!(action, Action::ConsultEach(_))
+                    && !state.world.node(*at).has_caught_up();
             if !is_made(index) && !has_twin && is_possible {
                 steps.push(Step::Move(index));
             }

@@ -2,12 +2,13 @@
 
 use edgeward_paxos::Mistake;
 
+use crate::harness::member;
 use crate::stories::Story;
 
 #[test]
 fn every_planted_mistake_with_old_disks_breaks_a_safety_property() {
     let is_missed = |mistake: &Mistake| {
-        let script = story(*mistake).replace(';', "\n");
+        let script = expand(story(*mistake));
         Story::new(&script, None);
         Story::new(&script, Some(*mistake)).world.ledger.violation.is_none()
     };
@@ -77,8 +78,82 @@ fn story(mistake: Mistake) -> &'static str {
              consult n2 n1; consult n2 n3; consult n2 n4; consult n2 n5; run handoff; \
              propose n4 x; run n4,n5 -collect; lose; campaign n3 n1,n2,n3; run n1,n2,n3"
         }
+        other => story_across_zones(other),
+    }
+}
+
+fn story_across_zones(mistake: Mistake) -> &'static str {
+    match mistake {
+        // Of their zone only n4 and n5 have x. Both forget it, and the other data zone is silent.
+        Mistake::TrustingOwnZone => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n7,n8,n9; \
+             campaign n6 ABC; run n4,n5,n6,n7,n8"
+        }
+        // They go back in turn, and n4 has not been sent x again when n5 asks it.
+        Mistake::VouchingInDebt => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; roll-back n5; \
+             consult n5 n4,n6; campaign n6 ABC; run n5,n6,n7,n8"
+        }
+        // The same, but n5 then hears of x from n1. So n4 owes it to n5, which no longer has it.
+        Mistake::TrustingIndebtedCreditor => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; roll-back n5; \
+             consult n5 n1,n2,n4,n6,n7,n8; campaign n6 ABC; run n4,n5,n6,n7,n8"
+        }
+        // n2 reports and restarts, and so votes for x with no news that n4 and n5 have forgotten it.
+        Mistake::CountingEndedReporters => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n4,n5; hold n1>n2; lose; each roll-back n4,n5; each consult n4,n5 n2; crash n2; \
+             consult n2 n1,n3; release; run n1,n2; each consult n4,n5 n3,n4,n5,n6,n7,n8; \
+             campaign n6 ABC; run n4,n5,n6,n7,n8"
+        }
+        // n10 passes the lead on when only its own zone knows that it had it, and that zone forgets.
+        Mistake::HandingOffWithinZone => {
+            "found 15 ABC; old-disks 3; campaign n1 ABC; run; declare n1 n10 DEC; run -handoff; \
+             each back-up n10,n11; run handoff; run n10,n11; lose; declare n10 n13 DEC; \
+             each roll-back n10,n11; each consult n10,n11 n1,n2,n7,n8,n10,n11,n12,n13,n14; \
+             run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
+             run n1,n2,n7,n8,n10"
+        }
         other => unreachable!("{other:?} needs no old disk"),
     }
+}
+
+/// n4 and n5 forget that they elected n4, and the deposed leader is in the only zone that answers them.
+#[test]
+fn a_zone_that_has_forgotten_its_promises_does_not_follow_a_deposed_leader() {
+    let script = expand(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; \
+         campaign n4 n4,n5,n6/n7,n8,n9/n1,n2,n3; run n4,n5,n7,n8; propose n4 x; run n4,n5,n7,n8; \
+         lose; each roll-back n4,n5; each consult n4,n5 n1,n2,n3,n4,n5,n6; propose n1 y; \
+         run n1,n2,n4,n5",
+    );
+    Story::new(&script, None);
+    assert!(Story::new(&script, Some(Mistake::TrustingOwnZone)).world.ledger.violation.is_some());
+}
+
+/// n1 has yet to hear from its new mate n4. An owner whose declaration had ended would declare again without end.
+#[test]
+fn a_leader_that_may_not_vote_with_its_new_members_keeps_its_declaration_open() {
+    let script = "found 4 n1,n2,n3; old-disks; crash n1; consult n1 n2,n3; campaign n1 n1,n2,n3; run; \
+                  declare n1 n1 n1,n2,n4; run";
+    for (rest, hop) in [("", 0), ("; consult n1 n4; remind n1", 1)] {
+        let story = Story::new(&expand(&format!("{script}{rest}")), None);
+        let leader = story.world.node(member(1)).leader().unwrap();
+        assert_eq!((leader.ballot().hop, leader.is_declaring()), (hop, hop == 0));
+    }
+}
+
+/// Its mates have not restarted, so it needs no other zone.
+#[test]
+fn a_zone_restarts_one_by_one_while_another_is_silent() {
+    let script = expand(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; crash n4; consult n4 n5,n6; crash n5; \
+         consult n5 n4,n6; crash n6; consult n6 n4,n5; propose n1 x; run n1,n2,n5,n6",
+    );
+    assert_eq!(Story::new(&script, None).world.ledger.committed(0).count(), 1);
 }
 
 /// n3 withdraws the hop on n4's word, and leads. n4 forgets that, and only then does n1 hand off.
@@ -106,5 +181,13 @@ fn a_withdrawal_does_not_cover_the_candidacy_of_a_later_run() {
 }
 
 fn play(script: &str) {
-    Story::new(&script.replace(';', "\n"), None);
+    Story::new(&expand(script), None);
+}
+
+/// `ABC` and `DEC` stand for two configurations of three zones, which have the same witnesses.
+fn expand(script: &str) -> String {
+    script
+        .replace(';', "\n")
+        .replace("ABC", "n1,n2,n3/n4,n5,n6/n7,n8,n9")
+        .replace("DEC", "n10,n11,n12/n13,n14,n15/n7,n8,n9")
 }

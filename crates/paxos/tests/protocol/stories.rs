@@ -94,11 +94,14 @@ impl Story {
             ("ask", [other]) => Action::Ask(members(other)[0]),
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
+            ("offload", []) => Action::Offload,
+            ("damage", []) => Action::Damage,
+            ("reinstall", [other]) => Action::Reinstall(members(other)[0]),
             ("crash", []) => Action::Crash,
             ("doubt", []) => Action::Doubt,
             ("back-up", []) => Action::BackUp,
             ("roll-back", []) => Action::RollBack,
-            ("consult", [other]) => Action::Consult(members(other)[0]),
+            ("consult", [others]) => Action::ConsultEach(members(others)),
             ("ask-for-slots", [leader]) => Action::AskForSlots(members(leader)[0]),
             ("sync", []) => Action::Sync(usize::MAX),
             _ => panic!("unknown command `{line}`"),
@@ -156,7 +159,14 @@ impl Story {
                 self.network.iter().for_each(|it| writeln!(self.output, "sent: {it:?}").unwrap());
             }
             "show" => members(rest).into_iter().for_each(|node| self.show(node)),
-            "old-disks" => self.world.allow_old_disks(),
+            "old-disks" => self.world.allow_old_disks(rest.parse().unwrap_or(usize::MAX)),
+            "each" => {
+                // Such as `each crash n1,n2`, which is a step at each.
+                let words: Vec<_> = rest.split(' ').collect();
+                for at in words[1].split(',') {
+                    self.command(&format!("{} {at} {}", words[0], words[2..].join(" ")));
+                }
+            }
             "slow-disk" => self.world.set_slow_disk(members(rest)[0], true),
             _ => {
                 let (at, action) = self.parse(line);

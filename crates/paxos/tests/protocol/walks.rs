@@ -30,6 +30,16 @@ struct Search {
     has_old_disks: bool,
     /// Whether nodes may show their slots to candidates.
     has_doubts: bool,
+    /// If not 0, the nodes are in zones of this size, and in f_z of those any disks may go back too.
+    zone_size: u16,
+    /// Whether owners offload values, and have states that are damaged and reinstalled.
+    has_worn_states: bool,
+}
+
+impl Search {
+    fn zone_size(self) -> u16 {
+        if self.zone_size == 0 { self.nodes } else { self.zone_size }
+    }
 }
 
 const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Search {
@@ -42,6 +52,8 @@ const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Sea
         form: Form::Single,
         has_old_disks: false,
         has_doubts: false,
+        zone_size: 0,
+        has_worn_states: false,
     }
 }
 
@@ -60,6 +72,15 @@ const WITH_OLD_DISKS: [Search; 7] = [
     search(10, (1, 1), 300, 500),
     search(6, (2, 0), 300, 1000),
     search(8, (2, 0), 300, 500),
+];
+
+const WITH_OLD_ZONES: [(u16, Search); 6] = [
+    (3, search(9, (1, 1), 200, 1500)),
+    (3, Search { form: Form::Cohort, ..search(9, (1, 1), 200, 300) }),
+    (3, search(12, (1, 1), 200, 500)),
+    (4, search(12, (1, 1), 200, 500)),
+    (5, search(15, (2, 1), 200, 100)),
+    (3, search(15, (1, 2), 200, 100)),
 ];
 
 const LARGE: [Search; 6] = [
@@ -94,6 +115,31 @@ fn slots_that_are_only_shown_do_no_harm() {
     }
     let cohorts = Search { form: Form::Cohort, recreates: true, ..search(4, (1, 0), 200, 3000) };
     check(Search { has_doubts: true, ..cohorts });
+}
+
+#[test]
+fn zones_of_old_disks_do_no_harm() {
+    for (zone_size, search) in WITH_OLD_ZONES {
+        check(Search { has_old_disks: true, zone_size, ..search });
+    }
+    let (zone_size, search) = WITH_OLD_ZONES[0];
+    let search = Search { has_old_disks: true, zone_size, ..search };
+    let is_caught = |seed| {
+        let mut walk = Walk::new(search, seed, Some(Mistake::TrustingOwnZone));
+        catch_unwind(AssertUnwindSafe(|| walk.roam())).is_ok_and(|it| it.is_err())
+    };
+    assert!(
+        (0..search.seeds).any(is_caught),
+        "these very walks catch a zone that vouches for itself"
+    );
+}
+
+#[test]
+fn offloaded_values_and_reinstalled_states_do_no_harm() {
+    for search in SMALL {
+        check(Search { seeds: 2000, has_worn_states: true, recreates: true, ..search });
+    }
+    check(Search { has_worn_states: true, has_old_disks: true, ..search(4, (1, 0), 200, 2000) });
 }
 
 #[test]
@@ -208,6 +254,11 @@ enum Urge {
     BackUp,
     RollBack,
     Doubt,
+    BackUpZone,
+    RollBackZone,
+    Offload,
+    Damage,
+    Reinstall,
     Report,
 }
 
@@ -247,8 +298,19 @@ impl Walk {
         let mut all: Vec<_> = (1..=search.nodes).map(member).collect();
         let mut places = Vec::new();
         for _ in 0..random.random_range(2..8) {
-            all.shuffle(&mut random);
-            let groups = all.chunks(search.tolerance.group_size()).take(search.tolerance.groups());
+            let size = search.tolerance.group_size();
+            if search.zone_size == 0 {
+                all.shuffle(&mut random);
+            }
+            let mut zones: Vec<_> = match search.zone_size {
+                0 => all.chunks_mut(size).collect(),
+                zone_size => all.chunks_mut(zone_size.into()).collect(),
+            };
+            if search.zone_size > 0 {
+                zones.shuffle(&mut random);
+                zones.iter_mut().for_each(|zone| zone.shuffle(&mut random));
+            }
+            let groups = zones.iter().take(search.tolerance.groups()).map(|it| &it[..size]);
             places.push(Configuration::new(groups.map(<[_]>::to_vec).collect()));
         }
         let mut world = World::new(search.nodes, places[0].clone(), mistake);
@@ -256,11 +318,21 @@ impl Walk {
         all.iter().for_each(|node| world.set_slow_disk(*node, random.random_bool(slow_disks)));
         let mut mix = Mix::draw(&mut random);
         if search.has_old_disks {
-            world.allow_old_disks();
+            world.allow_old_disks(search.zone_size().into());
             mix.weights.extend([(Urge::BackUp, 1), (Urge::RollBack, 2), (Urge::Report, 6)]);
         }
         if search.has_doubts {
             mix.weights.push((Urge::Doubt, 4));
+        }
+        if search.zone_size > 0 {
+            mix.weights.extend([
+                (Urge::BackUpZone, 1),
+                (Urge::RollBackZone, 1),
+                (Urge::Report, 12),
+            ]);
+        }
+        if search.has_worn_states {
+            mix.weights.extend([(Urge::Offload, 3), (Urge::Damage, 1), (Urge::Reinstall, 3)]);
         }
         let (network, cut_links, trace, probes) = Default::default();
         Self { search, random, mix, world, places, now: 0, network, cut_links, trace, probes }
@@ -285,7 +357,9 @@ impl Walk {
         self.cut_links.clear();
         for node in &all {
             self.world.set_slow_disk(*node, false);
-            self.step(*node, Action::Resend)?;
+            // The harness keeps a damaged state readable on disk.
+            let is_damaged = self.world.node(*node).is_damaged();
+            self.step(*node, if is_damaged { Action::Crash } else { Action::Resend })?;
         }
         self.drain()?;
         for node in all.iter().filter(|_| self.search.has_old_disks).collect::<Vec<_>>() {
@@ -343,6 +417,9 @@ impl Walk {
             Urge::Resend => (either, Action::Resend),
             Urge::Checkpoint => (either, Action::Checkpoint),
             Urge::Crash => (either, Action::Crash),
+            Urge::Offload => (anyone, Action::Offload),
+            Urge::Damage => (anyone, Action::Damage),
+            Urge::Reinstall => (anyone, Action::Reinstall(transferee)),
             Urge::Discard => (anyone, Action::Discard),
             Urge::Ask => (anyone, Action::Ask(transferee)),
             Urge::Cut => {
@@ -351,12 +428,9 @@ impl Walk {
             }
             Urge::Doubt => (either, Action::Doubt),
             Urge::BackUp => (either, Action::BackUp),
-            Urge::RollBack => {
-                let others = self.world.nodes().filter(|it| it.is_old() && it.me != either).count();
-                let Tolerance { f_d, f_z } = self.search.tolerance;
-                let is_within = others < usize::from(if f_d == 0 { f_z } else { f_d });
-                (either, if is_within { Action::RollBack } else { Action::BackUp })
-            }
+            Urge::RollBack if self.may_go_back(either) => (either, Action::RollBack),
+            Urge::RollBack => (either, Action::BackUp),
+            Urge::BackUpZone | Urge::RollBackZone => return self.indulge_in_zone(urge, either),
             Urge::Report => return self.pass_reports(leader),
             Urge::Rare => match self.random.random_range(0..8) {
                 0 | 1 if self.search.recreates => (transferee, Action::Recreate(place)),
@@ -365,6 +439,32 @@ impl Walk {
             },
         };
         self.step(at, action)
+    }
+
+    fn zone_of(&self, node: Member) -> u16 {
+        (node.node.0 - 1) / self.search.zone_size()
+    }
+
+    fn may_go_back(&self, node: Member) -> bool {
+        let Tolerance { f_d, f_z } = self.search.tolerance;
+        let mut counts = vec![0; self.search.nodes.into()];
+        for old in self.world.nodes().filter(|it| it.is_old() || it.me == node) {
+            counts[usize::from(self.zone_of(old.me))] += 1;
+        }
+        let beyond = counts.iter().filter(|it| **it > if f_d == 0 { f_z } else { f_d }).count();
+        beyond <= if self.search.zone_size == 0 { 0 } else { f_z.into() }
+    }
+
+    /// A zone that goes back hears from itself at once, and often from nobody else for a while.
+    fn indulge_in_zone(&mut self, urge: Urge, one: Member) -> Result<(), Violation> {
+        let all = (1..=self.search.nodes).map(member);
+        let zone = Vec::from_iter(all.filter(|it| self.zone_of(*it) == self.zone_of(one)));
+        for node in &zone {
+            let goes_back = matches!(urge, Urge::RollBackZone) && self.may_go_back(*node);
+            self.step(*node, if goes_back { Action::RollBack } else { Action::BackUp })?;
+        }
+        let mut pairs = zone.iter().flat_map(|at| zone.iter().map(move |other| (*at, *other)));
+        pairs.try_for_each(|(at, other)| self.step(at, Action::Consult(other)))
     }
 
     /// Brings some node that has started nearer to having caught up.

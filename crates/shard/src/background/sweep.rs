@@ -244,7 +244,7 @@ impl Pass {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
-        self.stats.at_risk.behind += u64::from(is_behind(index, partitions, view));
+        count_if_behind(index, partitions, &mut self.stats.at_risk);
         let acceptor = partitions.table()[index].replica().acceptor();
         self.creditors.extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
         if purpose.register_all {
@@ -303,27 +303,24 @@ fn needs_urgent_repair(partition: &Partition, view: View) -> bool {
     members.any(|member| is_repair_urgent(*member, view))
 }
 
-/// Whether the replica has yet to catch up since the node started.
-fn is_behind(index: Index, partitions: &mut Partitions, view: View) -> bool {
+/// Counts a replica that has yet to catch up since the node started, and asks those that it waits for.
+fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRisk) {
     let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
-    let is_withheld = neighbours.is_withheld(replica.id());
-    if !is_withheld && replica.acceptor().has_caught_up(neighbours) {
-        return false;
+    let (acceptor, is_withheld) = (replica.acceptor(), neighbours.is_withheld(replica.id()));
+    if !is_withheld && acceptor.has_caught_up(neighbours) {
+        return;
     }
+    let missing = neighbours.missing(acceptor.intents(), acceptor.owes_lost_disk(neighbours));
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
-    if neighbours.may_vote(replica.acceptor().intents()) {
+    if neighbours.may_vote(acceptor.intents()) {
         partitions.usage_mut().set_stats_stale(true);
-    } else {
-        // A partition may still have a mate in another zone, though the catalog no longer asks for one.
-        let own = neighbours.own_groups(replica.acceptor().intents()).flatten().map(|it| it.node);
-        let far: Vec<_> =
-            own.filter(|it| view.zone_of(*it).is_some() && !view.is_neighbour(*it)).collect();
-        far.into_iter().for_each(|it| _ = partitions.outbox_mut().neighbours_mut().expect(it));
     }
+    missing.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask(*node));
     if is_withheld {
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }
-    true
+    at_risk.behind += 1;
+    at_risk.awaited.extend(missing);
 }
 
 /// Adds a partition to the statistics. Returns whether its count may change with no event to say so.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use edgeward_cluster::Instant;
 use edgeward_paxos::Member;
-use edgeward_schema::{Delivery, Lane, Loss};
+use edgeward_schema::{Delivery, Header, Lane, Loss};
 
 use super::window::Window;
 
@@ -29,6 +29,8 @@ pub(super) struct Ledger {
     outgoing: [Outgoing; 2],
     /// The peer's runs, the one that spoke last first.
     runs: Vec<(u32, [Window; 2])>,
+    /// The highest sequence in a header of the run that spoke last.
+    sequence: u64,
     /// What was lost, and has yet to be reported.
     loss: Option<Loss>,
     /// Whether a message was dropped on purpose. That counts as lost only once there is room for it.
@@ -66,7 +68,14 @@ impl Ledger {
             |(run_id, lanes): &(u32, [Window; 2])| (*run_id, lanes.each_ref().map(Window::highest));
         let (known_run_id, known) = self.runs.first().map(highest).unwrap_or_default();
         let is_probe = std::mem::take(&mut outgoing.is_probe_due);
-        Delivery { lane, number: outgoing.sent, is_probe, known_run_id, known }
+        Delivery {
+            lane,
+            number: outgoing.sent,
+            is_probe,
+            known_run_id,
+            known,
+            known_sequence: self.sequence,
+        }
     }
 
     /// Takes the acknowledgement in a frame, unless it is for an earlier run of this node.
@@ -94,6 +103,13 @@ impl Ledger {
             window.expect(delivery.number);
         }
         is_numbered && window.admit(delivery.number)
+    }
+
+    /// Notes the sequence of a frame that is about to be admitted.
+    #[inline]
+    pub(super) fn note_sequence(&mut self, header: &Header) {
+        let is_same_run = self.runs.first().is_some_and(|(run, _)| *run == header.run_id);
+        self.sequence = header.sequence.max(if is_same_run { self.sequence } else { 0 });
     }
 
     /// A message to or from the peer was dropped on purpose.

@@ -1,12 +1,14 @@
 //! What a node that has just started asks of its neighbours, and where it votes meanwhile.
 
 use edgeward_cluster::{first_floor, ms};
-use edgeward_paxos::{Floor, Intents, Message, Slot};
+use edgeward_paxos::{Floor, Intents, Message, ReadRound, Slot};
 use edgeward_schema::issued::{Forgotten, IssuedName};
-use edgeward_schema::{Address, Descriptor, PeerMessage};
+use edgeward_schema::{Address, Delivery, Descriptor, PeerMessage};
+use edgeward_storage::Error;
 use edgeward_store::RequestId;
+use edgeward_topology::NodeId;
 
-use crate::script::{ME, Script, ballot, floor};
+use crate::script::{ME, RUN_ID, Script, ballot, floor};
 
 /// Whether a candidate is promised its ballot on this floor.
 fn promises(script: &mut Script, floor: &Floor, round: u32) -> bool {
@@ -45,4 +47,44 @@ fn a_name_that_a_neighbour_has_forgotten_gets_no_vote_before_the_registry_is_ask
         script.hear_report(2, forgotten);
         assert_eq!(promises(&mut script, &issued, 2), !is_forgotten);
     }
+}
+
+/// The peer has had a heartbeat that only a copy of this process can have sent.
+#[test]
+fn a_node_that_was_resumed_from_a_snapshot_of_its_memory_ends_before_it_votes() {
+    for (known_run_id, known_sequence, is_resumed) in
+        [(RUN_ID, 0, false), (RUN_ID + 1, 1000, false), (RUN_ID, 1000, true)]
+    {
+        let (mut script, floor) = (Script::new(), floor([1, 2, ME]));
+        let (id, ballot) = (Descriptor::of(&floor).address().id(), ballot(1, 1));
+        let (intents, commit) = (Box::new(Intents::new(floor)), Slot(0));
+        let prepare = PeerMessage::Paxos(id, Message::Prepare { ballot, intents, commit });
+        let delivery = Delivery { number: 1, known_run_id, known_sequence, ..Delivery::default() };
+        script.receive(1, delivery, vec![prepare]);
+        assert_eq!(script.shard.replica(id).is_none(), is_resumed);
+        assert_eq!(matches!(script.shard.disk().error(), Some(Error::Io(_))), is_resumed);
+    }
+}
+
+#[test]
+fn a_frame_tells_its_receiver_the_last_heartbeat_that_came_from_it() {
+    let mut script = Script::new();
+    script.receive(1, Delivery::default(), Vec::new());
+    script.shard.traffic_mut().links_mut().heartbeat(NodeId(1));
+    script.turn();
+    assert_eq!((script.acknowledged.known_run_id, script.acknowledged.known_sequence), (1, 1));
+}
+
+/// Its catalog is too old to show that it shares anything with node 9, so it has never asked that.
+#[test]
+fn a_node_that_has_heard_all_it_knows_of_still_waits_for_a_mate_that_it_did_not_expect() {
+    let (mut script, floor) = (Script::new(), floor([1, 9, ME]));
+    let (id, ballot) = (Descriptor::of(&floor).address().id(), ballot(1, 1));
+    assert!(!promises(&mut script, &floor, 1));
+    script.sync();
+    script.sent();
+    let (round, commit) = (ReadRound(1), Slot(0));
+    script.hear(1, PeerMessage::Paxos(id, Message::Confirm { ballot, round, commit }));
+    let is_vote = |it: &PeerMessage| matches!(it, PeerMessage::Paxos(_, it) if it.is_vote());
+    assert!(!script.sent().iter().any(|(_, it)| is_vote(it)));
 }

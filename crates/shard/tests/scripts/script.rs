@@ -80,6 +80,8 @@ pub(crate) struct Script {
     pub(crate) cluster: Cluster,
     sent: Vec<(u16, PeerMessage)>,
     /// The number of the last frame that each peer has sent.
+    /// Of the last frame that it sent.
+    pub(crate) acknowledged: Delivery,
     numbers: [u64; ME as usize],
     now: Now,
 }
@@ -99,8 +101,14 @@ impl Script {
         let (replay, _) = Replay::new(member(ME), &*reader, |_| Ok(()), SmallRng::seed_from_u64(0))
             .expect("it is empty");
         let shard = replay.finish(Position::default(), 0, RUN_ID, cluster.view()).expect("so too");
-        let mut script =
-            Self { shard, cluster, sent: Vec::new(), numbers: Default::default(), now };
+        let mut script = Self {
+            shard,
+            cluster,
+            sent: Vec::new(),
+            numbers: Default::default(),
+            acknowledged: Delivery::default(),
+            now,
+        };
         script.run(ms(2000));
         script.cluster.advance_start(std::iter::empty(), false);
         script.check_health();
@@ -111,8 +119,9 @@ impl Script {
 
     /// A neighbour says that it has no record which concerns this node.
     pub(crate) fn hear_report(&mut self, from: u16, forgotten: Forgotten) {
-        let (reports, groups) = Default::default();
-        let page = ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, forgotten };
+        let (reports, groups, gaps) = Default::default();
+        let page =
+            ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
         self.shard.on_reports(&header(from), page, self.cluster.view());
         self.turn();
     }
@@ -240,6 +249,7 @@ impl Script {
         while shard.flush(view) {}
         shard.traffic_mut().seal_frames(header(ME), view);
         while let Some((to, _, frame)) = shard.traffic_mut().poll_frame() {
+            self.acknowledged = frame.delivery;
             let told =
                 frame.messages.into_iter().filter(|it| !matches!(it, PeerMessage::Runs { .. }));
             self.sent.extend(told.map(|message| (to.0, message)));

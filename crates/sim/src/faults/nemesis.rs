@@ -10,7 +10,7 @@ use edgeward_topology::{NodeId, Tolerance, ZoneId};
 use super::amnesia::{Backup, Suspect};
 use crate::agenda::{Event, MS, Micros, Packet};
 use crate::dice::Dice;
-use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Step, Violation, Way};
+use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Rare, Step, Violation, Way};
 
 const MAX_AMBUSHES: usize = 4;
 
@@ -68,6 +68,8 @@ pub(crate) struct Nemesis {
     pub(super) suspect: Option<Suspect>,
     /// A leader whose follower is about to go back, and the fault that keeps their neighbours away.
     plot: Option<(NodeId, u32)>,
+    /// Copies of the disks of one zone, which are about to go back together.
+    zone_backups: Vec<(NodeId, Backup)>,
 }
 
 impl Nemesis {
@@ -88,12 +90,14 @@ impl Nemesis {
             backup: None,
             suspect: None,
             plot: None,
+            zone_backups: Vec::new(),
         }
     }
 
     pub(super) fn stop(&mut self) {
         (self.is_active, self.plot) = (false, None);
         self.ambushes.clear();
+        self.zone_backups.clear();
     }
 }
 
@@ -111,6 +115,9 @@ impl Cluster {
         self.agenda.after(self.dice.within(0..=2 * self.nemesis.gap), Event::NextFault);
         if let Some((leader, cut)) = self.nemesis.plot.take() {
             return self.finish_plot(leader, cut);
+        }
+        if !self.nemesis.zone_backups.is_empty() {
+            return self.roll_back_zone();
         }
         let (node, milliseconds) = (self.draw_victim(), self.draw_length());
         if self.plan.has_worn_disks {
@@ -152,7 +159,8 @@ impl Cluster {
         self.await_catching_up()?;
         let tolerance = self.plan.tolerance();
         let mut zones: Vec<_> = self.topology.zones().iter().map(|zone| zone.id).collect();
-        for _ in 0..tolerance.f_z {
+        zones.retain(|zone| self.losses(*zone).len() <= tolerance.f_d.into());
+        for _ in self.topology.zones().len() - zones.len()..tolerance.f_z.into() {
             if to_the_limit || self.dice.percent(50) {
                 let zone = zones.swap_remove(self.dice.index(zones.len()));
                 let harm = self.draw_lasting_harm();
@@ -175,6 +183,14 @@ impl Cluster {
 
     fn losses(&self, zone: ZoneId) -> Nodes {
         (self.nemesis.lost | self.nemesis.tainted) & self.zone(zone)
+    }
+
+    /// Whether at most f_z zones would have more than f_d disks that are lost or old, with these too.
+    fn leaves_enough_zones(&self, more: Nodes) -> bool {
+        let Tolerance { f_d, f_z } = self.plan.tolerance();
+        let losses = |zone| self.losses(zone) | more & self.zone(zone);
+        let failed = self.topology.zones().iter().filter(|it| losses(it.id).len() > f_d.into());
+        failed.count() <= f_z.into()
     }
 
     /// Rots about half of the replicas on a node whose disk its zone can spare.
@@ -207,17 +223,23 @@ impl Cluster {
                 let steps = self.dice.scale(1..=30) as u32;
                 return self.machines[node.index()].drive.crash_after(steps);
             }
+            (Kind::OldDisk, _) if self.plan.tolerance().f_z > 0 && self.dice.percent(50) => {
+                return self.back_up_zone(self.zone_of(node));
+            }
             (Kind::OldDisk, _) if self.dice.percent(40) => return self.begin_plot(),
             (Kind::OldDisk, None) => return self.back_up(node),
             (Kind::OldDisk, Some(node)) => node,
             _ => node,
         };
-        let losses = self.losses(self.zone_of(node)) | node;
-        // Beyond the tolerance a partition must refuse. But no design can, if one of the disks has gone
-        // back unnoticed: what is left is a state in which the write never happened.
-        let is_beyond = losses.len() > self.plan.tolerance().f_d.into();
+        // Beyond the tolerance a partition must refuse. But no design can, if more than f_z zones are
+        // beyond it and a disk has gone back unnoticed: what is left is a state in which the write never happened.
+        let is_beyond = !self.leaves_enough_zones(node.into());
+        let exposed = match self.plan.tolerance().f_z {
+            0 => self.zone(self.zone_of(node)),
+            _ => self.all(),
+        };
         let is_behind = |it| !self.node(it).is_some_and(Node::has_caught_up);
-        let has_old_disk = (self.nemesis.rewound & losses).iter().any(is_behind);
+        let has_old_disk = (self.nemesis.rewound & exposed).iter().any(is_behind);
         if is_beyond && (!self.nemesis.is_reckless || has_old_disk) {
             return;
         }
@@ -252,8 +274,7 @@ impl Cluster {
         let Some(leader) = self.leader(partition) else { return };
         let others = (self.members(partition) & self.zone(self.zone_of(leader))) - leader;
         let Some(follower) = self.dice.pick_from(others.iter()) else { return };
-        let losses = self.losses(self.zone_of(leader)) | follower;
-        if losses.len() <= self.plan.tolerance().f_d.into() {
+        if self.leaves_enough_zones(follower.into()) {
             self.back_up(follower);
             self.isolate(others - follower);
             self.nemesis.plot = Some((leader, self.faults.begun));
@@ -269,6 +290,38 @@ impl Cluster {
         if self.restore(Restore::BlockRollback) {
             self.nemesis.lost = self.nemesis.lost | follower;
         }
+    }
+
+    /// Backs up most of a zone's disks, or all.
+    fn back_up_zone(&mut self, zone: ZoneId) {
+        let spared = self.dice.pick_from(self.zone(zone).iter()).filter(|_| self.dice.percent(30));
+        let (nodes, kept) = (self.zone(zone), self.nemesis.backup.take());
+        for node in nodes.iter().filter(|it| nodes.len() < 3 || Some(*it) != spared) {
+            let backup = self.take_backup(node);
+            self.nemesis.zone_backups.push((node, backup));
+        }
+        self.nemesis.backup = kept;
+    }
+
+    /// They go back together, and another zone, most often a leader's, cannot say what they have forgotten.
+    fn roll_back_zone(&mut self) {
+        let backups = std::mem::take(&mut self.nemesis.zone_backups);
+        let old: Nodes = backups.iter().map(|(node, _)| *node).collect();
+        let (victim, zone) = (self.draw_victim(), self.zone(self.zone_of(backups[0].0)));
+        let other =
+            self.dice.pick_from((self.all() - zone).iter()).filter(|_| zone.contains(victim));
+        if !self.leaves_enough_zones(old) || self.suspect().is_some() {
+            return;
+        }
+        let harm = self.dice.pick(&[Harm::PowerCut, Harm::Pause]);
+        self.inflict_for(harm.on(self.zone(self.zone_of(other.unwrap_or(victim)))), 5000);
+        let kept = self.nemesis.backup.take();
+        for (_, backup) in backups {
+            self.nemesis.backup = Some(backup);
+            self.restore(Restore::BlockRollback);
+        }
+        (self.nemesis.backup, self.nemesis.lost) = (kept, self.nemesis.lost | old);
+        self.tally.note(Rare::ZoneRolledBack);
     }
 
     /// Often a leader or a member, since most other nodes hold nothing.

@@ -87,10 +87,12 @@ fn witnesses_in_a_dark_zone_are_members_when_it_returns() -> Result<(), Violatio
     }
     cluster.inflict(Harm::Kill.on(cluster.zone(FAR)));
     cluster.inflict_for(Harm::Kill.on(cluster.all() - cluster.zone(FAR)), 100);
+    cluster.adopt(cluster.all() - cluster.zone(FAR));
     cluster.wait(8000)?;
     cluster.put(1)?;
     let leader = cluster.leader(1).expect("it has just committed");
     cluster.wait(2000)?;
+    cluster.adopt(cluster.zone(FAR));
     cluster.heal();
     cluster.inflict(Harm::Kill.on(cluster.zone(cluster.zone_of(leader))));
     cluster.put(1)?;

@@ -49,7 +49,7 @@ fn read_and_write(cluster: &mut Cluster, via: NodeId, it: usize) -> Result<bool,
 }
 
 fn awaited(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
-    cluster.node(node).expect("it runs").status().stats.at_risk.awaited
+    Vec::from_iter(cluster.node(node).expect("it runs").status().stats.at_risk.awaited)
 }
 
 fn is_serving(cluster: &Cluster, node: NodeId) -> bool {
@@ -172,7 +172,6 @@ fn the_wait_ends_on_an_operators_word() -> Result<(), Violation> {
 fn a_dead_node_holds_up_only_the_groups_that_it_is_in() -> Result<(), Violation> {
     let mut cluster = led_by_a(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
     let members = cluster.members(0);
-    let first = |nodes: Nodes| nodes.iter().next().expect("there are enough");
     let (dead, restarted) = (first(cluster.all() - members), first(members - A));
     cluster.inflict(Harm::Kill.on(dead));
     cluster.inflict_for(Harm::Kill.on(restarted), 100);
@@ -292,6 +291,17 @@ fn a_vote_that_its_voter_has_forgotten_does_not_complete_a_quorum() -> Result<()
     Ok(())
 }
 
+/// The nodes of the zones of partition 0's groups: the leader's, the other that holds data, and the witnesses'.
+fn zones_of_groups(cluster: &Cluster) -> [Nodes; 3] {
+    let leader = cluster.replica(A, 0).and_then(|it| it.leader()).expect("it was moved there");
+    let zones = leader.configuration().groups().map(|it| cluster.zone(cluster.zone_of(it[0].node)));
+    Vec::from_iter(zones).try_into().expect("there are three")
+}
+
+fn first(nodes: Nodes) -> NodeId {
+    nodes.iter().next().expect("there are enough")
+}
+
 /// The second data zone goes back by one write while the first is paused and the witnesses are away.
 fn put_back_a_data_zone(sites: usize, tolerance: Tolerance) -> Result<(), Violation> {
     let mut cluster = led_by_a(Plan::calm([3, sites as _, 1], &[tolerance]))?;
@@ -316,13 +326,100 @@ fn an_old_volume_that_is_alone_in_its_zone_does_not_outvote_another_zone() -> Re
     put_back_a_data_zone(1, Tolerance { f_d: 0, f_z: 1 })
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_zone_of_old_volumes_does_not_outvote_another_zone() -> Result<(), Violation> {
+    put_back_a_data_zone(3, Tolerance::REGIONAL)
+}
 
-    /// The other data zone still has the write, but a group of three reports only to itself.
-    #[test]
-    #[should_panic(expected = "NotDurable")]
-    fn a_zone_of_old_volumes_does_not_outvote_another_zone() {
-        put_back_a_data_zone(3, Tolerance::REGIONAL).unwrap();
+/// One old disk and one lost disk are all that had the write in their zone.
+#[test]
+fn an_old_volume_beside_a_lost_disk_does_not_outvote_another_zone() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+    let [home, second, witnesses] = zones_of_groups(&cluster);
+    let [old, lost, absent] = Vec::from_iter(second.iter())[..] else { panic!("it has three") };
+    cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(witnesses), 1000);
+    cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(absent), 1000);
+    cluster.back_up(old);
+    assert!(cluster.try_put(A, 0)?.is_ok());
+    cluster.inflict(Harm::Pause.on(home));
+    cluster.put_back(Restore::BlockRollback);
+    cluster.wipe(lost);
+    cluster.wait(15_000)?;
+    assert!(!read_and_write(&mut cluster, absent, 0)?);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// A zone restarts while another is dead. Nothing tells that from a zone that has gone back.
+fn restart_beside_a_dead_zone() -> Result<(Cluster, [Nodes; 2]), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL, Tolerance::LOCAL]))?;
+    cluster.put(1)?;
+    let [restarted, dead, _] = zones_of_groups(&cluster);
+    cluster.move_to(1, A)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.inflict_for(Harm::PowerCut.on(restarted), 100);
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, A, 0)?);
+    cluster.try_put(A, 1)?.expect("a local partition waits for no other zone");
+    for node in restarted.iter() {
+        assert_eq!(awaited(&cluster, node), Vec::from_iter(dead.iter()));
     }
+    Ok((cluster, [restarted, dead]))
+}
+
+#[test]
+fn a_zones_wait_ends_when_the_silent_zone_has_new_disks() -> Result<(), Violation> {
+    let (mut cluster, [_, dead]) = restart_beside_a_dead_zone()?;
+    dead.iter().for_each(|node| cluster.wipe(node));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_zones_wait_ends_on_an_operators_word_for_most_of_its_disks() -> Result<(), Violation> {
+    let (mut cluster, [restarted, _]) = restart_beside_a_dead_zone()?;
+    cluster.inflict_for(Harm::Kill.on(restarted - A), 100);
+    cluster.adopt(restarted - A);
+    cluster.put(0)?;
+    cluster.wait(35_000)?;
+    assert_eq!(awaited(&cluster, A), []);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Each node is sound before the next restarts, even if the zone had restarted as a whole before.
+#[test]
+fn a_zone_restarts_one_by_one_while_another_is_dead() -> Result<(), Violation> {
+    for sites in [3, 5] {
+        let mut cluster = led_by_a(Plan::calm([3, sites, 1], &[Tolerance::REGIONAL]))?;
+        let [home, dead, _] = zones_of_groups(&cluster);
+        cluster.inflict_for(Harm::PowerCut.on(home), 100);
+        cluster.wait(5000)?;
+        cluster.inflict(Harm::Kill.on(dead));
+        for node in home.iter().chain(home.iter()) {
+            cluster.inflict_for(Harm::Kill.on(node), 100);
+            cluster.put(0)?;
+            cluster.wait(3000)?;
+            assert_eq!(awaited(&cluster, node), []);
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The rest of the dead node's group has not restarted, so it speaks for that group.
+#[test]
+fn a_zone_that_restarts_does_without_one_dead_node_in_each_other_zone() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+    let [home, second, witnesses] = zones_of_groups(&cluster);
+    cluster.inflict(Harm::Kill.on(Nodes::from(first(second)) | first(witnesses)));
+    cluster.inflict_for(Harm::PowerCut.on(home), 100);
+    cluster.wait(5000)?;
+    assert_eq!(awaited(&cluster, A), []);
+    cluster.inflict(Harm::Kill.on(witnesses));
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
 }

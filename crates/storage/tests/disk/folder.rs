@@ -252,13 +252,3 @@ fn a_flush_keeps_to_the_engines_rate_and_is_counted() {
     assert!(started.elapsed() > Duration::from_millis(350), "12 MiB take 375 ms at 32 MiB/s");
     assert!((12 << 20..13 << 20).contains(&disk.saver.written_bytes()));
 }
-
-#[test]
-fn an_adoption_lapses_whichever_way_the_clock_has_gone() {
-    let (now, hours) = (std::time::SystemTime::now(), std::time::Duration::from_secs(7200));
-    for (made, holds) in [(now, true), (now - hours, false), (now + hours, false)] {
-        let home = tempfile::tempdir().unwrap();
-        fs::File::create(home.path().join("adopted")).unwrap().set_modified(made).unwrap();
-        assert_eq!(folder::take_adoption(home.path()), Ok(holds));
-    }
-}

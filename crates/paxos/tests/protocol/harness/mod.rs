@@ -1,6 +1,7 @@
 //! Real replicas, outboxes and disks for one partition. The network is the test's: a step says
 //! what was sent, and the test decides whether, when and how often it arrives.
 
+mod holding;
 mod ledger;
 mod node;
 mod packet;
@@ -15,10 +16,11 @@ use edgeward_paxos::{
 };
 use edgeward_topology::NodeId;
 
+use holding::Holding;
 pub(crate) use ledger::{Ledger, Violation};
 pub(crate) use node::Node;
 pub(crate) use packet::Packet;
-use restarts::{Runs, Testimony};
+use restarts::{Page, Runs};
 
 const PARTITION: PartitionId = PartitionId(1, 1);
 
@@ -55,6 +57,12 @@ pub(crate) enum Action {
     Sync(usize),
     /// Syncs everything, forgets applied slots, and saves the acceptor in place of the records.
     Checkpoint,
+    /// The same, with the values of a follower's unapplied slots saved apart, until it needs them.
+    Offload,
+    /// A follower can no longer read its state. It goes on voting.
+    Damage,
+    /// Replaces such a state with this member's, unless that has slots which it lacks.
+    Reinstall(Member),
     /// Loses its memory and its unsynced records, and starts again.
     Crash,
     /// Keeps a copy of its disk.
@@ -69,6 +77,8 @@ pub(crate) enum Action {
     Hear(Member),
     /// Both at once: it takes what this member holds now.
     Consult(Member),
+    /// The same with each of these, in one step.
+    ConsultEach(Vec<Member>),
     /// Tells this leader what it holds, if it is in debt.
     AskForSlots(Member),
 }
@@ -91,7 +101,7 @@ pub(crate) struct World {
     /// The directory's entry, from which a node with no record can campaign.
     origin: Arc<Floor>,
     /// The reports on their way, by sender and receiver.
-    testimonies: BTreeMap<(Member, Member), Testimony>,
+    testimonies: BTreeMap<(Member, Member), Page>,
     pub(crate) ledger: Ledger,
 }
 
@@ -108,9 +118,13 @@ impl World {
     }
 
     /// From now on a disk may go back, so every start is treated as if it had. All have reported.
-    pub(crate) fn allow_old_disks(&mut self) {
+    /// The first `zone_size` nodes are one zone, and so on.
+    pub(crate) fn allow_old_disks(&mut self, zone_size: usize) {
         let all: Vec<_> = self.nodes().map(|node| node.me).collect();
-        self.nodes.iter_mut().for_each(|node| Arc::make_mut(node).begin_first_run(&all));
+        for (at, node) in self.nodes.iter_mut().enumerate() {
+            let zone = all.chunks(zone_size).nth(at / zone_size).unwrap();
+            Arc::make_mut(node).begin_first_run(zone, &all);
+        }
         for (at, other) in all.iter().flat_map(|at| all.iter().map(move |other| (*at, *other))) {
             self.step(at, Action::Consult(other));
         }
@@ -132,6 +146,9 @@ impl World {
     /// Takes one step and checks every property. An action that the node's role does not allow
     /// does nothing.
     pub(crate) fn step(&mut self, at: Member, action: Action) -> Vec<Event> {
+        if let Action::ConsultEach(others) = action {
+            return others.into_iter().flat_map(|it| self.step(at, Action::Consult(it))).collect();
+        }
         if let Action::Recreate(configuration) = &action {
             self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
         }
@@ -149,8 +166,13 @@ impl World {
             Action::Ask(other) => self.node(*other).acceptor().map(|its| its.intents().clone()),
             _ => None,
         };
+        let snapshot = match &action {
+            Action::Reinstall(other) => self.node(*other).snapshot(),
+            _ => None,
+        };
         let node = Arc::make_mut(&mut self.nodes[at.node.index() - 1]);
         let mut events = Vec::new();
+        snapshot.inspect(|it| node.reinstall(it));
         if let Some(intents) = told {
             node.learn(&intents);
         }

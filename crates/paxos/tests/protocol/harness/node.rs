@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use edgeward_paxos::Value;
 use edgeward_paxos::{
     Acceptor, Ballot, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox, Reach,
-    ReadRound, Record, Replica, Slot, WriteId,
+    ReadRound, Record, Replica, Slot, Snapshot, Testimony, WriteId,
 };
 
-use super::{Action, Event, Ledger, PARTITION, Packet, Runs, Testimony, Violation};
+use super::{Action, Event, Holding, Ledger, PARTITION, Packet, Page, Runs, Violation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Node {
@@ -22,19 +22,13 @@ pub(crate) struct Node {
     disk: Option<Holding>,
     unsynced: VecDeque<Record>,
     reads: Vec<Read>,
-    /// Every node, if disks may go back.
+    /// The nodes of its zone, and every node, if disks may go back.
     zone: Vec<Member>,
+    all: Vec<Member>,
     runs: Runs,
     backup: Option<Holding>,
     /// The disks that it lost by going back. They count for durability until it has caught up.
     forgotten: Vec<Option<Holding>>,
-}
-
-/// A replica, and the values that it has applied.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Holding {
-    replica: Replica,
-    state: Vec<Value>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,7 +43,7 @@ impl Node {
     pub(super) fn new(me: Member, mistake: Option<Mistake>) -> Self {
         let (memory, disk, unsynced, reads) = Default::default();
         let outbox = outbox(me, mistake);
-        let (zone, runs, backup, forgotten) = Default::default();
+        let (zone, all, runs, backup, forgotten) = Default::default();
         let has_slow_disk = false;
         Self {
             me,
@@ -62,14 +56,15 @@ impl Node {
             unsynced,
             reads,
             zone,
+            all,
             runs,
             backup,
             forgotten,
         }
     }
 
-    pub(super) fn begin_first_run(&mut self, zone: &[Member]) {
-        self.zone = zone.to_vec();
+    pub(super) fn begin_first_run(&mut self, zone: &[Member], all: &[Member]) {
+        (self.zone, self.all) = (zone.to_vec(), all.to_vec());
         self.crash();
     }
 
@@ -84,24 +79,27 @@ impl Node {
 
     pub(crate) fn has_caught_up(&self) -> bool {
         let neighbours = self.outbox.neighbours();
-        neighbours.awaited().next().is_none()
+        (self.zone.is_empty() || neighbours.gaps().is_empty())
             && self.acceptor().is_none_or(|it| it.has_caught_up(neighbours))
     }
 
-    pub(super) fn testify(&mut self, to: Member, run: u32) -> Testimony {
+    pub(super) fn testify(&mut self, to: Member, run: u32) -> Page {
         self.runs.merge(&Runs::only(to, run), self.outbox.neighbours_mut());
         let (neighbours, acceptor) = (self.outbox.neighbours(), self.acceptor());
         let proven = acceptor.filter(|it| it.has_caught_up(neighbours));
         let proven = proven.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
-        Testimony {
+        let proven = proven.filter(|group| group.len() > 3).map(<[_]>::to_vec).collect();
+        let may_vouch = acceptor.is_none_or(|it| it.may_vouch(neighbours));
+        let gaps = if may_vouch { neighbours.gaps().clone() } else { Default::default() };
+        Page {
             runs: self.runs.clone(),
             report: acceptor.and_then(|it| it.report_for(to, neighbours)),
-            proven: proven.filter(|group| group.len() > 3).map(<[_]>::to_vec).collect(),
+            testimony: Testimony { proven, gaps },
         }
     }
 
-    pub(super) fn hear(&mut self, from: Member, Testimony { runs, report, proven }: Testimony) {
-        if runs.of(self.me) != self.run() {
+    pub(super) fn hear(&mut self, from: Member, Page { runs, report, testimony }: Page) {
+        if runs.of(self.me) != self.run() || runs.of(from) < self.runs.of(from) {
             return;
         }
         self.runs.merge(&runs, self.outbox.neighbours_mut());
@@ -109,7 +107,8 @@ impl Node {
             self.open(report.intents().floor());
             self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
         }
-        self.outbox.neighbours_mut().on_reported(from.node, proven);
+        self.outbox.neighbours_mut().on_reported(from, testimony);
+        self.outbox.neighbours_mut().take_stock();
     }
 
     pub(crate) fn replica(&self) -> Option<&Replica> {
@@ -145,6 +144,29 @@ impl Node {
         self.memory.as_mut().unwrap().replica.learn(intents, &mut self.outbox);
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.memory.as_ref().is_some_and(|it| it.is_damaged)
+    }
+
+    /// Its state, for a node whose own is damaged.
+    pub(super) fn snapshot(&self) -> Option<Snapshot> {
+        let acceptor = self.acceptor().filter(|_| !self.is_damaged())?;
+        let (ballot, intents) = (acceptor.promised(), acceptor.intents().clone());
+        let image = postcard::to_stdvec(self.state()).unwrap().into();
+        Some(Snapshot { ballot, intents, chosen: acceptor.log().chosen(), image })
+    }
+
+    /// Takes a snapshot that brings the protocol no news, if its state is damaged.
+    pub(super) fn reinstall(&mut self, snapshot: &Snapshot) {
+        let Some(memory) = self.memory.as_mut().filter(|it| it.is_damaged) else { return };
+        let log = memory.replica.acceptor().log();
+        if (log.applied()..=log.commit()).contains(&snapshot.chosen.through)
+            && snapshot.ballot.generation == log.stamp().generation
+        {
+            memory.replica.reinstall(snapshot, &mut self.outbox);
+        }
+    }
+
     pub(super) fn act(&mut self, action: Action, origin: &Floor, ledger: &mut Ledger) {
         match action {
             Action::Receive(Packet { from, message, runs, .. }) => {
@@ -165,13 +187,19 @@ impl Node {
             Action::Recreate(_) => self.learn(&Intents::new(origin.clone())),
             Action::LeadFirst if self.memory.is_none() => {
                 let replica = Replica::lead_first(PARTITION, origin.clone(), &mut self.outbox);
-                self.memory = Some(Holding { replica, state: Vec::new() });
+                self.memory = Some(Holding::new(replica));
             }
             Action::Sync(count) => self.sync(count),
             Action::Checkpoint => self.checkpoint(),
             Action::Crash => self.crash(),
+            Action::Offload => self.offload(),
+            Action::Damage => {
+                self.memory.iter_mut().for_each(|it| it.is_damaged = it.is_follower());
+            }
+            Action::Campaign(..) if self.is_damaged() => {}
             Action::Campaign(..) => {
                 self.open(origin);
+                self.memory.iter_mut().for_each(Holding::reload);
                 self.command(action, ledger);
             }
             _ => self.command(action, ledger),
@@ -217,7 +245,7 @@ impl Node {
     fn open(&mut self, floor: &Floor) {
         self.memory.get_or_insert_with(|| {
             let replica = Replica::new(PARTITION, floor.clone(), &mut self.outbox);
-            Holding { replica, state: Vec::new() }
+            Holding::new(replica)
         });
     }
 
@@ -231,6 +259,10 @@ impl Node {
             {
                 memory.replica.show_slots(from, candidacy, &mut self.outbox);
             }
+            if memory.is_damaged && matches!(message, Message::Handoff(_) | Message::Fetch { .. }) {
+                return;
+            }
+            memory.reload();
             memory.replica.handle(from, message, &mut self.outbox);
         } else {
             self.outbox.answer_without_record(from, PARTITION, &message);
@@ -294,10 +326,8 @@ impl Node {
             }
             events.push(Event::Notice(notice));
         }
-        while let Some((slot, value)) = memory.replica.next_committed() {
-            memory.state.push(value.clone());
-            assert_eq!(slot.0, memory.state.len() as u64, "slots are applied in order");
-            events.push(Event::Applied(slot, value.clone()));
+        while let Some((slot, value)) = memory.apply_next() {
+            events.push(Event::Applied(slot, value));
         }
         ledger.applied(memory.replica.acceptor(), &memory.state);
         for (to, ballot) in snapshots {
@@ -319,14 +349,12 @@ impl Node {
         for record in self.unsynced.drain(..count.min(self.unsynced.len())) {
             let disk = self.disk.get_or_insert_with(|| {
                 let replica = Replica::from_first_record(PARTITION, &record).unwrap();
-                Holding { replica, state: Vec::new() }
+                Holding::new(replica)
             });
             if let Some(notice) = disk.replica.replay(&record) {
                 disk.take(&notice);
             }
-            disk.state.extend(std::iter::from_fn(|| {
-                disk.replica.next_committed().map(|it| it.1.clone())
-            }));
+            while disk.apply_next().is_some() {}
         }
         self.outbox.handle_synced(WriteId(self.outbox.polled().0 - self.unsynced.len() as u64));
     }
@@ -337,7 +365,16 @@ impl Node {
         memory.replica.shrink();
         let saved = postcard::to_stdvec(memory.replica.acceptor()).unwrap();
         let replica = Replica::restore(PARTITION, postcard::from_bytes(&saved).unwrap());
-        self.disk = Some(Holding { replica, state: memory.state.clone() });
+        self.disk = Some(Holding { replica, is_damaged: false, ..memory.clone() });
+    }
+
+    /// The values and the acceptor that lacks them are saved together.
+    fn offload(&mut self) {
+        let Some(memory) = self.memory.as_mut().filter(|it| it.is_follower()) else { return };
+        memory.reload();
+        memory.replica.shrink();
+        memory.offloaded = memory.replica.offload();
+        self.checkpoint();
     }
 
     fn crash(&mut self) {
@@ -346,10 +383,8 @@ impl Node {
             self.runs = Runs::only(self.me, self.run() + 1);
             let (run, neighbours) = (self.run(), self.outbox.neighbours_mut());
             neighbours.start(run);
-            self.zone
-                .iter()
-                .filter(|it| **it != self.me)
-                .for_each(|it| _ = neighbours.expect(it.node));
+            self.zone.iter().for_each(|it| neighbours.expect(it.node));
+            neighbours.ask_everybody(self.all.iter().map(|it| it.node));
         }
         self.unsynced.clear();
         self.reads.clear();
@@ -360,31 +395,20 @@ impl Node {
     }
 
     /// Only the commit point may be behind on disk, since learning it costs no write.
-    fn disk_matches_memory(&self) -> bool {
+    fn disk_matches_memory<'a>(&'a self) -> bool {
         let (Some(memory), Some(disk)) = (&self.memory, &self.disk) else {
             return self.memory.is_none() && self.disk.is_none();
         };
         let (live, saved) = (memory.replica.acceptor(), disk.replica.acceptor());
         let open = live.log().commit().next();
+        let entries = |of: &'a Holding| {
+            let log = of.replica.acceptor().log();
+            log.from(open).map(move |it| (it.slot, it.ballot, of.value(it.slot)))
+        };
         (live.promised(), live.intents()) == (saved.promised(), saved.intents())
             && (live.log().stamp(), live.log().last()) == (saved.log().stamp(), saved.log().last())
-            && live.log().from(open).eq(saved.log().from(open))
+            && entries(memory).eq(entries(disk))
             && (1..open.0).all(|slot| memory.value(Slot(slot)) == disk.value(Slot(slot)))
-    }
-}
-
-impl Holding {
-    fn take(&mut self, notice: &Notice) {
-        match notice {
-            Notice::Installed(image) => self.state = postcard::from_bytes(image).unwrap(),
-            Notice::Dropped => self.state.clear(),
-            _ => {}
-        }
-    }
-
-    fn value(&self, slot: Slot) -> Option<&Value> {
-        let accepted = || Some(&self.replica.acceptor().log().get(slot)?.value);
-        self.state.get(slot.0 as usize - 1).or_else(accepted)
     }
 }
 

@@ -1,11 +1,11 @@
 //! What a node does so that its disk may go back: it reports, and keeps track of its peers' runs.
 //!
-//! Here runs are numbered in order, and all nodes are in one zone. A real node puts two runs in order by
+//! Here runs are numbered in order, and every node asks every other. A real node puts two runs in order by
 //! asking the peer, and counts neither until it knows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use edgeward_paxos::{Member, Neighbours, Report};
+use edgeward_paxos::{Member, Neighbours, Report, Testimony};
 
 /// The latest run of each node that one node has heard of. It is empty if disks never go back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -13,10 +13,10 @@ pub(crate) struct Runs(BTreeMap<Member, u32>);
 
 /// All that one node tells another that has started.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Testimony {
+pub(super) struct Page {
     pub(super) runs: Runs,
     pub(super) report: Option<Report>,
-    pub(super) proven: BTreeSet<Vec<Member>>,
+    pub(super) testimony: Testimony,
 }
 
 impl Runs {

@@ -1,0 +1,76 @@
+//! What a reporter says of itself, beside its [`crate::Report`]s.
+//!
+//! The disks of a whole group can go back together, and the group then agrees with itself. So a report
+//! also says where its sender is *sound*: known to have forgotten nothing. That must hold for
+//! configurations which the sender has never heard of, so it is said of nodes and not of partitions.
+
+use std::collections::BTreeSet;
+
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Configuration, Member};
+
+/// A node is sound in every configuration that has none of these nodes. By default it is sound in none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gaps(Option<BTreeSet<NodeId>>);
+
+/// The end of one node's reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Testimony {
+    /// The groups of more than three in which it had caught up.
+    pub proven: BTreeSet<Vec<Member>>,
+    /// Where it was sound, before it began them.
+    pub gaps: Gaps,
+}
+
+impl Gaps {
+    /// Those of a node that is sound everywhere.
+    pub fn none() -> Self {
+        Self(Some(BTreeSet::new()))
+    }
+
+    /// Whether the node is sound everywhere.
+    pub fn is_empty(&self) -> bool {
+        self.0.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Whether the node is sound in no configuration that has `node`.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.as_ref().is_none_or(|nodes| nodes.contains(&node))
+    }
+
+    /// Leaves only what both say.
+    pub fn add(&mut self, other: &Self) {
+        match (&mut self.0, &other.0) {
+            (Some(ours), Some(theirs)) => ours.extend(theirs),
+            _ => self.0 = None,
+        }
+    }
+
+    pub(crate) fn of(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self(Some(nodes.into_iter().collect()))
+    }
+
+    #[inline]
+    pub(crate) fn spare(&self, configuration: &Configuration) -> bool {
+        self.is_empty() || !configuration.members().iter().any(|it| self.contains(it.node))
+    }
+
+    pub(crate) fn are_within(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.0.as_ref().is_some_and(|nodes| nodes.iter().copied().all(test))
+    }
+
+    /// Both are true, and it keeps the one that says more. A gap that is `costly` outweighs any others.
+    pub(crate) fn keep_better(&mut self, other: Self, is_costly: impl Fn(NodeId) -> bool) {
+        let cost = |gaps: &Self| {
+            (
+                !gaps.are_within(|it| !is_costly(it)),
+                gaps.0.as_ref().map_or(usize::MAX, BTreeSet::len),
+            )
+        };
+        if cost(&other) <= cost(self) {
+            *self = other;
+        }
+    }
+}
