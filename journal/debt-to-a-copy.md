@@ -10,4 +10,10 @@ A promise that is in debt counts only if the creditor promises too, and a disk i
 
 **Tests.** `debts::a_debt_to_a_disk_in_doubt_holds_up_no_election` in the simulator was expected to fail. The protocol has a model and walks in which slots are shown.
 
-**Cost.** One more kind of message.
+**What a review found.** The first version could lose a write. It knew the log that had been reported by its stamp and its last slots alone. An old copy from when a slot
+had overtaken the one before it has the same, and a hole. If a mate's disk had gone back too, the copy covered that mate's debt, and the hole was filled with nothing, although another
+zone had the write. A report now has a hash of all that lies above the matched prefix, and a later report replaces an earlier one only if it has nothing there.
+Refusing every log with a hole would have been simpler, but the partition would then wait for an operator.
+`old_disks::a_copy_that_has_a_hole_does_not_pass_for_the_log_that_was_reported` fails without either half. The walks now show slots in zones of old disks too.
+
+**Cost.** One more kind of message, and usually one more byte in a partition's report.

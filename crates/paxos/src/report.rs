@@ -4,6 +4,8 @@
 //! it has as many as the reporter had it is in *debt*: it may have voted for them, and forgotten. It
 //! goes on voting, but a candidate counts its promise only if those slots turn up elsewhere.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,9 @@ pub(crate) struct Extent {
     stamped: Slot,
     /// The last slot of any ballot.
     last: Slot,
+    /// A hash of what lies above the matched prefix, or 0 if nothing does. An old copy may reach as far as
+    /// the log that was reported, and yet have a hole where that had a slot.
+    tail: u64,
 }
 
 /// Slots that `creditor` reported, and that another data member does not hold yet.
@@ -51,7 +56,7 @@ impl Extent {
     pub(crate) fn of(log: &Log) -> Self {
         let open = log.from(log.matched().next()).filter(|entry| entry.ballot == log.stamp());
         let stamped = open.last().map_or(log.matched(), |entry| entry.slot);
-        Self { stamp: log.stamp(), stamped, last: log.last() }
+        Self { stamp: log.stamp(), stamped, last: log.last(), tail: hash_of_tail(log) }
     }
 
     pub(crate) fn stamp(self) -> Ballot {
@@ -66,13 +71,23 @@ impl Extent {
 
     /// Whether a debt for `other` takes in one for this.
     pub(crate) fn is_part_of(self, other: Self) -> bool {
-        self.stamp <= other.stamp && self.stamped <= other.stamped && self.last <= other.last
+        self == other || other.tail == 0 && self.stamp <= other.stamp && self.last <= other.last
     }
 
     /// Whether `log` holds every committed value that an election above `floor` may need from here.
     pub(crate) fn is_within(self, log: &Log, floor: Ballot) -> bool {
         self.needed(floor).is_none_or(|last| log.stamp() >= self.stamp && log.matched() >= last)
     }
+}
+
+fn hash_of_tail(log: &Log) -> u64 {
+    if log.last() <= log.matched() {
+        return 0;
+    }
+    let mut hasher = DefaultHasher::new();
+    log.matched().hash(&mut hasher);
+    log.from(log.matched().next()).for_each(|it| (it.slot, it.ballot).hash(&mut hasher));
+    hasher.finish().max(1)
 }
 
 impl FormerMates {

@@ -115,6 +115,10 @@ fn slots_that_are_only_shown_do_no_harm() {
     }
     let cohorts = Search { form: Form::Cohort, recreates: true, ..search(4, (1, 0), 200, 3000) };
     check(Search { has_doubts: true, ..cohorts });
+    let (zone_size, search) = WITH_OLD_ZONES[0];
+    let search = Search { has_old_disks: true, has_doubts: true, seeds: 500, ..search };
+    check(Search { zone_size, ..search });
+    check(Search { zone_size, has_worn_states: true, ..search });
 }
 
 #[test]
