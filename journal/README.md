@@ -217,6 +217,7 @@ Tokens that had ended, and clients that could stop a node.
 - [A large padded frame closed an honest connection](padded-frames.md): only plain data could be cut.
 - [Every operation on a cold store](cold-stores.md): no page was overlooked, but too many could arrive at once.
 - [One player could take every name, and all of the disks](players-shares.md): rates bound nothing that is kept for good.
+- [A match that never began was called finished](refused-birth-retried.md): the retry of a birth that had found no room.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
 - [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.

@@ -42,4 +42,8 @@ and is now held to a player's share: one that creates many names needs a token f
 
 ## What is not bounded
 
-Nothing counts a subject's bytes across partitions, so one player can still use up the players' part of the disks, at its rate. Somebody with many accounts gets many shares.
+Nothing counts a subject's bytes across partitions, so one player can still use up the players' part of the disks, at its rate. The other players are then refused as much as it is,
+though the greedy should be refused first. `shares::known_issues` in the simulator shows that. We considered letting small partitions go on growing, but one player's 10,000 issued names
+of 64 KiB each are more than the reserve. A fix needs a count of bytes for each subject that follows its partitions as they move, and we have not tried one.
+
+Somebody with many accounts gets many shares. Every limit on players has always been for each subject, as the documents say, and servers keep their part.

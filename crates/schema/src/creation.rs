@@ -28,15 +28,15 @@ use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, RequestId, Sender, Stage, State, Test,
-    Transaction, Version, Write,
+    Action, Body, Compare, Condition, Finding, Found, Rejection, RequestId, Sender, Stage, State,
+    Test, Transaction, Version, Write, Written,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::issued::IssuedName;
-use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage};
-use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
+use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage, shortage};
+use crate::{Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
@@ -342,6 +342,18 @@ pub fn generation_after_loss(unix_ms: u64) -> u32 {
 /// Whether the directory's answer to an [`Update`] shows that it has held the update's entry.
 pub fn took_effect(answer: &Answer) -> bool {
     matches!(answer, Answer::Written(put) if put.failed_condition.is_none())
+}
+
+/// If the result that a registry remembers of a birth is that it had no room for it, the caller's error.
+pub fn birth_refusal(result: &Result<Written, Rejection>) -> Option<Failure> {
+    match result {
+        Ok(put) => {
+            let at = (put.failed_condition? as usize).checked_sub(CLAIMED_FROM)?;
+            Some(Failure::NoName(shortage(at, true)))
+        }
+        Err(full @ Rejection::PartitionFull { .. }) => Some(Failure::Rejected(full.clone())),
+        Err(_) => None,
+    }
 }
 
 /// Whether a leader knows that its generation can no longer be cancelled. It is not saved, and every

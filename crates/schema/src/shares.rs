@@ -64,11 +64,7 @@ impl Claim {
 
     /// What it means that the condition at this place among [`Self::conditions`] has failed.
     pub(crate) fn shortage(&self, condition: usize) -> Shortage {
-        match (condition, self.ttl_ms) {
-            (0, None) => Shortage::ChosenNames,
-            (0, Some(_)) => Shortage::IssuedNames,
-            _ => Shortage::Room,
-        }
+        shortage(condition, self.ttl_ms.is_some())
     }
 
     pub(crate) fn conditions(&self) -> [Condition; 2] {
@@ -83,6 +79,15 @@ impl Claim {
 
     fn prefix(&self) -> Vec<u8> {
         [RECEIPTS, &self.player.to_bytes()].concat()
+    }
+}
+
+/// See [`Claim::shortage`].
+pub(crate) fn shortage(condition: usize, is_issued: bool) -> Shortage {
+    match (condition, is_issued) {
+        (0, false) => Shortage::ChosenNames,
+        (0, true) => Shortage::IssuedNames,
+        _ => Shortage::Room,
     }
 }
 

@@ -273,7 +273,7 @@ impl Connection {
     }
 
     fn server_tokens_have_ended(&self, handle: &NodeHandle, catalog: &Catalog) -> bool {
-        // `NotServing` says only that this node cannot trust its clock yet.
+        // `NotServing` says only that this node cannot trust its clock yet, or has yet to sync a revocation.
         let has_ended = |token: &Arc<Token>| {
             token.check(handle, catalog).is_err_and(|error| error.reason() != Reason::NotServing)
         };

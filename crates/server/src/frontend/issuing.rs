@@ -4,7 +4,7 @@
 
 use edgeward_api::{self as api, Error, Reason, reply};
 use edgeward_node::{
-    Address, Answer, Failure, IssuedName, Operation, Request, Response, is_registry,
+    Address, Answer, Failure, IssuedName, Operation, Request, Response, birth_refusal, is_registry,
 };
 use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender};
 use edgeward_topology::{NodeId, Topology};
@@ -61,6 +61,7 @@ impl Terms {
 /// If an earlier attempt came with the other kind of token, it was given another name. The registry
 /// then refuses this one's, as a name that has finished, and the write belongs in that other partition.
 /// So it does if a server has the other name, whose partition is none of this caller's business.
+/// If neither name exists, the registry may have refused an earlier attempt, and that is the answer.
 pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     write: &mut Request,
     call: impl Fn(Request) -> F,
@@ -89,6 +90,15 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
         call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() })
     };
     let mut answer = look_up(write.address.clone(), id).await;
+    if answer.0.result == Err(Failure::Finished) {
+        if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(birth)), .. })) =
+            look_up(registry, id).await.0.result
+            && let Some(refusal) = birth_refusal(&birth)
+        {
+            answer.0.result = Err(refusal);
+        }
+        return answer;
+    }
     if has_outcome(&answer.0) == Some(false) {
         // No request bears this ID, so only the subject's own result under the other ID is found.
         answer = look_up(registry, RequestId(id.0 ^ 1)).await;
@@ -138,5 +148,55 @@ fn check_not_reserved(name: &[u8]) -> Result<(), Error> {
             Err(Error::new(Reason::BadName, "names that begin with ~issued~ are the cluster's own"))
         }
         false => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::shares::Shortage;
+    use edgeward_store::{Body, Transaction, Version, Write, Written};
+
+    use super::*;
+
+    /// What a retry is told if its name does not exist, and the registry remembers `birth`.
+    async fn retry(birth: Result<Written, Rejection>) -> Result<Answer, Failure> {
+        let id = RequestId::new(1000, 7);
+        let write = Transaction { conditions: Vec::new(), actions: Vec::new() };
+        let mut body = Body::encode(&Write::Transaction(write)).unwrap();
+        body.set_sender(Some(Sender { subject: 1, other_id: RequestId::new(1000, 9) }));
+        let name = IssuedName { prefix: b"m", zone: "z", lifetime_ms: 60_000, id }.encode();
+        let mut request = Request {
+            address: Address::new("local".into(), name),
+            origin: NodeId(0),
+            player: None,
+            timeout_ms: 5000,
+            operation: Operation::Write { id, body },
+        };
+        let node = |request: Request| {
+            let result = match request.operation {
+                Operation::Read(Read::OutcomeFor(it, _)) if is_registry(request.address.name()) => {
+                    let finding = Finding::Outcome((it == id).then(|| birth.clone()));
+                    Ok(Answer::Found(Found { version: Version(1), finding }))
+                }
+                _ => Err(Failure::Finished),
+            };
+            std::future::ready((Response { leader: None, result }, Trace::default()))
+        };
+        send(&mut request, node).await.0.result
+    }
+
+    #[tokio::test]
+    async fn a_retry_of_a_birth_that_found_no_room_is_not_told_that_its_match_has_finished() {
+        let full = Rejection::PartitionFull { limit: 1 };
+        assert_eq!(retry(Err(full.clone())).await, Err(Failure::Rejected(full)));
+        for (failed_condition, expected) in [
+            (None, Failure::Finished),
+            (Some(1), Failure::Finished),
+            (Some(2), Failure::NoName(Shortage::IssuedNames)),
+            (Some(3), Failure::NoName(Shortage::Room)),
+        ] {
+            let birth = Written { version: Version(1), failed_condition, results: Vec::new() };
+            assert_eq!(retry(Ok(birth)).await, Err(expected));
+        }
     }
 }

@@ -94,3 +94,25 @@ fn players_leave_the_last_of_the_disks_to_servers() -> Result<(), Violation> {
     write(cluster, eve, 0, &names[0], &Write::DeletePartition)?.expect("it may free room");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "she has stored two bytes: NoRoom")]
+    fn a_player_who_fills_the_disks_is_refused_before_the_other_players() {
+        let cluster = &mut start().unwrap();
+        let names = names(cluster, 9);
+        put(cluster, Some("ada"), 0, &names[0]).unwrap().unwrap();
+        let value = vec![0; 1 << 20].into();
+        let actions = vec![Action::Put { key: "k".into(), value, ttl_ms: None }];
+        let hoard = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        for name in &names[1..] {
+            write(cluster, Some("eve"), 0, name, &hoard).unwrap().expect("there is room");
+        }
+        cluster.inflict(Harm::NearReserve.on(cluster.all()));
+        cluster.wait(5000).unwrap();
+        assert!(write(cluster, Some("eve"), 0, &names[1], &hoard).unwrap().is_err());
+        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("she has stored two bytes");
+    }
+}
