@@ -126,6 +126,33 @@ fn a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state() -> Re
 }
 
 #[test]
+fn two_damaged_replicas_do_not_keep_a_candidate_from_a_sound_state() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
+    plan.partitions[0].is_large = true;
+    let (mut cluster, [first, second, behind]) = (Cluster::start(plan)?, NODES);
+    cluster.fill(0, cluster.site_of(first))?;
+    cluster.settle()?;
+    cluster.isolate(behind);
+    cluster.enlarge(0, 5000)?;
+    cluster.wait(8000)?;
+    for node in [first, second] {
+        cluster.rot(node, 0, true);
+    }
+    let sound = [NodeId(3), NodeId(4)];
+    cluster.heal();
+    sound.into_iter().for_each(|node| cluster.isolate(node));
+    for node in NODES {
+        assert!(!scan(&mut cluster, node, 0)?);
+    }
+    cluster.heal();
+    sound.into_iter().for_each(|node| _ = cluster.inflict(Harm::SlowDisk.on(node)));
+    cluster.await_leader(0, cluster.all())?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn a_damaged_replica_does_not_vote_as_if_it_were_empty() -> Result<(), Violation> {
     let ([damaged_node, sound, behind], mut cluster) = (NODES, saved()?);
     cluster.isolate(behind);
