@@ -38,7 +38,8 @@ a request that was begun as a player and repeated as a server was applied again 
 Transfers rest on conditions, and move IDs are the same for every kind of token, so neither had this bug.
 
 **What the refusal tells a player.** That a write which it could spell out byte for byte was made under an ID which it knew. It has passed the player's own rules, so it names only keys that the player may read.
-It shows no version, value or outcome, and `Outcome` still finds nothing.
+It shows no version, value or outcome, and `Outcome` still finds nothing. In an open partition a wrong guess is applied as the player's own write, so there is one guess for each ID.
+A player who works out another player's private ID learns as much of that player's write.
 
 **Tests.** `senders` in the store, which also tries every order of five attempts by three subjects, and `a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothing_twice` with processes.
 The older test of tokens had a stranger repeat a server's very write and expected it to apply, which is the bug as a partition sees it. The stranger now sends another write under that ID.
@@ -46,11 +47,15 @@ The older test of tokens had a stranger repeat a server's very write and expecte
 **Cost.** A second result for each repeat by another server or with another kind of token. One more condition in each birth, and up to two lookups when one is refused.
 A player cannot make a write, or issue a name on the same terms, that a server has just made under the same ID. An SDK retries that until its deadline, in case the token changes back.
 
+**A name that was issued to a player.** A review had one server issue a name as a player and repeat that as a server. The next server's repeat was told `finished`, with the fate `refused`, while the match was running.
+The name holds the first server's private ID, which no other can work out. The frontend now asks the registry whether the ID's result is another subject's, and if so the fate is `unknown`.
+That costs up to two more lookups when an issue is refused. The tests in `issuing` show it, and also that a first write goes under the ID in the name.
+
 ## Why a player that comes first cannot count
 
 Take two histories. In one, server A sends a write, which is slow. B repeats it, has a player's token by the time that any of its attempts arrives, and is first. In the other, B is a hostile player
 who has guessed A's ID and write. The cluster receives the same messages, with the same tokens, in the same order. When A's write arrives, the first history asks that it is not applied.
 The second asks that it is, or a player has used up a server's ID: it could make the server's write early, undo it, and so escape it for good. No rule can do both.
 
-The second history needs no fault, and is open to every player, so A's write is applied. B's was a player's own request, which applied once. [The tokens' page](../docs/tokens.md#player-tokens) says so.
+The second history needs no fault, and is open to every player, so A's write is applied. B's was a player's own request, which applied once. [The tokens' page](../docs/tokens.md#player-tokens) has always called a server's retry of a player's ID a new request.
 For the same reason `Outcome` shows B nothing of A's result until one of B's attempts has arrived as a server's.

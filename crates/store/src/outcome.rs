@@ -160,7 +160,7 @@ pub enum Rejection {
     /// Its outcome is unknown to its sender, whose own attempt that write may have been.
     #[error(
         "another subject has made this write under this request ID, so it is not made again: \
-         repeat it with a server's token to learn its result"
+         if a server began it, a repeat with a server's token gets its result"
     )]
     MadeByAnother,
 }

@@ -17,6 +17,8 @@ const GRANTS: [&str; 4] = [
     "--access write --rate 1000",
     "--access write",
 ];
+const UNKNOWN: &str = r#""request_id_reused" "unknown""#;
+const PRIZE: &str = r#""actions":[{"add":{"key":"gold","delta":5}}]"#;
 
 async fn holder(cluster: &TestCluster, subject: &str, grant: &str) -> Client {
     let create = format!("edgeward token create {subject} --keyspace local {grant}");
@@ -44,18 +46,27 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
     }
     let (bob, other_server) =
         (holder(&cluster, "bob", GRANTS[1]).await, holder(&cluster, "lobby", GRANTS[3]).await);
+    let eve = holder(&cluster, "eve", GRANTS[0]).await;
     let of = |client: &Client| client.partition("local", "p/guild");
     of(&bob).put("gold", "0").await.unwrap();
     for (first, grant) in clients.iter().zip(GRANTS) {
         let id = RequestId::generate();
         let version = of(first).transact(prize()).request_id(id).await.unwrap().version;
-        // Only servers share their IDs.
+        // Only servers share their IDs, and a retry as a player shares nothing.
+        for later in &clients[..3] {
+            assert_eq!(of(later).transact(prize()).request_id(id).await.unwrap().version, version);
+        }
         let is_shared = of(&other_server).outcome(id).await.unwrap().outcome.is_some();
         assert_eq!(is_shared, grant == GRANTS[3]);
         assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
         // The very write that a server has made might be that server's repeat, which is tested below.
-        let own = if is_shared { Transaction::new().add("gold", 6) } else { prize() };
-        assert_eq!(of(&bob).transact(own).request_id(id).await.unwrap().version, version + 1);
+        if is_shared {
+            let write = format!(r#""partition":"p/guild","request_id":"{id}",{PRIZE}"#);
+            assert_eq!(refusal(&cluster, "bob", "transact", &write), UNKNOWN);
+            assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
+        }
+        let own = || if is_shared { Transaction::new().add("gold", 6) } else { prize() };
+        assert_eq!(of(&bob).transact(own()).request_id(id).await.unwrap().version, version + 1);
         for later in &clients {
             assert!(of(later).outcome(id).await.unwrap().outcome.is_some(), "{grant}");
             assert_eq!(of(later).transact(prize()).request_id(id).await.unwrap().version, version);
@@ -64,6 +75,10 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
             of(&other_server).outcome(id).await.unwrap().outcome.is_some(),
             "it was a server last"
         );
+        // That has given other players nothing, and has taken nothing from them.
+        assert_eq!(of(&eve).outcome(id).await.unwrap().outcome, None);
+        assert_eq!(of(&bob).transact(own()).request_id(id).await.unwrap().version, version + 1);
+        assert_eq!(of(&eve).put("k", "v").request_id(id).await.unwrap().version, version + 2);
     }
 
     for first in &clients[1..] {
@@ -124,8 +139,6 @@ fn a_repeat_undoes_no_later_move_or_unpin_that_came_without_an_id() {
 
 #[tokio::test]
 async fn a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothing_twice() {
-    const UNKNOWN: &str = r#""request_id_reused" "unknown""#;
-    const PRIZE: &str = r#""actions":[{"add":{"key":"gold","delta":5}}]"#;
     let cluster = TestCluster::running(1, &[]);
     let lobby = holder(&cluster, "lobby", GRANTS[3]).await;
     let (server, player) =
@@ -145,6 +158,14 @@ async fn a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothi
         let again = issue(client, id).await;
         assert_eq!((again.partition.name(), again.written.version), (first.partition.name(), 1));
     }
+
+    // No other server can work out the name that one got as a player, but none makes a second match.
+    let id = RequestId::generate();
+    let first = issue(&player, id).await;
+    assert_eq!(issue(&server, id).await.partition.name(), first.partition.name());
+    let terms = format!(r#""prefix":"p/","zone":"z0","lifetime_ms":3600000,"request_id":"{id}""#);
+    let said = insist(&cluster, "$EDGEWARD_TOKEN", "issue-partition", &format!("{terms},{PRIZE}"));
+    assert_eq!(format!("{} {}", said["error"]["reason"], said["error"]["fate"]), UNKNOWN);
 
     // None of its attempts as a server has arrived, so it could be any player.
     let id = RequestId::generate();

@@ -85,14 +85,22 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     let other_name = IssuedName { id: sender.other_id, ..name }.encode();
     write.address = Address::new(write.address.keyspace().clone(), other_name);
 
-    let look_up = |address, id| {
+    let look_up = |address, id, sender| {
         let operation = Operation::Read(Read::OutcomeFor(id, sender));
         call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() })
     };
-    let mut answer = look_up(write.address.clone(), id).await;
+    // No request bears this ID, so only the subject's own result under the other ID is found.
+    let unused_id = RequestId(id.0 ^ 1);
+    let mut answer = look_up(write.address.clone(), id, sender).await;
     if answer.0.result == Err(Failure::Finished) {
-        if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(birth)), .. })) =
-            look_up(registry, id).await.0.result
+        // A server that began this request as a player has a name that no other subject can work out.
+        let own = Sender { other_id: id, ..sender };
+        if has_outcome(&look_up(registry.clone(), unused_id, own).await.0) == Some(false)
+            && has_outcome(&look_up(registry.clone(), id, own).await.0) == Some(true)
+        {
+            answer.0.result = Err(Failure::Rejected(Rejection::MadeByAnother));
+        } else if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(birth)), .. })) =
+            look_up(registry, id, sender).await.0.result
             && let Some(refusal) = birth_refusal(&birth)
         {
             answer.0.result = Err(refusal);
@@ -100,8 +108,7 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
         return answer;
     }
     if has_outcome(&answer.0) == Some(false) {
-        // No request bears this ID, so only the subject's own result under the other ID is found.
-        answer = look_up(registry, RequestId(id.0 ^ 1)).await;
+        answer = look_up(registry, unused_id, sender).await;
         // The first write may have yet to be made. It goes under the ID that is in the name, where
         // other servers would look for it.
         body.set_sender(Some(Sender { other_id: id, ..sender }));
@@ -153,10 +160,99 @@ fn check_not_reserved(name: &[u8]) -> Result<(), Error> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+    use std::collections::BTreeMap;
+
+    use bytes::Bytes;
     use edgeward_node::shares::Shortage;
-    use edgeward_store::{Body, Transaction, Version, Write, Written};
+    use edgeward_store::{
+        Action, Body, Clock, Command, MemoryPages, Retention, State, Transaction, Version, Write, Written,
+    };
 
     use super::*;
+
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const MADE_BY_ANOTHER: Failure = Failure::Rejected(Rejection::MadeByAnother);
+
+    /// The partitions that exist, by name. Every other name has finished.
+    #[derive(Default)]
+    struct Zone(RefCell<BTreeMap<Bytes, State>>);
+
+    /// One call of a client's, as `subject` sends it.
+    fn issue(subject: u64, is_player: bool) -> Request {
+        let [shared, private] = [0, subject << 8].map(|it| RequestId::new(NOW_MS, it.into()));
+        let (id, other_id) = if is_player { (private, shared) } else { (shared, private) };
+        let actions = vec![Action::Put { key: "prize".into(), value: "1".into(), ttl_ms: None }];
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let mut body = Body::encode(&write).unwrap();
+        body.set_sender(Some(Sender { subject, other_id }));
+        let name = IssuedName { prefix: b"p/", zone: "z0", lifetime_ms: 60_000, id }.encode();
+        let (address, operation) =
+            (Address::new("local".into(), name), Operation::Write { id, body });
+        Request { address, origin: NodeId(0), player: None, timeout_ms: 1000, operation }
+    }
+
+    fn to_registry(write: Request) -> Request {
+        let address = IssuedName::parse(write.address.name()).unwrap().registry(&write.address);
+        Request { address, ..write }
+    }
+
+    impl Zone {
+        /// The registry has recorded the birth, and the first write has been lost.
+        fn after_birth(write: Request) -> Self {
+            let (zone, birth) = (Self::default(), to_registry(write.clone()));
+            for it in [&write, &birth] {
+                let state = State::new(Version(0), Retention::default());
+                zone.0.borrow_mut().insert(it.address.name().clone(), state);
+            }
+            zone.answer(birth).unwrap();
+            zone
+        }
+
+        fn answer(&self, request: Request) -> Result<Answer, Failure> {
+            let (mut states, pages) = (self.0.borrow_mut(), &mut MemoryPages::default());
+            let state = states.get_mut(request.address.name()).ok_or(Failure::Finished)?;
+            let result = match request.operation {
+                Operation::Read(read) => state.read(&read, pages).unwrap().map(Answer::Found),
+                Operation::Write { id, body } => {
+                    let write = Command::Write { id, body, clock: Clock::agreed(NOW_MS, 120_000) };
+                    state.apply(&write.encode(), pages).unwrap().unwrap().map(Answer::Written)
+                }
+                other => panic!("{other:?}"),
+            };
+            result.map_err(Failure::Rejected)
+        }
+
+        async fn send(&self, mut write: Request) -> Result<(Address, Version), Failure> {
+            let respond = |it| Response { leader: None, result: self.answer(it) };
+            let call = |it| std::future::ready((respond(it), Trace::default()));
+            match send(&mut write, call).await.0.result? {
+                Answer::Written(written) => Ok((write.address, written.version)),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_first_write_that_a_server_makes_as_a_player_is_found_by_other_servers() {
+        let zone = Zone::after_birth(issue(1, false));
+        assert_eq!(zone.send(issue(3, true)).await, Err(MADE_BY_ANOTHER));
+        for write in [issue(1, true), issue(3, false), issue(3, true), issue(1, false)] {
+            assert_eq!(zone.send(write).await, Ok((issue(1, false).address, Version(1))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_that_another_server_got_as_a_player_is_not_called_finished() {
+        let zone = Zone::after_birth(issue(1, true));
+        // It tries a birth as a server too, as the next server then does.
+        for subject in [1, 3] {
+            zone.answer(to_registry(issue(subject, false))).unwrap();
+        }
+        assert_eq!(zone.send(issue(1, false)).await, Ok((issue(1, true).address, Version(1))));
+        assert_eq!(zone.send(issue(3, false)).await, Err(MADE_BY_ANOTHER));
+        assert_eq!(zone.send(issue(5, true)).await, Err(Failure::Finished));
+    }
 
     /// What a retry is told if its name does not exist, and the registry remembers `birth`.
     async fn retry(birth: Result<Written, Rejection>) -> Result<Answer, Failure> {
