@@ -26,3 +26,18 @@ We did not forget results by elapsed time alone. IDs from a zone's fast clocks w
 
 **Cost.** The time reached stands still while the whole zone is down, so results are kept that much longer, and a partition that reads much can still meet `results_full` after a long outage.
 A zone cannot tell an hour's outage from clocks that are an hour ahead. `results::known_issues` shows it.
+It could forget by elapsed time only if it kept each such ID and dropped just what it had read, which the stored results do not allow.
+
+## A time that was logged under fast clocks
+
+**How it showed.** A review took one node down while all clocks were a week ahead, and corrected them. Later its zone restarted while cut off. One write with no ID then made the partition forget
+every result, and the retry of a write from just before failed as `request_id_expired`, although every clock was right.
+
+**Cause.** The fix above. The time reached had not surely come: it was the stale one of that disk, which its peers took over. The write's ID was no second witness, since the node had made it from the same time.
+
+**Fix.** A leader cannot tell this from a zone whose clocks are slow. So it goes beyond its own clock only while the partition keeps no result that is timely by that clock, and has no write in flight.
+
+**Test.** `clocks::a_time_that_was_logged_under_fast_clocks_forgets_no_timely_result`.
+
+**Cost.** In a cut-off zone whose clocks are slow by a few minutes, results are kept that much longer. If they are slower, only a write that finds no other in flight forgets any.
+IDs that a node made from the stale time are still forgotten, with the [usual effect](../docs/clocks.md#what-a-partition-forgets) when that time comes.

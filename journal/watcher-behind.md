@@ -23,4 +23,7 @@ A start that finds the time over a minute beyond its disk's counts as a jump. A 
 **Tests.** The two stories in `clocks` that begin with `a_watcher_misses_nothing_`, and one in `absent_watches`.
 
 **Cost.** Changes are kept about six minutes longer after a jump or a long stop, and up to their limit of 64 MiB while there is no agreed time.
-Every partition that is created meanwhile keeps its changes that long, since the jump may have expired a watch marker. A node on a new disk knows of no earlier jump.
+Every partition that is created meanwhile keeps its changes that long, since the jump may have expired a watch marker.
+
+**What is left.** A node on a new disk, or one that restarts after it has logged the new time, knows of no earlier jump. `clocks::known_issues` shows it.
+A node could log the jump and tell its peers of it, which has not been tried.

@@ -166,7 +166,8 @@ mod tests {
     use bytes::Bytes;
     use edgeward_node::shares::Shortage;
     use edgeward_store::{
-        Action, Body, Clock, Command, MemoryPages, Retention, State, Transaction, Version, Write, Written,
+        Action, Body, Clock, Command, MemoryPages, Retention, State, Transaction, Version, Write,
+        Written,
     };
 
     use super::*;

@@ -169,6 +169,37 @@ fn an_id_from_the_future_is_refused_for_now_and_leaves_no_result() -> Result<(),
     Ok(())
 }
 
+/// One node is down while the clocks are corrected, so its disk still has the wrong time.
+#[test]
+fn a_time_that_was_logged_under_fast_clocks_forgets_no_timely_result() -> Result<(), Violation> {
+    for is_in_flight in [false, true] {
+        let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+        cluster.wait(15_000)?;
+        cluster.await_checkpoint(NodeId(2))?;
+        cluster.inflict_for(Harm::Kill.on(NodeId(2)), 150_100);
+        cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all()));
+        cluster.wait(150_000)?;
+        cluster.isolate(zone);
+        restart(&mut cluster, zone)?;
+
+        let timely = cluster.draw_put(LOCAL);
+        if is_in_flight {
+            has(&mut cluster, "k99")?;
+            cluster.start_asking(HOME, LOCAL, timely.clone());
+        } else {
+            assert!(cluster.ask(HOME, LOCAL, timely.clone())?.is_ok());
+        }
+        // The ID that the frontend gives to a write that has none.
+        let Operation::Write { id, body } = cluster.draw_put(LOCAL) else { unreachable!() };
+        let id = RequestId::new(id.issued_ms() + WEEK_MS as u64, id.0);
+        assert!(cluster.ask(HOME, LOCAL, Operation::Write { id, body })?.is_ok());
+        let retried = cluster.ask(HOME, LOCAL, timely)?;
+        assert!(retried.is_ok(), "it was forgotten within its time: {retried:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn an_id_may_be_a_minute_ahead_and_no_more() -> Result<(), Violation> {
     let (mut cluster, _) = start(plan(3))?;
@@ -334,4 +365,20 @@ fn a_watcher_misses_nothing_by_a_time_that_is_a_guess() -> Result<(), Violation>
         cluster.isolate(zone);
         restart(cluster, zone)
     })
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "ChangesGone")]
+    fn a_watcher_misses_nothing_when_its_leader_restarts_after_a_jump() {
+        let outcome = check_watcher(|cluster, zone| {
+            cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+            cluster.wait(15_000)?;
+            zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
+            restart(cluster, zone)
+        });
+        outcome.unwrap();
+    }
 }
