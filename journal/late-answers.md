@@ -25,3 +25,15 @@ unless the node recovers first. [Flow control](../docs/flow-control.md#starved-n
 **Cost.** `ReplyBatch` has a new field. More calls fail retryably in a dip: about 7,000 against 4,800 in the simulator's. Real dips on a crowded machine failed 29,000 to 56,000, where a quiet one had failed 19,000 to 25,000 before. While a node is starved, a call that has waited for credit until it has under 2 s left is not sent.
 
 **What no fix can do.** A process that is not scheduled cannot answer. A call that reaches a node just before the node stops running for longer than the call has left still ends by its SDK's own deadline, with the fate `unknown`.
+
+## Late answers in the audit
+
+On busy cores the audit saw a few answers 1 to 1.8 s after their timeouts, and once a call of the TypeScript SDK that ended 1.3 s late. To trace them we ran the audit, its nine nodes and that SDK on one core beside four busy loops.
+Five times a second we read from the kernel how long each thread had run, how long it had waited for the core, and whether it was waiting for the disk.
+
+Of 25,148 calls, 257 ended over 0.4 s late, and 66 over 1 s. No node's thread ran for more than 111 ms during any of them, and none was seen waiting for the disk. During the worst, which was 3.3 s late, the node ran for 32 ms,
+waited for the core for 587 ms, and otherwise had nothing to do. The audit's own threads waited for the core for 3.7 s between them, and answers from all the nodes were late in those same seconds.
+TypeScript's six late calls were alike: its process ran for 10 to 21 ms of each. On three cores, with harmed disks and large writes, none of 40,719 answers was even 0.3 s late.
+
+So the lateness that we could reproduce was that of processes that were not scheduled, and mostly of the audit itself, which stamps an answer only when it gets to run. We found nothing to fix in the node or the SDK.
+The first runs kept no such record, so this does not prove that they had the same cause.
