@@ -200,9 +200,9 @@ mod tests {
 
     impl Zone {
         /// The registry has recorded the birth, and the first write has been lost.
-        fn after_birth(write: Request) -> Self {
+        fn after_birth(write: &Request) -> Self {
             let (zone, birth) = (Self::default(), to_registry(write.clone()));
-            for it in [&write, &birth] {
+            for it in [write, &birth] {
                 let state = State::new(Version(0), Retention::default());
                 zone.0.borrow_mut().insert(it.address.name().clone(), state);
             }
@@ -236,7 +236,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_first_write_that_a_server_makes_as_a_player_is_found_by_other_servers() {
-        let zone = Zone::after_birth(issue(1, false));
+        let zone = Zone::after_birth(&issue(1, false));
         assert_eq!(zone.send(issue(3, true)).await, Err(MADE_BY_ANOTHER));
         for write in [issue(1, true), issue(3, false), issue(3, true), issue(1, false)] {
             assert_eq!(zone.send(write).await, Ok((issue(1, false).address, Version(1))));
@@ -245,7 +245,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_name_that_another_server_got_as_a_player_is_not_called_finished() {
-        let zone = Zone::after_birth(issue(1, true));
+        let zone = Zone::after_birth(&issue(1, true));
         // It tries a birth as a server too, as the next server then does.
         for subject in [1, 3] {
             zone.answer(to_registry(issue(subject, false))).unwrap();

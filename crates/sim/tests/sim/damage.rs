@@ -146,7 +146,7 @@ fn two_damaged_replicas_do_not_keep_a_candidate_from_a_sound_state() -> Result<(
         assert!(!scan(&mut cluster, node, 0)?);
     }
     cluster.heal();
-    sound.into_iter().for_each(|node| _ = cluster.inflict(Harm::SlowDisk.on(node)));
+    sound.into_iter().for_each(|node| cluster.inflict(Harm::SlowDisk.on(node)));
     cluster.await_leader(0, cluster.all())?;
     cluster.heal();
     cluster.finish()
