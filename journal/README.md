@@ -174,6 +174,10 @@ Partitions that stopped serving although their disks were there.
 - [A withdrawal rested on one disk](withdrawn-by-an-old-disk.md), which could go back and lead after all.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
+- [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
+- [A node that was late for every turn never found a peer to be down](never-judging.md).
+- [A peer that the catalog lacked crashed the node](unlisted-peers.md).
+- [A review of the failure detector](review-of-the-detector.md) found those two.
 - [Large writes on slow links](elections-on-slow-links.md) started elections without end.
 - [Repeated forwards](repeated-forwards.md) multiplied until memory ran out.
 - [A follower dropped every offer](offers-and-offloaded-values.md) of a snapshot, for want of room.

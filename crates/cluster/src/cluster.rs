@@ -370,7 +370,8 @@ impl Cluster {
         // Whatever it starts is work for the members of its groups too, who may even share its cores.
         let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
         let puts_repairs_first = load.puts_repairs_first
-            || view.is_short_of_cpu(me) && view.peers().monitored().any(is_behind);
+            || view.peers().own_pauses().has_been_starved(view.now())
+                && view.peers().monitored().any(is_behind);
         let load = Load {
             busy_us,
             is_slow,
@@ -411,7 +412,8 @@ impl Cluster {
     /// has changed, which its peers are then told.
     pub fn check_health(&mut self, disk_wait: Duration) -> bool {
         let (view, now) = (self.view(), self.clock.instant);
-        let margin = view.peers().own_pauses().may_judge(now).then(|| view.margin(&[]));
+        let pauses = view.peers().own_pauses();
+        let margin = pauses.may_judge(now).then(|| view.margin(&[]) + pauses.unjudged_for());
         let is_shared = disk_wait > STALL / 2
             && neighbours_have_waited(STALL / 2, view)
             && !self.makes(Mistake::SteppingAsideTogether);

@@ -126,7 +126,8 @@ impl Gateways {
         topology: &Topology,
         peers: &Detector,
     ) -> Vec<NodeId> {
-        let ((home, place), (theirs, _)) = (home_of(me, topology), home_of(to, topology));
+        let (home, place) = home_of(me, topology);
+        let Some(theirs) = topology.node(to).map(|node| node.zone) else { return Vec::new() };
         let is_usable = |node: &NodeId| {
             let is_direct = |peer: &Peer| peer.is_answering() && peer.link().detour().is_none();
             *node != to && peers.get(*node).is_some_and(is_direct)
@@ -135,11 +136,11 @@ impl Gateways {
         let mut near =
             Vec::from_iter(from_place(&home.nodes, place + to.index(), 1).filter(is_usable));
         near.sort_by_key(|node| [me, to].map(site).contains(&site(*node)));
-        if home.id == theirs.id {
+        if home.id == theirs {
             near.truncate(2);
             return near;
         }
-        let ways = third_zones(topology, home.id, theirs.id).into_iter();
+        let ways = third_zones(topology, home.id, theirs).into_iter();
         let gateways = ways.filter_map(|(_, zone)| Some(self.way_into(zone)?.gateway));
         gateways.filter(is_usable).take(2).chain(near.first().copied()).collect()
     }

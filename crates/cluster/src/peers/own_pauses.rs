@@ -8,12 +8,19 @@ use crate::timeouts::{HEARTBEAT, SLOW_HEARTBEAT, STALL};
 
 /// After this long between two turns, silence from peers is more likely this node's own deafness.
 const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
+/// A node that is late for every turn would never judge. So it does all the same, for one turn, once it
+/// has listened between this many pauses, over at least this long.
+const MOST_UNJUDGED: (u32, Duration) = (4, SLOW_HEARTBEAT.saturating_mul(2));
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
     turn_at: Instant,
     /// No peer is judged before this, so that its frames can first be read.
     judge_from: Instant,
+    /// The pauses since the last turn in which it could judge, and when that turn was.
+    unjudged: (u32, Instant),
+    /// Set for a turn in which it judges although it has just stood still, to the time since it last could.
+    overdue: Option<Duration>,
     /// A node that has stood still expects the same of its peers.
     margin: Margin,
     /// Set while long frames are arriving, and for a moment after.
@@ -24,7 +31,12 @@ impl OwnPauses {
     /// Whether the node has lately stood still again and again.
     pub fn is_starved(&self, now: Instant) -> bool {
         // The margin outlasts the starving by up to a minute, so the last pause must be recent too.
-        now < self.judge_from + SLOW_HEARTBEAT && self.margin.shows_cpu_shortage(now)
+        now < self.judge_from + SLOW_HEARTBEAT && self.has_been_starved(now)
+    }
+
+    /// The same, until its margin has faded. A full link does not count.
+    pub(crate) fn has_been_starved(&self, now: Instant) -> bool {
+        self.margin.shows_cpu_shortage(now)
     }
 
     /// Whether a frame is taking long to arrive, so that any peer's answer may be queued behind it.
@@ -33,7 +45,8 @@ impl OwnPauses {
     }
 
     pub(super) fn new(now: Instant) -> Self {
-        Self { turn_at: now, judge_from: now, margin: Margin::default(), congested_until: None }
+        let (overdue, margin, congested_until) = Default::default();
+        Self { turn_at: now, judge_from: now, unjudged: (0, now), overdue, margin, congested_until }
     }
 
     pub(crate) fn margin(&self) -> Margin {
@@ -51,16 +64,27 @@ impl OwnPauses {
     }
 
     pub(crate) fn may_judge(&self, now: Instant) -> bool {
-        now >= self.judge_from
+        now >= self.judge_from || self.overdue.is_some()
+    }
+
+    /// How much of a wait that is judged in this turn may have been the node's own standing still.
+    pub(crate) fn unjudged_for(&self) -> Duration {
+        self.overdue.unwrap_or_default()
     }
 
     /// Returns how long ago the last turn began.
     pub(super) fn on_turn(&mut self, now: Instant) -> Duration {
+        if self.may_judge(self.turn_at) {
+            (self.unjudged, self.overdue) = ((0, self.turn_at), None);
+        }
         let gap = now - std::mem::replace(&mut self.turn_at, now);
         self.congested_until.take_if(|until| *until <= now);
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);
+            let (pauses, span) = (self.unjudged.0 + 1, now - self.unjudged.1);
+            self.unjudged.0 = pauses;
+            self.overdue = (pauses >= MOST_UNJUDGED.0 && span >= MOST_UNJUDGED.1).then_some(span);
         }
         gap
     }

@@ -66,6 +66,10 @@ impl Table {
         self.entries.iter().flatten().map(|entry| &entry.0)
     }
 
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.entries.iter_mut().flatten().map(|entry| &mut entry.0)
+    }
+
     pub(super) fn in_touch(&self) -> impl Iterator<Item = &Peer> {
         self.in_touch.iter().filter_map(|node| self.get(*node)).map(|(peer, _)| peer)
     }

@@ -2,10 +2,10 @@
 
 use edgeward_cluster::{Liveness, Relay, Route, TICK, ms};
 use edgeward_paxos::{Incarnation, Member, Reach};
-use edgeward_schema::{Header, Health, Hearing, Load, LogRecord, Pace};
-use edgeward_topology::{NodeId, ZoneId};
+use edgeward_schema::{Catalog, Header, Health, Hearing, Load, LogRecord, Pace};
+use edgeward_topology::{NodeId, Topology, ZoneId};
 
-use crate::script::{NEIGHBOURS, Script, member};
+use crate::script::{NEIGHBOURS, Script, member, topology};
 
 #[test]
 fn a_silent_neighbour_is_reported_down_once_and_up_when_it_speaks() {
@@ -183,4 +183,41 @@ fn heartbeats_go_as_often_as_either_end_wants() {
     script.run(ms(2000), &[1, 2, 7, 8]);
     let count = |node| script.heartbeats.iter().filter(|to| **to == node).count();
     assert_eq!([1, 7, 8].map(count), [50, 50, 2]);
+}
+
+#[test]
+fn a_node_that_is_late_for_every_turn_blames_only_the_silent() {
+    let mut script = Script::serving();
+    for _ in 0..20 {
+        script.stand_still(ms(600));
+        script.hear(2, []);
+    }
+    assert_eq!(script.changes, [(1, false)]);
+}
+
+/// A node on an empty disk starts from a topology file, which may be ahead of its peers' catalog.
+#[test]
+fn a_peer_that_a_newer_catalog_does_not_list_is_let_go() {
+    let mut script = Script::serving();
+    script.cluster.monitor(NodeId(11), Pace::Fast);
+    let mut file = topology().file().clone();
+    file.zones[1].sites.pop();
+    let fewer = Catalog::founding(Topology::new(file).expect("it has one site less"));
+    script.cluster.adopt_catalog(Catalog { version: 1, ..fewer });
+    script.run(ms(2000), NEIGHBOURS);
+    assert!(!script.cluster.view().peers().is_peer(NodeId(11)));
+    assert_eq!(script.reach(11), Reach::Down);
+
+    script.cluster.adopt_catalog(Catalog { version: 2, ..Catalog::founding(topology()) });
+    assert!(script.hear(11, []));
+    assert_eq!(script.reach(11), Reach::Up);
+}
+
+#[test]
+fn a_full_link_is_no_reason_to_put_a_peers_repairs_first() {
+    let mut script = Script::serving();
+    script.headers[1].load.is_behind_with_repairs = true;
+    script.cluster.on_part_of_frame(NodeId(2));
+    script.run(TICK, NEIGHBOURS);
+    assert!(!script.cluster.header(Load::default()).load.puts_repairs_first);
 }

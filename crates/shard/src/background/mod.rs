@@ -9,7 +9,7 @@ mod routine_limit;
 mod scrub;
 mod sweep;
 
-use edgeward_cluster::{Instant, Stats, View, ms, puts_repairs_first};
+use edgeward_cluster::{Instant, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
 use edgeward_schema::{Health, Scrub};
@@ -71,6 +71,10 @@ impl Background {
     /// Whether the elections that no request waits for had better wait for the clients.
     pub(crate) fn must_give_way(&self) -> bool {
         self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
+    }
+
+    pub(crate) fn are_repairs_under_way(&self, now: Instant) -> bool {
+        self.sweeper.are_repairs_under_way(now)
     }
 
     pub(crate) fn is_after_failure(&self, now: Instant) -> bool {
@@ -144,7 +148,8 @@ impl Background {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let is_calm = is_calm && !puts_repairs_first(view);
+        // What a stopping node does not hand off needs an election, which costs more.
+        let is_calm = is_calm && (!puts_repairs_first(view) || *view.phase() == Phase::Leaving);
         let (is_urgent, has_lost_disks) =
             (self.sweeper.has_urgent_repairs(), self.sweeper.has_found_lost_disks());
         self.placements.step((is_calm, is_urgent), partitions, traffic, view)

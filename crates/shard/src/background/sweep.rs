@@ -32,6 +32,8 @@ const LAZY_PACE: Duration = Duration::from_micros(20);
 const TIDY_EVERY: Duration = ms(15_000);
 /// By then the elections that follow a failure have begun, and so have the moves after a return.
 const CHANGE_LASTS: Duration = ms(10_000);
+/// Repairs of which none has ended for this long wait for something other than CPU, such as a spare node.
+const REPAIRS_STALL: Duration = ms(45_000);
 const WORTH_TIDYING_BYTES: usize = 1 << 20;
 const CHECKS_PER_TIDY: u32 = 32;
 
@@ -50,6 +52,8 @@ pub(crate) struct Sweeper {
     stats: Stats,
     /// Whether the last pass found a leader with a member that has been silent for too long.
     has_urgent_repairs: bool,
+    /// When the number of replicas with a disk to replace last changed.
+    repairs_changed_at: Instant,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
     /// The nodes to which the last pass found a replica in debt.
@@ -98,6 +102,11 @@ impl Sweeper {
     pub(super) fn has_found_lost_disks(&self) -> bool {
         let mut counts = self.pass.iter().map(|pass| &pass.stats).chain([&self.stats]);
         counts.any(|stats| stats.at_risk.endangered > 0)
+    }
+
+    /// Whether replicas have a disk to replace, and one has lately lost it or replaced it.
+    pub(super) fn are_repairs_under_way(&self, now: Instant) -> bool {
+        self.stats.at_risk.endangered > 0 && now - self.repairs_changed_at < REPAIRS_STALL
     }
 
     /// Whether a repair must give way to nothing. A member that stays silent may well have lost its disk.
@@ -226,6 +235,9 @@ impl Sweeper {
             || stats.at_risk.endangered > 0
         {
             partitions.usage_mut().set_stats_stale(true);
+        }
+        if stats.at_risk.endangered != self.stats.at_risk.endangered {
+            self.repairs_changed_at = view.now();
         }
         self.stats = stats;
         self.ended_at = view.now();

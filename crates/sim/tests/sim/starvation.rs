@@ -223,3 +223,70 @@ fn a_starved_leader_changes_zones_only_while_all_members_are_up() -> Result<(), 
     assert_eq!(cluster.leader(0), Some(far));
     cluster.finish()
 }
+
+/// The zone has no spare node, so no amount of CPU could replace the disk.
+#[test]
+fn a_repair_that_cannot_end_does_not_turn_clients_away_for_ever() -> Result<(), Violation> {
+    let (mut cluster, [starved, _, copied]) = one_zone(false)?;
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    limp(&mut cluster, starved.into(), 5)?;
+    cluster.inflict(Harm::Kill.on(copied));
+    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    limp(&mut cluster, starved.into(), 55)?;
+    cluster.try_put(starved, 0)?.expect("two of three nodes are up");
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_node_that_puts_repairs_first_still_hands_off_when_it_stops() -> Result<(), Violation> {
+    let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
+    let running = Nodes::from_iter(cluster.all().iter().filter(|it| cluster.node(*it).is_some()));
+    let has_its_disks = |it: &usize| !cluster.members(*it).contains(wiped);
+    let sound = (0..PARTITIONS).filter(has_its_disks).find(|it| cluster.leader(*it).is_some());
+    let sound = sound.expect("the groups differ");
+    let leader = cluster.leader(sound).expect("it has one");
+    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
+    cluster.inflict(Harm::Leave.on(leader));
+    limp(&mut cluster, running, 1)?;
+    assert!(cluster.leader(sound).is_some_and(|it| it != leader));
+    cluster.heal();
+    cluster.finish()
+}
+
+/// The zone has no spare node, so the move is the only way to get a third replica.
+#[test]
+fn a_starved_leader_does_not_wait_for_ever_for_a_member_before_it_moves() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let (leader, home) = (cluster.leader(0).expect("it has one"), cluster.members(0));
+    let dead = (home - leader).iter().next().expect("it has followers");
+    let far = cluster.all().iter().find(|it| !home.contains(*it)).expect("there is another zone");
+    cluster.inflict(Harm::Kill.on(dead));
+    limp(&mut cluster, home - dead, 25)?;
+    cluster.start_move(0, far);
+    limp(&mut cluster, home - dead, 4)?;
+    assert_eq!(cluster.leader(0), Some(far));
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Every turn of theirs follows a pause, after which a node would rather listen than judge.
+#[test]
+fn nodes_that_are_late_for_every_turn_still_find_out_a_dead_leader() -> Result<(), Violation> {
+    let (mut cluster, _) = one_zone(false)?;
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Starve(100).on(node));
+        cluster.wait(37)?;
+    }
+    cluster.wait(10_000)?;
+    let leader = cluster.leader(0).expect("it has one");
+    cluster.inflict(Harm::PowerCut.on(leader));
+    cluster.await_leader(0, cluster.all() - leader)?;
+    cluster.heal();
+    cluster.finish()
+}
