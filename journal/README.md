@@ -242,9 +242,9 @@ Backups, restores, imports and lost zones.
 - [Nothing restored a partition that had lost two disks](two-disks-of-three.md): `lost` now does, on an operator's word.
 - [A salvage left out writes that were on the disk](salvage-of-the-tail.md): a replica does not know of its last commits.
 - [A backup hid a last replica's later writes](backup-within-a-tail.md): nothing said that both had one leader.
-- [The `lost` commands know nothing of damage](lost-and-damaged.md): open.
 - [A candidate fetched from a damaged replica, again and again](fetch-from-a-damaged-replica.md): while the third one was sound.
 - [A recovery that had only fenced its zone could not be finished cleanly](fenced-and-back.md): it now looks again once the fence is settled.
+- [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 

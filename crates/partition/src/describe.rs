@@ -105,8 +105,11 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
     let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
     let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
     let has_applied = core.log().applied() > Slot(0) && !core.content().is_damaged();
-    let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
-    let copy = if has_applied { core.with_state(env, |it, _| Ok(version(it)))? } else { None };
+    let read = |state: &State| (state.stage(), state.version());
+    let own = if has_applied { Some(core.with_state(env, |it, _| Ok(read(it)))?) } else { None };
+    let copy = own.filter(|(stage, _)| *stage == Stage::Open).map(|(_, version)| version);
+    // A state that has retired is worth saving, or a backup would bring back what was deleted.
+    let whole = own.filter(|(stage, _)| *stage != Stage::Restoring).map(|(_, version)| version);
     let versions = tail::apply(core, env)?.map(|it| it.versions());
     let stamp = core.log().stamp();
     let remnant = |(committed, version)| Remnant { committed, version, stamp };
@@ -115,7 +118,7 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
         live_intents,
         is_leading: core.replica().leader().is_some(),
         copy,
-        remnant: versions.or(copy.zip(copy)).map(remnant),
+        remnant: versions.or(whole.zip(whole)).map(remnant),
         members: members.into_iter().map(|(_, it)| it.members().to_vec()).collect(),
         floor: core.intents().floor().clone(),
         soundness: damage::soundness(core, env),

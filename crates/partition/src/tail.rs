@@ -53,7 +53,7 @@ pub(crate) fn apply(core: &mut Core, env: &mut Env) -> Option<Option<Scratch>> {
         let applied = is_loaded.then(|| state.apply(&entry.value, env.disk()))?;
         env.intact(applied)?;
     }
-    Some((state.stage() == Stage::Open).then_some(Scratch { state, committed }))
+    Some((state.stage() != Stage::Restoring).then_some(Scratch { state, committed }))
 }
 
 impl Scratch {

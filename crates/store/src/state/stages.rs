@@ -98,14 +98,15 @@ impl State {
         self.contents.is_deleted_and_still().then(|| results_ms().max(self.changes_kept_until_ms()))
     }
 
-    /// The keys from `start` on, as far as one page of a scan goes.
+    /// The keys from `start` on, as far as one page of a scan goes. A state that has retired shows
+    /// that it is deleted, since its last replica may be all that knows.
     pub fn export(
         &mut self,
         start: &[u8],
         pages: &mut dyn Pages,
     ) -> Result<Result<Export, Rejection>, Damage> {
         let (contents, mut pager) = self.parts(pages)?;
-        if contents.stage != Stage::Open {
+        if contents.stage == Stage::Restoring {
             return Ok(Err(Rejection::Closed));
         }
         let rest = KeyRange { start, end: None };

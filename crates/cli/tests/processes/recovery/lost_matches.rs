@@ -1,15 +1,16 @@
 //! A zone is given up with its registry of issued names, while matches have moved in and out of it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use edgeward_client::api::FenceZoneRequest;
+use edgeward_client::api::inspect_partitions_response::Record;
+use edgeward_client::api::{FenceZoneRequest, InspectPartitionsRequest};
 use edgeward_client::{Partition, Reason};
 use edgeward_topology::NodeId;
 use serde_json::json;
 
 use super::issued::{HOUR, issue, refusal, seen_by};
 use super::{names, sorted, text};
-use crate::support::{TestCluster, until};
+use crate::support::{PATIENCE, TestCluster, until};
 
 async fn read_refusal(partition: &Partition) -> Reason {
     partition.get("gold").await.unwrap_err().reason()
@@ -195,6 +196,50 @@ async fn a_match_that_finished_where_it_was_born_stays_so_when_its_registry_lose
     until("the leaders resign", || lost() == 2);
     let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
     check_only_live_is_restored(&cluster, &matches, &restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_that_had_retired_on_its_last_replica_stays_finished() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
+    let [game, live] = [born_inside().await, born_inside().await];
+    for partition in [&game, &live] {
+        partition.pin("z1-s0").await.unwrap();
+        cluster.until_listed_in(partition, "z1");
+    }
+    let backup = cluster.back_up("game", "");
+    // While its registry is away, the match stays frozen on its replicas.
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    game.delete_partition().await.unwrap();
+    let nodes = cluster.zone("z1");
+    let (keyspace, partitions) = ("game".into(), vec![game.name().clone()]);
+    let inspect = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
+    let mut leader = outside.cluster(Some(nodes[0].0.into())).await.unwrap();
+    let mut until_leader = async |what, has: fn(&Record) -> bool| {
+        let deadline = Instant::now() + PATIENCE;
+        while !has(&leader.inspect_partitions(inspect.clone()).await.unwrap().get_ref().records[0])
+        {
+            assert!(Instant::now() < deadline, "the leader never {what}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    until_leader("retired", |it| it.copy.is_none()).await;
+    for node in &nodes[1..] {
+        cluster.kill(*node).unwrap();
+        std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
+    }
+    until_leader("resigned", |it| !it.leading).await;
+    cluster.start_and_wait();
+
+    let lost = || names(&cluster.run("lost list z1 --keyspace game")["lost"]).len();
+    until("both are lost", || lost() == 2);
+    cluster.run("lost salvage z1 --keyspace game --to backups");
+    cluster.run(&format!("lost restore z1 --keyspace game --from {backup} --confirm z1"));
+    let read = game.get("gold").await.map_err(|error| error.reason());
+    assert_eq!(read.err(), Some(Reason::Finished), "a match that had finished came back");
+    assert_eq!(text(&live, "gold").await.unwrap(), "1");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
