@@ -82,6 +82,10 @@ func TestTimeoutsSyncsAndPrefixes(t *testing.T) {
 		{"its connection took that long to make", sound, func(s *story) { late(s); s.lastRead.Connected = time.Second }},
 		{"its node was frozen", sound, func(s *story) { late(s); s.pauses = []record.Pause{{Start: 90, End: time.Second}} }},
 		{"it was frozen only for a moment", Punctual, func(s *story) { late(s); s.pauses = []record.Pause{{Start: 90, End: time.Millisecond}} }},
+		{"it was overdue before its pause", Punctual, func(s *story) {
+			late(s)
+			s.pauses = []record.Pause{{Start: 1500 * time.Millisecond, End: 1900 * time.Millisecond}}
+		}},
 		{"it stays silent long after its pause", Answered, func(s *story) {
 			s.unknown.Silent, s.unknown.End, s.pauses = true, record.SilenceLimit, []record.Pause{{Start: 51, End: time.Second}}
 		}},
