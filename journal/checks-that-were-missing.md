@@ -32,3 +32,19 @@ A recovery that had been interrupted did not have to name anything.
 which the check of all other retries left out already.
 
 **Cost.** `scripts/test-audit` has two more runs, of about 50 s each.
+
+## The review of these changes
+
+Someone who wrote none of them compared each changed check with its promise.
+
+| change | verdict |
+|---|---|
+| A retry's result leaves out the leader (`f2c1bdc3`) | As strict as P24. The `.proto` calls that field "the node that leads the partition, if known", which an election must change. All other fields are still compared, and the version must not rise. |
+| A pause excuses only so much (`ec319d6f`) | Stricter than before, but not yet as strict as P31: a pause also excused an answer that was overdue before it began. The longest time for which the node ran now counts, and a planted violation shows it. |
+| A page's request is sent again if it got no answer (`8c96dfaa`) | As strict as P87. Any status but 403 is still a violation, silence is one after a minute, and the key is read afterwards, so a write that got in unanswered is found. |
+| Restores always go over the same keyspace (`0720a3da`) | Stricter. The new keyspace had kept the audit away from [a bug](restore-under-fast-clocks.md). |
+| A planned move may raise the hop by more than one (`f2c1bdc3`) | As strict as P48. A hop that was declared and abandoned is no handoff. The round must stay, and the partition must record exactly one move that was asked for. |
+| A key whose overlap has ended gives `token_expired` (`f2c1bdc3`) | As the `.proto` says. The same change took away an excuse. |
+
+Every scene, feature and test that [the list](../docs/promises.md) names exists, and none of the tests is ignored. Every row of the audit is named there.
+The scripts that had made the check were not in the project, so `scripts/check-promises` now makes it, and fails if a scene is left out or a row is never tried.
