@@ -48,3 +48,6 @@ Someone who wrote none of them compared each changed check with its promise.
 
 Every scene, feature and test that [the list](../docs/promises.md) names exists, and none of the tests is ignored. Every row of the audit is named there.
 The scripts that had made the check were not in the project, so `scripts/check-promises` now makes it, and fails if a scene is left out or a row is never tried.
+
+**Another check that was wrong.** `exit-codes` demanded 1 of a write that is rejected, and once got 4 on busy cores (seed 915936157). [A write stays in doubt](../docs/sdk-behaviour.md#fate)
+while any attempt is unanswered, so 4 is right if it was hedged. The check had kept no output, so that cause is not proved. It now allows 4 only with that reason, and then demands 1 of a repeat.

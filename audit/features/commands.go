@@ -1,6 +1,7 @@
 package features
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 
@@ -11,17 +12,18 @@ import (
 
 // startExitCodes writes with the command line through all the faults, with timeouts that often end in mid-commit.
 func startExitCodes(r *Run) (func(), error) {
-	run := func(args ...string) int {
+	run := func(args ...string) (code int, said []byte) {
 		ctx, cancel := context.WithTimeout(context.Background(), load.Patience)
 		defer cancel()
-		return cluster.ExitCode(r.Layout.AsAdmin(ctx, r.Layout.Binary, args...).Run())
+		said, err := r.Layout.AsAdmin(ctx, r.Layout.Binary, args...).CombinedOutput()
+		return cluster.ExitCode(err), said
 	}
 	p, exits := load.Named(readyMade[1], "commanded"), map[string]check.Exit{}
 	r.Move(p)
 	r.repeat(10, func(rng *rand.Rand) {
 		key, doomed := string(r.NewID()), rng.IntN(4) == 0
 		condition := map[bool]string{false: "absent never", true: "exists never"}[doomed]
-		code := run("txn", p.String(), "--if", condition, "add "+key+" 1", "--timeout", load.Pick(rng, []string{"20ms", "50ms", "100ms", "300ms", "3s"}))
+		code, _ := run("txn", p.String(), "--if", condition, "add "+key+" 1", "--timeout", load.Pick(rng, []string{"20ms", "50ms", "100ms", "300ms", "3s"}))
 		exits[key] = check.Exit{Command: "add " + key, Code: code, Doomed: doomed}
 	})
 	return func() {
@@ -38,8 +40,14 @@ func startExitCodes(r *Run) (func(), error) {
 			{3, []string{"get", p.String(), "never"}},
 			{3, []string{"txn", p.String(), "--if", "exists never", "del k"}},
 		} {
-			code := run(append(c.args, "--timeout", "50s")...)
-			r.verdict.Require(check.ExitCodes, code == c.code, "%q exited with %d, and not %d", c.args, code, c.code)
+			var code int
+			var said []byte
+			// A write that was hedged and then rejected is in doubt, by docs/sdk-behaviour.md. It must say so.
+			load.Eventually(func() bool {
+				code, said = run(append(c.args, "--timeout", "50s")...)
+				return code != 4 || !bytes.Contains(said, []byte("an attempt went unanswered"))
+			})
+			r.verdict.Require(check.ExitCodes, code == c.code, "%q exited with %d, and not %d: %s", c.args, code, c.code, said)
 		}
 		last := r.read(p.Keyspace, p.Name, anything)
 		if r.verdict.Require(check.NothingLost, last != nil, "%v could not be read", p); last != nil {
