@@ -141,7 +141,7 @@ func (d *Director) add(zone int, sites ...int) (ids []int, added bool) {
 // cluster agrees. So if it agrees too early, something is lost.
 func (d *Director) remove(ids, running []int) {
 	nextReport := record.Now() + 10*time.Second
-	d.despiteMishap(running, func() bool {
+	removed := d.despiteMishap(running, func() bool {
 		return d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_DRAINING, ids...) }) &&
 			d.insist(check.Membership, func() error {
 				err := d.setState(pb.SetNodeStateRequest_STATE_REMOVED, ids...)
@@ -152,6 +152,7 @@ func (d *Director) remove(ids, running []int) {
 				return err
 			})
 	})
+	d.stranded = d.stranded || !removed
 	d.kill(ids...)
 }
 
