@@ -193,6 +193,7 @@ Partitions that stopped serving although their disks were there.
 Writes that applied twice, and answers that were false.
 
 - [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.
+- [A review of answers and access](reviewing-answers-and-access.md): a running match that was called finished, a second name, and a private ID that a server passed on.
 - [A retry after the match](retry-after-the-match.md): a write that had applied was told `finished`.
 - [Exit codes that lied](exit-codes.md): "changed nothing" after 93,208 keys.
 - [Refused for another call's batch](refused-for-another-batch.md): a call that was never sent was told `malformed`.

@@ -46,4 +46,12 @@ Nothing counts a subject's bytes across partitions, so one player can still use 
 though the greedy should be refused first. `shares::known_issues` in the simulator shows that. We considered letting small partitions go on growing, but one player's 10,000 issued names
 of 64 KiB each are more than the reserve. A fix needs a count of bytes for each subject that follows its partitions as they move, and we have not tried one.
 
-Somebody with many accounts gets many shares. Every limit on players has always been for each subject, as the documents say, and servers keep their part.
+## Many accounts
+
+Somebody with many accounts gets many shares. A dozen or two, by the length of their names, fill the players' part of a registry, and a player with no name is then refused too.
+`shares::tests::known_issues` in the schema shows it, and that servers keep their part.
+
+It breaks no row of [the promises](../docs/promises.md). P86 holds one player to its limits, and the tokens' page has always said that these do not stop somebody with many accounts.
+P88 asks that a request over a limit is not applied and has the documented reason, and both hold. P41 is about a node's load. It is listed as a known issue since it is so cheap to do.
+
+A share that shrinks as the registry fills would raise the number of accounts, but not remove it, since any room is finite. It would also need a new kind of condition in the log, so we left it.

@@ -12,7 +12,7 @@ its ID is taken. An ID that is taken and a name that is not listed meant that th
 
 ## The fix
 
-Before it says `finished`, the frontend asks the registry for the result under that ID, and repeats a refusal. If that lookup fails, it says `finished` as before. Both have the fate `refused`.
+Before it says `finished`, the frontend asks the registry for the result under that ID, and repeats a refusal. If that lookup fails, the caller gets its error, and can [try again](reviewing-answers-and-access.md#a-call-for-a-name).
 
 ## The test
 

@@ -59,3 +59,8 @@ The second asks that it is, or a player has used up a server's ID: it could make
 
 The second history needs no fault, and is open to every player, so A's write is applied. B's was a player's own request, which applied once. [The tokens' page](../docs/tokens.md#player-tokens) has always called a server's retry of a player's ID a new request.
 For the same reason `Outcome` shows B nothing of A's result until one of B's attempts has arrived as a server's.
+
+A review asked whether this breaks P23 or P24, and found that it does not. They speak of *a request* and its retries, and P83 says that a player cannot use up another's request IDs.
+The three hold together only if a player's request is known by its subject as well as its ID. The tokens' page said so when the list was made: "A server's retry of a player's request ID is a new request."
+So there are two requests. Each applies once, and each sender gets its own first result with any token, which `a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_as_a_server` shows.
+Only B knows that it meant to repeat A's. It could say so in a new field of its request, but holding a server's token says the same, and the page asks for that.

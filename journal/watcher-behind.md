@@ -25,5 +25,16 @@ A start that finds the time over a minute beyond its disk's counts as a jump. A 
 **Cost.** Changes are kept about six minutes longer after a jump or a long stop, and up to their limit of 64 MiB while there is no agreed time.
 Every partition that is created meanwhile keeps its changes that long, since the jump may have expired a watch marker.
 
-**What is left.** A node on a new disk, or one that restarts after it has logged the new time, knows of no earlier jump. `clocks::known_issues` shows it.
-A node could log the jump and tell its peers of it, which has not been tried.
+## A restart after the jump
+
+**How it showed.** A review restarted the leader's zone after its disks had logged the new time. The watcher was told `changes_gone`.
+
+**Cause.** Only a node's memory held the jump.
+
+**Fix.** Every reply to a request for the time says how long ago the last jump was, and a node that is starting takes that over with the agreed time. A node that is running takes nothing over,
+or one node's long stop would count as a jump everywhere. If no peer has an agreed time, and some disk has a past, the whole cluster has restarted, and its first nodes assume a jump.
+So nothing has to be logged.
+
+**Tests.** The three stories in `clocks` that end with `_after_a_jump`: one zone restarts, all nodes do, and the leader has a new disk.
+
+**Cost.** A field in that reply, in wire format 9. For six minutes after a whole cluster has restarted, however briefly, it keeps changes as after a jump.

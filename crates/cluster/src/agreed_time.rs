@@ -33,7 +33,10 @@ pub struct AgreedTime {
     poll: Option<Poll>,
     /// The least that the offset can be, by the last agreed time on this disk or on a peer's.
     least_offset_ms: Option<i64>,
-    jumped_at: Option<Instant>,
+    /// When the time last jumped ahead, in milliseconds of the monotonic clock. It may be before the start.
+    jumped_at_ms: Option<i64>,
+    /// Whether it has heard of earlier jumps from a peer that has an agreed time.
+    knows_past_jumps: bool,
     /// The offset when it was last agreed, or else the disk's, and by how much it may grow unremarked.
     steady: Option<(i64, u64)>,
 }
@@ -73,7 +76,8 @@ impl AgreedTime {
             standing,
             poll: None,
             least_offset_ms: None,
-            jumped_at: None,
+            jumped_at_ms: None,
+            knows_past_jumps: false,
             steady: None,
         }
     }
@@ -84,9 +88,14 @@ impl AgreedTime {
         self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
     }
 
-    /// When the agreed time last jumped ahead, or may have.
-    pub fn jumped_at(&self) -> Option<Instant> {
-        self.jumped_at
+    /// How long ago the agreed time last jumped ahead, or may have.
+    pub fn since_jump_ms(&self, now: Instant) -> Option<u64> {
+        self.jumped_at_ms.map(|it| (now.0 / 1000).saturating_sub_signed(it))
+    }
+
+    fn on_jump(&mut self, ago_ms: u64, now: Instant) {
+        let at_ms = ((now.0 / 1000) as i64).saturating_sub_unsigned(ago_ms);
+        self.jumped_at_ms = self.jumped_at_ms.max(Some(at_ms));
     }
 
     /// Takes a disk's or a peer's word that a time has come.
@@ -147,8 +156,9 @@ impl AgreedTime {
 
     pub(crate) fn reply(&self, asked_at_us: u64, now: Now) -> TimeReply {
         let agreed_ms = self.is_agreed().then(|| self.now_ms(now.instant));
-        let reached_ms = self.reached_ms(now.instant);
-        TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms, reached_ms }
+        let (reached_ms, since_jump_ms) =
+            (self.reached_ms(now.instant), self.since_jump_ms(now.instant));
+        TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms, reached_ms, since_jump_ms }
     }
 
     pub(crate) fn handle_reply(&mut self, from: NodeId, reply: TimeReply, now: Instant) {
@@ -159,7 +169,11 @@ impl AgreedTime {
         poll.wall_clocks.entry(from).or_insert(Bounds::of_reading(reply.wall_ms, asked_at, now));
         // A node that restarts in a zone that is cut off can learn the time only from its peers.
         if let Some(agreed_ms) = reply.agreed_ms.filter(|_| !self.is_agreed()) {
+            self.knows_past_jumps = true;
+            reply.since_jump_ms.into_iter().for_each(|ago_ms| self.on_jump(ago_ms, asked_at));
             self.move_into(Bounds::of_reading(agreed_ms, asked_at, now));
+            // The peer may have yet to see a jump that this very poll shows.
+            self.look_for_jump(now);
         }
         self.follow_majority(now);
     }
@@ -169,11 +183,22 @@ impl AgreedTime {
         let of_node = |node| poll.wall_clocks.get(node).copied().unwrap_or(Bounds::UNKNOWN);
         let zones = poll.zones.iter().map(|nodes| Bounds::of_majority(nodes.iter().map(of_node)));
         self.move_into(Bounds::of_majority(zones));
-        if self.is_agreed()
-            && let Some((before_ms, slack_ms)) = self.steady.replace((self.offset_ms, TOLERANCE_MS))
-            && self.offset_ms > before_ms.saturating_add_unsigned(slack_ms)
-        {
-            self.jumped_at = Some(now);
+        self.look_for_jump(now);
+    }
+
+    fn look_for_jump(&mut self, now: Instant) {
+        if !self.is_agreed() {
+            return;
+        }
+        // No disk records a jump, so the first nodes of a cluster that starts again must assume one.
+        let may_have_missed_one =
+            !std::mem::replace(&mut self.knows_past_jumps, true) && self.least_offset_ms.is_some();
+        let before = self.steady.replace((self.offset_ms, TOLERANCE_MS));
+        let has_grown = |(before_ms, slack_ms): (i64, u64)| {
+            self.offset_ms > before_ms.saturating_add_unsigned(slack_ms)
+        };
+        if may_have_missed_one || before.is_some_and(has_grown) {
+            self.on_jump(0, now);
         }
     }
 

@@ -193,4 +193,17 @@ mod tests {
         home.now_ms += HOUR_MS;
         assert_eq!(home.take_all("eve", Some(HOUR_MS)), (ISSUED_NAMES, Shortage::IssuedNames));
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "she has no name yet: Room")]
+        fn two_dozen_accounts_that_take_all_they_can_leave_another_player_a_name() {
+            let (mut home, lifetime_ms) = (Home::new(), Some(HOUR_MS));
+            (0..24).for_each(|account| _ = home.take_all(&account.to_string(), lifetime_ms));
+            home.add(None, lifetime_ms).expect("servers have the rest");
+            home.add(Some("ada"), lifetime_ms).expect("she has no name yet");
+        }
+    }
 }

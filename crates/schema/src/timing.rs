@@ -29,7 +29,11 @@ pub enum Stage {
 
 /// The microseconds that a request spent in each [`Stage`], on all the nodes that had it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timing([u32; Stage::ALL.len()]);
+pub struct Timing {
+    stages: [u32; Stage::ALL.len()],
+    /// Whether it is known that the request's own put, and no other's, began its partition.
+    pub is_creator: bool,
+}
 
 /// How long the records of a node's latest sync waited for it, including their wait for the sync
 /// before it.
@@ -56,7 +60,7 @@ impl Stage {
 impl Timing {
     /// The time of all stages together.
     pub fn total_us(&self) -> u64 {
-        self.0.iter().copied().map(u64::from).sum()
+        self.stages.iter().copied().map(u64::from).sum()
     }
 }
 
@@ -65,13 +69,13 @@ impl Index<Stage> for Timing {
 
     #[inline]
     fn index(&self, stage: Stage) -> &u32 {
-        &self.0[stage as usize]
+        &self.stages[stage as usize]
     }
 }
 
 impl IndexMut<Stage> for Timing {
     #[inline]
     fn index_mut(&mut self, stage: Stage) -> &mut u32 {
-        &mut self.0[stage as usize]
+        &mut self.stages[stage as usize]
     }
 }

@@ -23,6 +23,11 @@ impl Trace {
         Self { submitted_and_taken_us: Some((submitted_us.min(taken_us), taken_us)), in_node }
     }
 
+    /// See [`Timing::is_creator`].
+    pub(crate) fn is_creator(&self) -> bool {
+        self.in_node.is_creator
+    }
+
     /// The stages that took any time. They add up to the time from `arrived_us` until `now_us`.
     pub(crate) fn spans(&self, arrived_us: u64, now_us: u64) -> Vec<Span> {
         let Some((submitted_us, taken_us)) = self.submitted_and_taken_us else { return Vec::new() };

@@ -184,6 +184,43 @@ async fn a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothi
 }
 
 #[tokio::test]
+async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_as_a_server() {
+    let cluster = TestCluster::running(1, &[]);
+    let lobby = holder(&cluster, "lobby", GRANTS[3]).await;
+    let (server, player) =
+        (holder(&cluster, "ada", GRANTS[3]).await, holder(&cluster, "ada", GRANTS[1]).await);
+    let id = RequestId::generate();
+    let mut answers = Vec::new();
+    for client in [&player, &lobby, &server, &player, &lobby] {
+        let paid = client.partition("local", "p/bank").transact(prize()).request_id(id).await;
+        answers.push((paid.unwrap().version, issue(client, id).await.partition.name().clone()));
+    }
+    let (adas, lobbys) = (answers[0].clone(), answers[1].clone());
+    assert!((adas.0, lobbys.0) == (1, 2) && adas.1 != lobbys.1);
+    assert_eq!(answers[2..], [adas.clone(), adas, lobbys]);
+}
+
+/// A server may take its IDs from players, and the name that a player is issued shows its private ID.
+#[tokio::test]
+async fn a_player_that_chooses_one_of_a_servers_ids_reads_no_result_and_uses_up_no_other_id() {
+    let cluster = TestCluster::running(1, &[]);
+    let lobby = holder(&cluster, "lobby", GRANTS[3]).await;
+    let eve = holder(&cluster, "eve", GRANTS[1]).await;
+    let bank = |client: &Client| client.partition("local", "p/bank");
+    let next = RequestId::generate();
+    let name = issue(&eve, next).await.partition.name().clone();
+    let digits = str::from_utf8(&name[name.len() - 32..]).unwrap();
+    let chosen = RequestId(u128::from_str_radix(digits, 16).unwrap());
+
+    assert_eq!(bank(&lobby).transact(prize()).request_id(chosen).await.unwrap().version, 1);
+    let read = bank(&eve).outcome(next).await.unwrap().outcome;
+    let own = bank(&eve).put("k", "v").request_id(next).await.map(|it| it.version).ok();
+    let fine = bank(&lobby).put("fine", "1").request_id(next).await.map(|it| it.version).ok();
+    assert_eq!((read, own, fine), (None, Some(2), Some(3)));
+    assert_eq!(bank(&lobby).transact(prize()).request_id(chosen).await.unwrap().version, 1);
+}
+
+#[tokio::test]
 async fn a_player_with_a_prefix_creates_nothing_and_gets_its_result_after_the_match() {
     let cluster = TestCluster::running(1, &[]);
     let (server, ada) = (cluster.client().await, holder(&cluster, "ada", GRANTS[0]).await);

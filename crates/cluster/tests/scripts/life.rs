@@ -50,7 +50,13 @@ fn a_node_serves_as_soon_as_the_time_is_agreed_in_this_run() {
         let mut script = Script::start(Start::default());
         script.pass_check();
         let (agreed_ms, reached_ms) = (Some(5000), Some(5000));
-        let reply = Box::new(TimeReply { asked_at_us: 0, wall_ms: 0, agreed_ms, reached_ms });
+        let reply = Box::new(TimeReply {
+            asked_at_us: 0,
+            wall_ms: 0,
+            agreed_ms,
+            reached_ms,
+            since_jump_ms: None,
+        });
         script.hear(1, [PeerMessage::TimeReply { run_id, reply }]);
         assert_eq!(script.phase(), expected);
     }

@@ -146,7 +146,7 @@ fn answer(
 /// Whether changes that a watcher may still want could seem old, since the agreed time has jumped ahead.
 #[inline]
 pub fn has_time_jumped(view: View) -> bool {
-    view.time().jumped_at().is_some_and(|at| view.now() - at < ms(KEEP_CHANGES_MS))
+    view.time().since_jump_ms(view.now()).is_some_and(|it| it < KEEP_CHANGES_MS)
 }
 
 /// Has the state keep its changes for a while longer, if it would soon stop.

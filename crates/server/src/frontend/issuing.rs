@@ -4,7 +4,8 @@
 
 use edgeward_api::{self as api, Error, Reason, reply};
 use edgeward_node::{
-    Address, Answer, Failure, IssuedName, Operation, Request, Response, birth_refusal, is_registry,
+    Address, Answer, Failure, Fate, IssuedName, Operation, Request, Response, birth_refusal,
+    is_registry,
 };
 use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender};
 use edgeward_topology::{NodeId, Topology};
@@ -56,12 +57,19 @@ impl Terms {
     }
 }
 
+/// Where the first result of a call is, if not under the name that it has asked for.
+enum Elsewhere {
+    /// This write finds it, or makes it, under the name that the call had with the other kind of token.
+    Own(Request),
+    /// The call has no partition of its own, for this reason.
+    Nowhere(Failure),
+}
+
 /// Sends a write that asks for a name, and leaves in it the name that the answer is about.
 ///
-/// If an earlier attempt came with the other kind of token, it was given another name. The registry
-/// then refuses this one's, as a name that has finished, and the write belongs in that other partition.
-/// So it does if a server has the other name, whose partition is none of this caller's business.
-/// If neither name exists, the registry may have refused an earlier attempt, and that is the answer.
+/// If an earlier attempt came with the other kind of token, it was given another name, and the write
+/// belongs there. The registry then refuses this one's, as a name that has finished. But it does not
+/// refuse another server, so a server that finds its name in use must look for that other one too.
 pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     write: &mut Request,
     call: impl Fn(Request) -> F,
@@ -71,62 +79,92 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
         let timeout_ms = timeout_ms.saturating_sub(started.elapsed().as_millis() as u32);
         call(Request { timeout_ms, ..request })
     };
-    let answer = call(write.clone()).await;
-    let (Err(Failure::Finished), Operation::Write { id, body }) =
-        (&answer.0.result, &mut write.operation)
-    else {
-        return answer;
-    };
-    let (Some(sender), Some(name)) = (body.sender(), IssuedName::parse(write.address.name()))
-    else {
-        return answer;
-    };
-    let (id, mut body, registry) = (*id, body.clone(), name.registry(&write.address));
-    let other_name = IssuedName { id: sender.other_id, ..name }.encode();
-    write.address = Address::new(write.address.keyspace().clone(), other_name);
-
-    let look_up = |address, id, sender| {
-        let operation = Operation::Read(Read::OutcomeFor(id, sender));
-        call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() })
-    };
-    // No request bears this ID, so only the subject's own result under the other ID is found.
-    let unused_id = RequestId(id.0 ^ 1);
-    let mut answer = look_up(write.address.clone(), id, sender).await;
-    if answer.0.result == Err(Failure::Finished) {
-        // A server that began this request as a player has a name that no other subject can work out.
-        let own = Sender { other_id: id, ..sender };
-        if has_outcome(&look_up(registry.clone(), unused_id, own).await.0) == Some(false)
-            && has_outcome(&look_up(registry.clone(), id, own).await.0) == Some(true)
-        {
-            answer.0.result = Err(Failure::Rejected(Rejection::MadeByAnother));
-        } else if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(birth)), .. })) =
-            look_up(registry, id, sender).await.0.result
-            && let Some(refusal) = birth_refusal(&birth)
-        {
-            answer.0.result = Err(refusal);
+    let (mut response, mut trace) = call(write.clone()).await;
+    let may_be_anothers = write.player.is_none() && !trace.is_creator() && is_result(&response);
+    if !may_be_anothers && response.result != Err(Failure::Finished) {
+        return (response, trace);
+    }
+    match look_elsewhere(write, &call).await {
+        Ok(Elsewhere::Own(own)) => {
+            *write = own;
+            (response, trace) = call(write.clone()).await;
+            if may_be_anothers && !is_result(&response) {
+                response.result = Err(Failure::TimedOut);
+            }
         }
-        return answer;
+        // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
+        Err(Failure::Rejected(Rejection::RequestIdExpired)) => {}
+        Ok(Elsewhere::Nowhere(_)) if may_be_anothers => {}
+        // The write may just have been made under the first name.
+        Err(_) if may_be_anothers => response.result = Err(Failure::TimedOut),
+        Ok(Elsewhere::Nowhere(failure)) | Err(failure) => response.result = Err(failure),
     }
-    if has_outcome(&answer.0) == Some(false) {
-        answer = look_up(registry, unused_id, sender).await;
-        // The first write may have yet to be made. It goes under the ID that is in the name, where
-        // other servers would look for it.
-        body.set_sender(Some(Sender { other_id: id, ..sender }));
-        write.operation = Operation::Write { id: sender.other_id, body };
-    }
-    match has_outcome(&answer.0) {
-        Some(true) => return call(write.clone()).await,
-        Some(false) => answer.0.result = Err(Failure::Rejected(Rejection::MadeByAnother)),
-        None => {}
-    }
-    answer
+    (response, trace)
 }
 
-/// `None` if the lookup failed.
-fn has_outcome(response: &Response) -> Option<bool> {
+/// Whether it is a partition's last word on a write.
+fn is_result(response: &Response) -> bool {
     match &response.result {
-        Ok(Answer::Found(Found { finding: Finding::Outcome(it), .. })) => Some(it.is_some()),
-        _ => None,
+        Ok(_) => true,
+        Err(failure) => matches!(failure, Failure::Rejected(_)) && failure.fate() == Fate::Refused,
+    }
+}
+
+/// Fails if a lookup does, since any answer would then be a guess.
+async fn look_elsewhere<F: Future<Output = (Response, Trace)>>(
+    write: &Request,
+    call: &impl Fn(Request) -> F,
+) -> Result<Elsewhere, Failure> {
+    let Operation::Write { id, ref body } = write.operation else { unreachable!("it is a write") };
+    let (Some(sender), Some(name)) = (body.sender(), IssuedName::parse(write.address.name()))
+    else {
+        return Ok(Elsewhere::Nowhere(Failure::Finished));
+    };
+    let registry = name.registry(&write.address);
+    let other_name = IssuedName { id: sender.other_id, ..name }.encode();
+    let mut own = write.clone();
+    own.address = Address::new(write.address.keyspace().clone(), other_name);
+
+    let look_up = |address: &Address, id, sender| {
+        let (address, operation) = (address.clone(), Operation::Read(Read::OutcomeFor(id, sender)));
+        let answer = call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() });
+        async {
+            match answer.await.0.result? {
+                Answer::Found(Found { finding: Finding::Outcome(outcome), .. }) => Ok(outcome),
+                _ => Err(Failure::TimedOut),
+            }
+        }
+    };
+    // No request bears this ID, so only the subject's own result under the other ID is found. It is made
+    // from the private ID, which is a hash, since a client may well count its own up.
+    let private_id = if write.player.is_some() { id } else { sender.other_id };
+    let unused_id = RequestId(private_id.0 ^ 1);
+    // A server that has the other name, or began this request as a player, has a partition that is
+    // none of this caller's business.
+    let anothers = Elsewhere::Nowhere(Failure::Rejected(Rejection::MadeByAnother));
+    let swapped = Sender { other_id: id, ..sender };
+    match look_up(&own.address, id, sender).await {
+        Ok(Some(_)) => Ok(Elsewhere::Own(own)),
+        Ok(None) if look_up(&registry, unused_id, sender).await?.is_none() => Ok(anothers),
+        // The first write may have yet to be made. It goes under the ID that is in the name, where
+        // other servers would look for it.
+        Ok(None) => {
+            let mut body = body.clone();
+            body.set_sender(Some(swapped));
+            own.operation = Operation::Write { id: sender.other_id, body };
+            Ok(Elsewhere::Own(own))
+        }
+        Err(Failure::Finished) => {
+            let Some(birth) = look_up(&registry, id, sender).await? else {
+                return Ok(Elsewhere::Nowhere(Failure::Finished));
+            };
+            Ok(match birth_refusal(&birth) {
+                Some(refusal) => Elsewhere::Nowhere(refusal),
+                None if look_up(&registry, unused_id, swapped).await?.is_none() => anothers,
+                None => Elsewhere::Nowhere(Failure::Finished),
+            })
+        }
+        Err(failure) => Err(failure),
     }
 }
 
@@ -160,11 +198,12 @@ fn check_not_reserved(name: &[u8]) -> Result<(), Error> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
+    use std::cell::{Cell, RefCell};
     use std::collections::BTreeMap;
+    use std::time::Duration;
 
     use bytes::Bytes;
-    use edgeward_node::shares::Shortage;
+    use edgeward_node::shares::{Player, Shortage};
     use edgeward_store::{
         Action, Body, Clock, Command, MemoryPages, Retention, State, Transaction, Version, Write,
         Written,
@@ -190,7 +229,8 @@ mod tests {
         let name = IssuedName { prefix: b"p/", zone: "z0", lifetime_ms: 60_000, id }.encode();
         let (address, operation) =
             (Address::new("local".into(), name), Operation::Write { id, body });
-        Request { address, origin: NodeId(0), player: None, timeout_ms: 1000, operation }
+        let player = is_player.then(|| Player::named(&subject.to_string()));
+        Request { address, origin: NodeId(0), player, timeout_ms: 1000, operation }
     }
 
     fn to_registry(write: Request) -> Request {
@@ -224,8 +264,22 @@ mod tests {
             result.map_err(Failure::Rejected)
         }
 
-        async fn send(&self, mut write: Request) -> Result<(Address, Version), Failure> {
-            let respond = |it| Response { leader: None, result: self.answer(it) };
+        async fn send(&self, write: Request) -> Result<(Address, Version), Failure> {
+            self.send_with_failure(write, None).await
+        }
+
+        /// The request to the node with the number `failing`, counted from 0, is refused retryably.
+        async fn send_with_failure(
+            &self,
+            mut write: Request,
+            failing: Option<usize>,
+        ) -> Result<(Address, Version), Failure> {
+            let count = Cell::new(0);
+            let respond = |it| {
+                let fails = Some(count.replace(count.get() + 1)) == failing;
+                let result = if fails { Err(Failure::Overloaded) } else { self.answer(it) };
+                Response { leader: None, result }
+            };
             let call = |it| std::future::ready((respond(it), Trace::default()));
             match send(&mut write, call).await.0.result? {
                 Answer::Written(written) => Ok((write.address, written.version)),
@@ -253,10 +307,68 @@ mod tests {
         assert_eq!(zone.send(issue(1, false)).await, Ok((issue(1, true).address, Version(1))));
         assert_eq!(zone.send(issue(3, false)).await, Err(MADE_BY_ANOTHER));
         assert_eq!(zone.send(issue(5, true)).await, Err(Failure::Finished));
+
+        let mut next = to_registry(issue(7, false));
+        let Operation::Write { id, body } = &mut next.operation else { unreachable!() };
+        id.0 += 1;
+        body.set_sender(None);
+        zone.answer(next).unwrap();
+        assert_eq!(zone.send(issue(3, false)).await, Err(MADE_BY_ANOTHER), "the next ID is in use");
     }
 
-    /// What a retry is told if its name does not exist, and the registry remembers `birth`.
+    #[tokio::test]
+    async fn a_running_match_is_not_called_finished_because_a_lookup_failed() {
+        let zone = Zone::after_birth(&issue(1, true));
+        for subject in [1, 3] {
+            zone.answer(to_registry(issue(subject, false))).unwrap();
+        }
+        for failing in 0..4 {
+            let answer = zone.send_with_failure(issue(3, false), Some(failing)).await;
+            assert_eq!(answer, Err(Failure::Overloaded), "{failing}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_player_that_was_first_keeps_its_name_when_it_becomes_a_server() {
+        let zone = Zone::after_birth(&issue(3, true));
+        let first = zone.send(issue(3, true)).await;
+        zone.0.borrow_mut().insert(
+            issue(1, false).address.name().clone(),
+            State::new(Version(0), Retention::default()),
+        );
+        zone.answer(to_registry(issue(1, false))).unwrap();
+        assert_eq!(zone.send(issue(1, false)).await, Ok((issue(1, false).address, Version(1))));
+        assert_eq!(zone.send(issue(3, false)).await, first);
+        // Its first request could have been the one to make the other server's write.
+        for failing in 1..3 {
+            let answer = zone.send_with_failure(issue(3, false), Some(failing)).await;
+            assert_eq!(answer, Err(Failure::TimedOut), "{failing}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_requests_of_a_call_share_its_time() {
+        let zone = Zone::after_birth(&issue(1, true));
+        for step_ms in [300, 450, 600, 1200] {
+            let node = async |request: Request| {
+                tokio::time::sleep(Duration::from_millis(request.timeout_ms.min(step_ms).into()))
+                    .await;
+                let is_late = request.timeout_ms < step_ms;
+                let result = if is_late { Err(Failure::TimedOut) } else { zone.answer(request) };
+                (Response { leader: None, result }, Trace::default())
+            };
+            let started = Instant::now();
+            let answer = send(&mut issue(1, false), &node).await.0.result;
+            assert_eq!((answer, started.elapsed().as_millis()), (Err(Failure::TimedOut), 1000));
+        }
+    }
+
     async fn retry(birth: Result<Written, Rejection>) -> Result<Answer, Failure> {
+        repeat(birth, true).await
+    }
+
+    /// What a server is told if its name does not exist, and the registry remembers `birth`.
+    async fn repeat(birth: Result<Written, Rejection>, is_own: bool) -> Result<Answer, Failure> {
         let id = RequestId::new(1000, 7);
         let write = Transaction { conditions: Vec::new(), actions: Vec::new() };
         let mut body = Body::encode(&Write::Transaction(write)).unwrap();
@@ -271,8 +383,11 @@ mod tests {
         };
         let node = |request: Request| {
             let result = match request.operation {
-                Operation::Read(Read::OutcomeFor(it, _)) if is_registry(request.address.name()) => {
-                    let finding = Finding::Outcome((it == id).then(|| birth.clone()));
+                Operation::Read(Read::OutcomeFor(it, by))
+                    if is_registry(request.address.name()) =>
+                {
+                    let is_found = it == id || is_own && by.other_id == id;
+                    let finding = Finding::Outcome(is_found.then(|| birth.clone()));
                     Ok(Answer::Found(Found { version: Version(1), finding }))
                 }
                 _ => Err(Failure::Finished),
@@ -285,7 +400,8 @@ mod tests {
     #[tokio::test]
     async fn a_retry_of_a_birth_that_found_no_room_is_not_told_that_its_match_has_finished() {
         let full = Rejection::PartitionFull { limit: 1 };
-        assert_eq!(retry(Err(full.clone())).await, Err(Failure::Rejected(full)));
+        assert_eq!(retry(Err(full.clone())).await, Err(Failure::Rejected(full.clone())));
+        assert_eq!(repeat(Err(full.clone()), false).await, Err(Failure::Rejected(full)));
         for (failed_condition, expected) in [
             (None, Failure::Finished),
             (Some(1), Failure::Finished),

@@ -4,11 +4,17 @@
 //! subject: it can neither read another's result nor use up the ID that another is about to send. A
 //! subject's token may change from one kind to the other between two attempts, so each request also
 //! names the ID that it would have had then. See [`Sender`].
+//!
+//! No shared ID is ever a private one. Anybody can work out a private ID, and a server may pass on an
+//! ID that a player has chosen.
 
 use edgeward_node::Operation;
 use edgeward_store::{Read, RequestId, Sender};
 
 use super::token::Token;
+
+/// Where a UUID has its version. A private ID has all of these bits set, which no UUID has.
+const VERSION_BITS: u128 = 0xf << 76;
 
 /// Gives a write, or the lookup of one, the ID that suits `token`, and says who sent it.
 pub(super) fn assign(operation: &mut Operation, token: &Token) {
@@ -27,7 +33,11 @@ fn translate(id: &mut RequestId, token: &Token) -> Sender {
     let mut hasher = blake3::Hasher::new();
     let subject = first_bits(hasher.update(token.claims().subject().as_bytes())) as u64 | 1;
     let bits = first_bits(hasher.update(&id.0.to_be_bytes()));
-    let mut other_id = RequestId::new(id.issued_ms(), bits);
+    let mut other_id = RequestId::new(id.issued_ms(), bits | VERSION_BITS);
+    if id.0 & VERSION_BITS == VERSION_BITS {
+        let bits = first_bits(blake3::Hasher::new().update(&id.0.to_be_bytes()));
+        *id = RequestId::new(id.issued_ms(), bits & !VERSION_BITS);
+    }
     if token.rate().is_some() {
         std::mem::swap(id, &mut other_id);
     }

@@ -69,6 +69,11 @@ impl StageTimer {
         self.is_creating = true;
     }
 
+    /// The put that was made for this very request has taken effect.
+    pub(crate) fn on_created(&mut self) {
+        self.ended.is_creator = true;
+    }
+
     /// A node that the request was forwarded to has replied, after spending `theirs` on it. The
     /// rest of the wait was the way there and back. A reply to an earlier forward can claim more
     /// time than the present stage has had, and is cut to that.
@@ -86,6 +91,7 @@ impl StageTimer {
             left_us -= spent_us;
         }
         self.add(way, left_us);
+        self.ended.is_creator |= theirs.is_creator;
         self.stage = Stage::Lookup;
     }
 

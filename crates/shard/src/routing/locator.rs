@@ -248,7 +248,10 @@ impl Locator {
     ) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
-            (Stage::Putting(update, _), Ok(answer)) if took_effect(&answer) => {
+            (Stage::Putting(update, asker), Ok(answer)) if took_effect(&answer) => {
+                if let Some(asker) = asker {
+                    traffic.requests_mut().update(asker, |it| it.stage_timer().on_created());
+                }
                 self.on_entry(id, update.into_entry(), partitions, traffic, view);
             }
             (Stage::Putting(update, Some(asker)), Ok(answer))

@@ -181,6 +181,7 @@ impl Script {
         self.cluster.on_tick();
         let reply = TimeReply {
             reached_ms: None,
+            since_jump_ms: None,
             asked_at_us: self.now.instant.0,
             wall_ms: unix_ms,
             agreed_ms: Some(unix_ms),

@@ -323,11 +323,18 @@ fn changes_after(cluster: &mut Cluster, after: Version) -> Result<(usize, Versio
     }
 }
 
-/// The changes are large enough to be dropped one by one.
 fn check_watcher(
     jump: impl Fn(&mut Cluster, Nodes) -> Result<(), Violation>,
 ) -> Result<(), Violation> {
-    let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
+    check_watcher_in(3, jump)
+}
+
+/// The changes are large enough to be dropped one by one.
+fn check_watcher_in(
+    zones: usize,
+    jump: impl Fn(&mut Cluster, Nodes) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let (mut cluster, zone) = start(Plan::calm([zones, 3, 1], &[Tolerance::LOCAL; 2]))?;
     let write = |cluster: &mut Cluster| {
         let put = Action::Put { key: "k99".into(), value: vec![b'.'; 20_000].into(), ttl_ms: None };
         let put = Write::Transaction(Transaction { conditions: vec![], actions: vec![put] });
@@ -367,18 +374,34 @@ fn a_watcher_misses_nothing_by_a_time_that_is_a_guess() -> Result<(), Violation>
     })
 }
 
-mod known_issues {
-    use super::*;
+/// The zone's disks have the new time by then, so they show no jump.
+fn check_watcher_after_jump(
+    zones: usize,
+    then: impl Fn(&mut Cluster, Nodes) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    check_watcher_in(zones, |cluster, zone| {
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+        cluster.wait(15_000)?;
+        zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
+        then(cluster, zone)
+    })
+}
 
-    #[test]
-    #[should_panic(expected = "ChangesGone")]
-    fn a_watcher_misses_nothing_when_its_leader_restarts_after_a_jump() {
-        let outcome = check_watcher(|cluster, zone| {
-            cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
-            cluster.wait(15_000)?;
-            zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
-            restart(cluster, zone)
-        });
-        outcome.unwrap();
-    }
+#[test]
+fn a_watcher_misses_nothing_when_its_leader_restarts_after_a_jump() -> Result<(), Violation> {
+    check_watcher_after_jump(3, restart)
+}
+
+#[test]
+fn a_watcher_misses_nothing_when_all_nodes_restart_after_a_jump() -> Result<(), Violation> {
+    check_watcher_after_jump(1, restart)
+}
+
+#[test]
+fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Result<(), Violation> {
+    check_watcher_after_jump(3, |cluster, _| {
+        cluster.wipe(HOME);
+        cluster.wait(10_000)?;
+        cluster.move_to(LOCAL, HOME)
+    })
 }
