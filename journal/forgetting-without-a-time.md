@@ -41,3 +41,6 @@ every result, and the retry of a write from just before failed as `request_id_ex
 
 **Cost.** In a cut-off zone whose clocks are slow by a few minutes, results are kept that much longer. If they are slower, only a write that finds no other in flight forgets any.
 IDs that a node made from the stale time are still forgotten, with the [usual effect](../docs/clocks.md#what-a-partition-forgets) when that time comes.
+
+**What is left.** This needs the disks' time or the zone's clocks to be right. If both are wrong, a timely result can still be forgotten, which `clocks::known_issues` shows.
+Never going beyond the node's own clock would mend it for slow clocks only, and would bring `results_full` back to every cut-off zone whose clocks are slow, which takes one fault less.

@@ -45,8 +45,7 @@ The refusal of a player's copy tells it that a write which it could spell out wa
 ## Read, with nothing found
 
 - The IDs given to moves and pins, the sender whose other ID is from another time, and the keeping of changes after a jump, but for [a restart](watcher-behind.md#a-restart-after-the-jump).
-- Forgetting by the time reached. It needs the disks' time or the zone's clocks to be right. If a disk logged its time while all clocks were fast, and the zone's own clocks are wrong as well when it restarts cut off,
-  nothing is left to go by, and a timely retry can fail as `request_id_expired`. Nothing applies twice.
+- Forgetting by the time reached, but for a zone whose clocks and logged time are [both wrong](forgetting-without-a-time.md#a-time-that-was-logged-under-fast-clocks). That is a new known issue.
 - Shares: the places of a claim's conditions, and epitaphs. The guides, the demo and the examples give players `edit` on one exact name and issue matches with servers' tokens, so each player takes one name of at least 512.
 - A revocation's sync, the lines for opening requests, the cutting of padded frames, and the bound on page reads.
 

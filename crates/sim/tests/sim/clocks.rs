@@ -169,9 +169,14 @@ fn an_id_from_the_future_is_refused_for_now_and_leaves_no_result() -> Result<(),
     Ok(())
 }
 
-/// One node is down while the clocks are corrected, so its disk still has the wrong time.
 #[test]
 fn a_time_that_was_logged_under_fast_clocks_forgets_no_timely_result() -> Result<(), Violation> {
+    check_retry_after_fast_clocks(0)
+}
+
+/// One node is down while the clocks are corrected, so its disk still has the wrong time. Its zone
+/// then restarts cut off, with clocks that are wrong by `error_ms`.
+fn check_retry_after_fast_clocks(error_ms: i64) -> Result<(), Violation> {
     for is_in_flight in [false, true] {
         let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
         cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
@@ -181,6 +186,9 @@ fn a_time_that_was_logged_under_fast_clocks_forgets_no_timely_result() -> Result
         cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all()));
         cluster.wait(150_000)?;
         cluster.isolate(zone);
+        if error_ms != 0 {
+            cluster.inflict(Harm::ClockJump(error_ms).on(zone));
+        }
         restart(&mut cluster, zone)?;
 
         let timely = cluster.draw_put(LOCAL);
@@ -402,6 +410,17 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
     check_watcher_after_jump(3, |cluster, _| {
         cluster.wipe(HOME);
         cluster.wait(10_000)?;
-        cluster.move_to(LOCAL, HOME)
+        cluster.start_move(LOCAL, HOME);
+        cluster.await_leader(LOCAL, HOME.into()).map(drop)
     })
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was forgotten within its time: Err(Rejected(RequestIdExpired))")]
+    fn a_zone_whose_clocks_and_logged_time_are_both_wrong_forgets_no_timely_result() {
+        check_retry_after_fast_clocks(-3_600_000).unwrap();
+    }
 }
