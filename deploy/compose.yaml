@@ -18,6 +18,8 @@ services:
     volumes:
       - data:/var/lib/edgeward
       - secrets:/var/lib/edgeward-secrets
+      # `edgeward disk adopt` runs in another container, and leaves its word here.
+      - /dev/shm:/dev/shm
 
 # The names are fixed, so that the node finds its volumes wherever this file is kept.
 volumes:

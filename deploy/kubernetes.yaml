@@ -66,6 +66,10 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/edgeward }
             - { name: secrets, mountPath: /var/lib/edgeward-secrets }
+            - { name: shm, mountPath: /dev/shm }
+      # `edgeward disk adopt` runs in another pod, and leaves its word here.
+      volumes:
+        - { name: shm, hostPath: { path: /dev/shm, type: Directory } }
   # Name a class of local volumes, with volumeBindingMode: WaitForFirstConsumer.
   volumeClaimTemplates:
     - metadata: { name: data }

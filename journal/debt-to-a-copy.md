@@ -14,6 +14,9 @@ A promise that is in debt counts only if the creditor promises too, and a disk i
 had overtaken the one before it has the same, and a hole. If a mate's disk had gone back too, the copy covered that mate's debt, and the hole was filled with nothing, although another
 zone had the write. A report now has a hash of all that lies above the matched prefix, and a later report replaces an earlier one only if it has nothing there.
 Refusing every log with a hole would have been simpler, but the partition would then wait for an operator.
-`old_disks::a_copy_that_has_a_hole_does_not_pass_for_the_log_that_was_reported` fails without either half. The walks now show slots in zones of old disks too.
+`old_disks::a_copy_that_has_a_hole_does_not_pass_for_the_log_that_was_reported` fails without either half. The walks now show slots in zones of old disks too, and so does a model.
+
+The hash is XXH3, as for the log's own checksums, and a test fixes its value: Rust's default hasher may change with the compiler, and then no shown log would have matched across releases.
+It is compared only between two logs of one disk and partition that agree in all else, and no client chooses a slot or a ballot, so 64 bits are ample. It reads the numbers of the slots above the matched prefix, as a report did already, and no value.
 
 **Cost.** One more kind of message, and usually one more byte in a partition's report.

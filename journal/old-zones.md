@@ -41,3 +41,16 @@ Its seeds now put back most of a zone while another is silent, let any disks be 
 
 **A test that was replaced.** `witnesses_in_a_dark_zone_are_members_when_it_returns` restarted two zones while the third was dark, and later started the third as another died. It demanded service from zones that could not know
 their disks to be current. Those nodes are now adopted first. All else is the same.
+
+**Checked by someone else.** The old test did contradict the rule: both times, a whole zone restarts while another is silent. The new one is as strict about its subject. Adoption spares only the wait for reports, and tells no node
+which disks the dark zone has, so the last write still needs the creation to have named the right ones. `restart_beside_a_dead_zone` demands the refusal that took the place of the service. Of the other tests that changed:
+
+| test | verdict |
+|---|---|
+| `a_zone_of_old_volumes_does_not_outvote_another_zone` | The same story, no longer expected to fail |
+| `an_adoption_lapses_whichever_way_the_clock_has_gone` | The same three ages, and it now also demands that the word is used up |
+| `an_old_volume_waits_for_the_peer_that_saw_more_and_says_so` | The same steps, in two helpers |
+| The seeds | They put back more disks than before. The lasting faults take no further zone if f_z are beyond f_d already, which could not happen before |
+| The walks and stories of `paxos` | Searches that have no zones draw the same moves. `consult` may name several nodes |
+
+That review found [five more ways to lose a write](reports-that-proved-too-much.md).

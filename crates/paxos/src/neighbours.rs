@@ -13,6 +13,9 @@ use edgeward_topology::NodeId;
 
 use crate::{Configuration, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority};
 
+/// For each disk. One is asked again only while something waits, so it seldom has more than one.
+const STATEMENTS_KEPT: usize = 8;
+
 /// The part of an [`crate::Outbox`] that holds for all of a node's partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Neighbours {
@@ -26,8 +29,8 @@ pub struct Neighbours {
     near: BTreeSet<NodeId>,
     /// Whether `asked` is the whole cluster.
     asks_everybody: bool,
-    /// What each disk that has reported said of itself.
-    reporters: BTreeMap<Member, Reporter>,
+    /// What each disk that has reported said of itself, in each of its runs. The latest is last.
+    reporters: BTreeMap<Member, Vec<Statement>>,
     /// Where it is sound itself, once its debts are paid.
     gaps: Gaps,
     /// The same, going only by whom it has heard out of the whole cluster.
@@ -62,14 +65,21 @@ enum Heard {
     Removed,
 }
 
+/// What one run has said. That the run was sound says nothing of the next, whose disk may have gone back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Reporter {
+struct Statement {
     testimony: Testimony,
-    /// The run that reported last, and when it first did so.
     run: Option<u32>,
+    /// When it first reported.
     heard_at: Epoch,
-    /// When that run was found to have ended, if it has.
+    /// When it was found to have ended, if it has.
     ended_at: Option<Epoch>,
+}
+
+impl Statement {
+    fn is_alive_at(&self, moment: Epoch) -> bool {
+        self.heard_at <= moment && self.ended_at.is_none_or(|end| end > moment)
+    }
 }
 
 impl Neighbours {
@@ -128,7 +138,8 @@ impl Neighbours {
     /// Whether it has had to, or should now: its zone has reported, and cannot show it to be sound.
     pub fn must_ask_everybody(&self) -> bool {
         let is_silent = |node| self.near.contains(&node) && !self.has_reported(node);
-        self.asks_everybody || !self.is_trusted && !self.gaps_by_zone().are_within(is_silent)
+        self.asks_everybody
+            || !self.gaps.are_within(is_silent) && !self.gaps_by_zone().are_within(is_silent)
     }
 
     /// Some partition cannot do without a report from `node`.
@@ -141,14 +152,15 @@ impl Neighbours {
     /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
     /// heard of this run, and no later run of it is known.
     pub fn on_reported(&mut self, from: Member, Testimony { mut proven, gaps }: Testimony) {
-        let fresh = Reporter { heard_at: self.epoch, ..Reporter::default() };
-        let reporter = self.reporters.entry(from).or_insert(fresh);
-        reporter.run = self.runs.get(&from.node).copied();
-        if reporter.ended_at.take().is_some() {
-            reporter.heard_at = self.epoch;
+        let statements = self.reporters.entry(from).or_default();
+        if statements.last().is_none_or(|it| it.ended_at.is_some()) {
+            statements.drain(..statements.len().saturating_sub(STATEMENTS_KEPT - 1));
+            statements.push(Statement { heard_at: self.epoch, ..Statement::default() });
         }
-        reporter.testimony.proven.append(&mut proven);
-        reporter.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
+        let statement = statements.last_mut().expect("there is one for this run");
+        statement.run = self.runs.get(&from.node).copied();
+        statement.testimony.proven.append(&mut proven);
+        statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
         self.asked.insert(from.node, Heard::Enough);
     }
 
@@ -159,9 +171,7 @@ impl Neighbours {
         let is_costly = |node| self.near.contains(&node) && self.has_reported(node);
         gaps.keep_better(self.gaps_by_zone(), is_costly);
         if self.asks_everybody {
-            let present = self.reporters.keys().filter(|it| !self.is_lost(**it));
-            let outdated = present.filter(|it| self.is_outdated(**it));
-            let by_all = Gaps::of(self.unheard().chain(outdated.map(|it| it.node)));
+            let by_all = Gaps::of(self.unheard().chain(self.outdated()));
             gaps.keep_better(by_all.clone(), is_costly);
             self.gaps_by_all.keep_better(by_all, |_| false);
         }
@@ -181,7 +191,7 @@ impl Neighbours {
             true => self.unheard().any(|it| !self.near.contains(&it)),
             false => is_gap && self.near.contains(&disk.node),
         };
-        let has_gaps = self.reporters.get(&disk).is_some_and(|it| !it.testimony.gaps.is_empty());
+        let has_gaps = self.statements(disk).last().is_some_and(|it| !it.testimony.gaps.is_empty());
         has_gaps && is_needed()
             || (is_held_up || self.asks_everybody && !self.gaps.is_empty())
                 && self.is_outdated(disk)
@@ -223,15 +233,17 @@ impl Neighbours {
     pub fn on_restart(&mut self, node: NodeId) {
         self.epoch.0 += 1;
         self.restarted_at.insert(node, self.epoch);
-        for (_, reporter) in self.reporters.iter_mut().filter(|(disk, _)| disk.node == node) {
-            reporter.ended_at.get_or_insert(self.epoch);
+        let disks = self.reporters.iter_mut().filter(|(disk, _)| disk.node == node);
+        for latest in disks.filter_map(|(_, it)| it.last_mut()) {
+            latest.ended_at.get_or_insert(self.epoch);
         }
     }
 
     /// This is the present run of `node`. Handoffs are to be meant for it, and if it has reported it did not end.
     pub fn on_run(&mut self, node: NodeId, run: u32) {
         let disks = self.reporters.iter_mut().filter(|(disk, _)| disk.node == node);
-        disks.filter(|(_, it)| it.run == Some(run)).for_each(|(_, it)| it.ended_at = None);
+        let latest = disks.filter_map(|(_, it)| it.last_mut());
+        latest.filter(|it| it.run == Some(run)).for_each(|it| it.ended_at = None);
         self.runs.insert(node, run);
     }
 
@@ -243,6 +255,12 @@ impl Neighbours {
     /// Those of them that may share a group with it.
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
         self.unheard().filter(|node| self.near.contains(node))
+    }
+
+    /// The nodes that restarted before some other had reported, and have not reported since.
+    pub fn outdated(&self) -> impl Iterator<Item = NodeId> {
+        let present = self.reporters.keys().filter(|it| !self.is_lost(**it));
+        present.filter(|it| self.is_outdated(**it)).map(|it| it.node)
     }
 
     /// The members of `intents` that have yet to report, in the groups that it cannot do without. A
@@ -260,7 +278,8 @@ impl Neighbours {
             }
         }
         let members = groups.into_iter().flat_map(|group| self.others(group));
-        members.map(|it| it.node).filter(|node| !self.has_reported(*node)).collect()
+        let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
+        members.filter(is_missing).map(|it| it.node).collect()
     }
 
     /// The nodes whose requests for votes have gone unanswered since the last call.
@@ -294,16 +313,21 @@ impl Neighbours {
     }
 
     /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
-    /// and so will any f_z + 1 that are mostly sound.
+    /// and so will any f_z + 1 that are wholly sound. Most of each would not do: an old disk takes itself
+    /// for sound if the mate that shared its vote is lost, which here may look like silence.
     pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
         let others = || of.groups().filter(|it| !it.contains(&self.me));
+        let is_wholly_sound = |group: &&[Member]| {
+            let is_sound = |it, at| self.report_at(it, at).is_some_and(|it| it.gaps.spare(of));
+            self.moments(group).any(|at| group.iter().all(|it| is_sound(*it, at)))
+        };
         self.is_trusted
             || self.gaps_by_all.spare(of)
             || !of.members().contains(&self.me)
             || of.tolerance().f_d == 0
             || self.makes(Mistake::TrustingOwnZone)
             || others().all(|group| self.has_heard_group(group, of))
-            || others().filter(|it| self.is_sound(it, of)).count() > of.tolerance().f_z.into()
+            || others().filter(is_wholly_sound).count() > of.tolerance().f_z.into()
     }
 
     pub(crate) fn me(&self) -> Member {
@@ -355,14 +379,18 @@ impl Neighbours {
     /// A majority that had this node in it had f_d others, and with up to f_d old disks one of those
     /// remembers. So all the others will do, and so will any f_d + 1 that are known not to be old.
     fn has_heard_mates(&self, group: &[Member]) -> bool {
+        // A mate that restarts must hear from this node, unless the group is larger.
+        let counts_at = |it, at| self.statements(it).is_empty() || self.report_at(it, at).is_some();
+        let are_together =
+            || self.moments(group).any(|at| self.others(group).all(|it| counts_at(it, at)));
         self.others(group).all(|it| self.has_reported(it.node))
+            && (group.len() <= 3 || self.is_trusted || are_together())
             || self.has_majority(group, |it| it.proven.contains(group))
     }
 
     /// Whether its own group is enough, although all of a group's disks may have gone back together.
     fn is_vouched_for(&self, own: &[Member], of: &Configuration) -> bool {
-        // A mate that restarts must hear from this node, unless the group is larger.
-        let is_sound = |it| self.reporters.get(&it).is_some_and(|it| it.testimony.gaps.spare(of));
+        let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
         self.is_trusted
             || own.len() == of.members().len()
             || if own.len() == 3 { is_majority(own, is_sound) } else { self.is_sound(own, of) }
@@ -370,13 +398,13 @@ impl Neighbours {
 
     /// The same test as for its mates, of a group that it is not in.
     fn has_heard_group(&self, group: &[Member], of: &Configuration) -> bool {
-        let latest = self.latest_of(group);
-        let has_reported = |it: Member| match self.reporters.contains_key(&it) {
-            true => self.report_at(it, latest).is_some(),
+        let has_reported = |it: Member, at| match self.reporters.contains_key(&it) {
+            true => self.report_at(it, at).is_some(),
             // It has replaced a disk that reported, and so is younger than this run.
             false => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
         };
-        self.others(group).all(has_reported) || self.is_sound(group, of)
+        self.moments(group).any(|at| self.others(group).all(|it| has_reported(it, at)))
+            || self.is_sound(group, of)
     }
 
     fn is_sound(&self, group: &[Member], of: &Configuration) -> bool {
@@ -384,38 +412,49 @@ impl Neighbours {
     }
 
     fn has_majority(&self, group: &[Member], test: impl Fn(&Testimony) -> bool) -> bool {
-        let mut moments = group.iter().filter_map(|it| Some(self.reporters.get(it)?.heard_at));
-        moments.any(|at| is_majority(group, |it| self.report_at(it, Some(at)).is_some_and(&test)))
+        self.moments(group)
+            .any(|at| is_majority(group, |it| self.report_at(it, at).is_some_and(&test)))
     }
 
-    fn latest_of(&self, group: &[Member]) -> Option<Epoch> {
-        self.others(group).filter_map(|it| Some(self.reporters.get(&it)?.heard_at)).max()
+    fn statements(&self, disk: Member) -> &[Statement] {
+        self.reporters.get(&disk).map_or(&[], Vec::as_slice)
+    }
+
+    /// If some of the group's reporters were ever alive together, they were at one of these.
+    fn moments<'a>(&'a self, group: &'a [Member]) -> impl Iterator<Item = Epoch> {
+        let statements = group.iter().flat_map(|it| self.statements(*it));
+        statements.map(|it| it.heard_at).chain([self.epoch])
     }
 
     /// Reports count together only if their runs were all alive at one moment. A reporter that restarted
     /// before its mates had heard of this run may vote with no news of it.
-    fn report_at(&self, disk: Member, moment: Option<Epoch>) -> Option<&Testimony> {
-        let is_alive = |it: &&Reporter| {
-            Some(it.heard_at) <= moment && it.ended_at.is_none_or(|end| Some(end) > moment)
-                || self.makes(Mistake::CountingEndedReporters)
-        };
-        self.reporters.get(&disk).filter(is_alive).map(|it| &it.testimony)
+    fn report_at(&self, disk: Member, moment: Epoch) -> Option<&Testimony> {
+        let counts =
+            |it: &&Statement| it.is_alive_at(moment) || self.makes(Mistake::CountingEndedReporters);
+        self.statements(disk).iter().find(counts).map(|it| &it.testimony)
     }
 
-    /// Whether the run that reported ended before some other node had, so that the two do not count together.
+    /// Whether the run that reported last ended before some other node had, so that the two do not count together.
     fn is_outdated(&self, disk: Member) -> bool {
-        let ended_at = self.reporters.get(&disk).and_then(|it| it.ended_at);
-        ended_at.is_some_and(|end| self.reporters.values().any(|it| it.heard_at >= end))
+        let ended_at = self.statements(disk).last().and_then(|it| it.ended_at);
+        ended_at.is_some_and(|end| self.reporters.values().flatten().any(|it| it.heard_at >= end))
     }
 
-    /// It is sound wherever the rest of its group is.
+    /// It is sound wherever the rest of its group is. If that may have five members, they must count together.
     fn gaps_by_zone(&self) -> Gaps {
         let mut gaps = Gaps::of(self.awaited());
         let is_mate = |disk: &Member| self.near.contains(&disk.node) && !self.is_lost(*disk);
-        for (disk, reporter) in self.reporters.iter().filter(|(disk, _)| is_mate(disk)) {
-            match reporter.testimony.gaps.contains(self.me.node) {
-                true => gaps.add(&Gaps::of([disk.node])),
-                false => gaps.add(&reporter.testimony.gaps),
+        let mates = self.reporters.iter().filter(|(disk, _)| is_mate(disk));
+        let latest =
+            mates.clone().flat_map(|(_, it)| it).map(|it| it.heard_at).max().unwrap_or_default();
+        let vouches = |it: &&Statement| {
+            (self.near.len() < 4 || it.is_alive_at(latest))
+                && !it.testimony.gaps.contains(self.me.node)
+        };
+        for (disk, statements) in mates {
+            match statements.iter().rfind(vouches) {
+                Some(statement) => gaps.add(&statement.testimony.gaps),
+                None => gaps.add(&Gaps::of([disk.node])),
             }
         }
         gaps

@@ -4,10 +4,9 @@
 //! it has as many as the reporter had it is in *debt*: it may have voted for them, and forgotten. It
 //! goes on voting, but a candidate counts its promise only if those slots turn up elsewhere.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Ballot, Intents, Log, Member, Slot};
 
@@ -80,14 +79,14 @@ impl Extent {
     }
 }
 
+/// Nodes compare these, so it must be the same in every build. A ballot has one value for a slot.
 fn hash_of_tail(log: &Log) -> u64 {
     if log.last() <= log.matched() {
         return 0;
     }
-    let mut hasher = DefaultHasher::new();
-    log.matched().hash(&mut hasher);
-    log.from(log.matched().next()).for_each(|it| (it.slot, it.ballot).hash(&mut hasher));
-    hasher.finish().max(1)
+    let tail = Vec::from_iter(log.from(log.matched().next()).map(|it| (it.slot, it.ballot)));
+    let bytes = postcard::to_stdvec(&(log.matched(), tail)).expect("writing to memory cannot fail");
+    xxh3_64(&bytes).max(1)
 }
 
 impl FormerMates {
@@ -118,6 +117,13 @@ fn node_bit(node: NodeId) -> u64 {
 mod tests {
     use super::*;
     use crate::Incarnation;
+
+    #[test]
+    fn the_hash_of_a_tail_is_part_of_the_wire_format() {
+        let mut log = Log::default();
+        log.accept(Ballot::origin(1), Slot(2), &[Default::default()]);
+        assert_eq!(hash_of_tail(&log), 4_044_396_697_903_213_805);
+    }
 
     /// Each member that is taken in by mistake is sent a record that it keeps for good.
     #[test]

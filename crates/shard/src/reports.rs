@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
-use edgeward_paxos::{Gaps, Member, Testimony};
-use edgeward_schema::{Header, PeerMessage, ReportPage};
+use edgeward_paxos::{Acceptor, Gaps, Intents, Member, Testimony};
+use edgeward_schema::{Descriptor, Header, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
 use crate::heirs::is_heir;
@@ -255,14 +255,21 @@ pub(crate) fn send_page(
     let (to, table, neighbours) = (header.from, partitions.table(), partitions.neighbours());
     let (mut reports, mut groups, mut at) = (Vec::new(), BTreeMap::new(), start as usize);
     let (mut gaps, is_neighbour) = (neighbours.gaps().clone(), view.is_neighbour(to.node));
+    // It has no record of those names yet, so it may have forgotten votes in them.
+    let is_shared =
+        |it: &Intents| it.span_zones() && it.live().any(|it| it.members().contains(&to));
+    if table.kept_reports().any(|it| is_shared(it.intents())) {
+        gaps = Gaps::default();
+    }
     while at < table.len().min(start as usize + PAGE_PARTITIONS) && reports.len() < PAGE_REPORTS {
         let index = Index(at as u32);
         at += 1;
         let replica = (!table.is_vacant(index)).then(|| table[index].replica());
         let Some(replica) = replica else { continue };
         let acceptor = replica.acceptor();
-        let spans_zones = acceptor.intents().floor().configuration.tolerance().f_z > 0;
-        let report = acceptor.report_for(to, neighbours).filter(|_| is_neighbour || spans_zones);
+        let spans_zones = acceptor.intents().span_zones();
+        let is_concerned = || is_neighbour || spans_zones || may_have_spanned_zones(acceptor, view);
+        let report = acceptor.report_for(to, neighbours).filter(|_| is_concerned());
         let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
         let Some(report) = report.or_else(handed_on) else { continue };
         if !acceptor.may_vouch(neighbours) || spans_zones && neighbours.is_withheld(replica.id()) {
@@ -284,6 +291,12 @@ pub(crate) fn send_page(
         forgotten: table.forgotten().clone(),
     };
     traffic.send(to.node, PeerMessage::Reports(Box::new(page)), view);
+}
+
+/// The record of a name's end has no members to show that. And the directory shrinks with the cluster.
+fn may_have_spanned_zones(acceptor: &Acceptor, view: View) -> bool {
+    let keyspace = Descriptor::of(acceptor.intents().floor()).keyspace;
+    view.catalog().keyspaces.get(keyspace).is_none_or(|it| it.tolerance.f_z > 0)
 }
 
 fn is_stranded(partitions: &Partitions, view: View) -> bool {

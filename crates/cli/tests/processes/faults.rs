@@ -229,6 +229,45 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
     assert!(!cluster.data_folder(LEADER).join("adopted").exists(), "it holds for one start");
 }
 
+/// The directory has the host as a member, so neither of the runbook's ways out may need the directory.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbook_says() {
+    for is_replaced in [false, true] {
+        let (cluster, gone, mates) = (TestCluster::running(3, &[]), NodeId(5), [3, 4].map(NodeId));
+        let works =
+            |command: &str| shell(&cluster, &format!("edgeward {command}")).status.success();
+        run(&cluster, 0, "edgeward put regional/ada gold 100 && edgeward put local/ada gold 100");
+        until("all to be well", || works("status --check"));
+        cluster.kill_all().unwrap();
+        let others = cluster.nodes().iter().filter(|it| **it != gone);
+        others.for_each(|node| cluster.start(*node).unwrap());
+        until("another zone's own partition to serve", || works("put local/ada gold 200"));
+        until("the status to say why", || {
+            let status = shell(&cluster, "edgeward status").stdout;
+            String::from_utf8_lossy(&status)
+                .lines()
+                .any(|it| it.contains("n0, n1, n2") && it.contains("waiting for n5"))
+        });
+        assert!(!works("get regional/ada gold --timeout 2s"));
+        if is_replaced {
+            fs::remove_dir_all(cluster.data_folder(gone)).unwrap();
+            cluster.start(gone).unwrap();
+        }
+        for node in mates.into_iter().filter(|_| !is_replaced) {
+            assert!(cluster.terminate(node).unwrap().success());
+            run(
+                &cluster,
+                0,
+                &format!("edgeward disk adopt --data {}", cluster.data_folder(node).display()),
+            );
+            cluster.start(node).unwrap();
+        }
+        until("the old name", || works("put regional/ada silver 1"));
+        until("a new name", || works("put regional/bob gold 1"));
+        assert_eq!(run(&cluster, 0, "edgeward get regional/ada gold").trim(), "100");
+    }
+}
+
 /// The snapshot has the note that `disk adopt` leaves. It is put back after a write that only n0 still has.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_snapshot_of_an_adopted_volume_does_not_keep_the_operators_word() {

@@ -448,6 +448,51 @@ fn a_zone_of_old_disks_races_a_write_and_an_election() {
     a_zone_goes_back().catch(Mistake::TrustingIndebtedCreditor);
 }
 
+/// The same zone, but n5 only shows its slots, and n6 must withdraw a candidacy that n4 may have forgotten.
+#[test]
+fn a_zone_of_old_disks_races_slots_that_are_shown_and_a_withdrawal() {
+    Scenario {
+        opening: "found 9 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n old-disks 3 \n \
+                  campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n4,n5 \n \
+                  propose n1 x \n run n1,n2,n4 \n doubt n5 \n \
+                  campaign n4 n4,n5,n6/n1,n2,n3/n7,n8,n9 \n lose n4>* \n ask n6 n4",
+        moves: "roll-back n4; roll-back n5; consult n4 n5,n6; consult n4 n2,n3,n7,n8; \
+                campaign n6 n4,n5,n6/n7,n8,n9/n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n1>n3,n6", "n6>n1,n2,n3,n9", "n6>* accept", "n5>n6 promise"],
+        outcomes: vec![
+            ("the candidacy is withdrawn", |it| it.has_withdrawn(6)),
+            ("the candidate wins after the write, despite an old disk", |it| {
+                it.committed("x") && it.has_led("3.n6.0") && it.world.node(member(4)).is_old()
+            }),
+        ],
+    }
+    .explore();
+}
+
+/// While x waits for its vote, n2 reports to a zone that has gone back, restarts, and goes back itself.
+fn a_reporter_restarts() -> Scenario {
+    Scenario {
+        opening: "found 9 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n old-disks 3 \n \
+                  campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n2,n4,n5 \n \
+                  propose n1 x \n run n1,n4,n5 \n each roll-back n4,n5 \n consult n4 n5,n6,n7,n8",
+        moves: "consult n4 n2; consult n4 n2; consult n4 n3; crash n2; consult n2 n1,n3; \
+                roll-back n2; campaign n6 n4,n5,n6/n7,n8,n9/n1,n2,n3",
+        repeats: false,
+        lost: &["collect", "refused", "n1>n3,n4,n5,n6", "n6>n1,n2,n3,n5,n9", "n6>* accept"],
+        outcomes: vec![
+            ("the write commits", |it| it.committed("x")),
+            ("the candidate wins", |it| it.has_led("2.n6.0")),
+        ],
+    }
+}
+
+#[test]
+fn a_reporter_that_restarts_races_a_write_and_an_election() {
+    a_reporter_restarts().explore();
+    a_reporter_restarts().catch(Mistake::CountingEndedReporters);
+}
+
 /// The witnesses n7 and n8 forget that they elected n1 for other members. Only its own zone knows that too.
 fn the_witnesses_go_back() -> Scenario {
     Scenario {

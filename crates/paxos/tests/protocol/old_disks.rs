@@ -134,6 +134,64 @@ fn a_zone_that_has_forgotten_its_promises_does_not_follow_a_deposed_leader() {
     assert!(Story::new(&script, Some(Mistake::TrustingOwnZone)).world.ledger.violation.is_some());
 }
 
+/// n2 reports, restarts, votes for x with no news of n4 and n5, and goes back. Only its first run was sound.
+#[test]
+fn a_reporter_that_has_gone_back_is_not_sound_on_the_word_of_its_earlier_run() {
+    play(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n2,n4,n5; propose n1 x; \
+         run n1,n4,n5; hold n1>n2; lose; each roll-back n4,n5; each consult n4,n5 n2; crash n2; \
+         consult n2 n1,n3; release; run n1,n2; lose; roll-back n2; \
+         each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; campaign n6 ABC; run n4,n5,n6,n7,n8",
+    );
+}
+
+/// n1 forgets its promise to n6. n2 and n3 each report and restart, and then promise with no news of that.
+#[test]
+fn reports_of_a_whole_group_of_five_count_only_together() {
+    let script = "found 6 FIVE; old-disks; campaign n4 FIVE; run; ask n6 n4; back-up n1; \
+                  campaign n6 n2,n3,n4,n5,n6; run n1,n6; roll-back n1; consult n1 n2; crash n2; \
+                  consult n2 n3,n4,n5,n6; consult n1 n3; crash n3; consult n3 n2,n4,n5,n6; \
+                  run n2,n3,n6; lose; consult n1 n4,n5; propose n4 x; run n1,n4,n5";
+    play(script);
+}
+
+/// The same for a write that is led from another zone. n6 then vouches for mates that go back after it.
+#[test]
+fn a_node_is_not_sound_on_reports_that_do_not_count_together() {
+    let place = "FIVE/n6,n7,n8,n9,n10/n11,n12,n13,n14,n15";
+    play(&format!(
+        "found 15 {place}; old-disks 5; campaign n1 {place}; run; each back-up n6,n7,n8; \
+         propose n1 x; run n1,n2,n3,n6; hold n1>n7,n8; lose; roll-back n6; consult n6 n7; \
+         crash n7; consult n7 n8,n9,n10; consult n6 n8; crash n8; \
+         consult n8 n1,n2,n3,n7,n9,n10,n11,n12,n13; release; run n1,n7,n8; \
+         lose; consult n6 n9,n10; each roll-back n7,n8; \
+         each consult n7,n8 n6,n7,n8,n9,n10; campaign n9 {place}; run n7,n9,n10,n11,n12,n13"
+    ));
+}
+
+/// n5 is dead. The new runs of n2 and n3 have yet to catch up, but their earlier ones had.
+#[test]
+fn a_later_report_does_not_take_back_what_an_earlier_one_proved() {
+    let script = "found 5 FIVE; old-disks; campaign n4 FIVE; run; crash n1; consult n1 n2,n3,n4; \
+                  each crash n2,n3; consult n1 n2,n3";
+    let story = Story::new(&expand(script), None);
+    let node = story.world.node(member(1));
+    assert!(node.acceptor().unwrap().has_caught_up(node.neighbours()));
+}
+
+/// Of five zones, the first goes back. The second had x on a disk that is old and one that is lost,
+/// and the old one finds nothing amiss with its mates. The third still has x, and is silent.
+#[test]
+fn an_old_disk_beside_a_lost_one_does_not_speak_for_its_group() {
+    let place = "ABC/n10,n11,n12/n13,n14,n15";
+    play(&format!(
+        "found 15 {place}; old-disks 3; campaign n7 {place}; run; each back-up n1,n2,n4; \
+         propose n7 x; run n1,n2,n4,n5,n7,n8; lose; each roll-back n1,n2,n4; consult n4 n6; \
+         hear-replaced n4 n5; each consult n1,n2 n1,n2,n3,n4,n6,n10,n11,n12,n13,n14,n15; \
+         campaign n3 {place}; run n1,n2,n3,n10,n11,n13,n14"
+    ));
+}
+
 /// n4 owes x and y to n5, which then comes back as a copy from when it had y, and a hole in place of x.
 #[test]
 fn a_copy_that_has_a_hole_does_not_pass_for_the_log_that_was_reported() {
@@ -208,10 +266,11 @@ fn play(script: &str) {
     Story::new(&expand(script), None);
 }
 
-/// `ABC` and `DEC` stand for two configurations of three zones, which have the same witnesses.
+/// `ABC` and `DEC` stand for two configurations of three zones, which have the same witnesses, and `FIVE` for a group.
 fn expand(script: &str) -> String {
     script
         .replace(';', "\n")
         .replace("ABC", "n1,n2,n3/n4,n5,n6/n7,n8,n9")
+        .replace("FIVE", "n1,n2,n3,n4,n5")
         .replace("DEC", "n10,n11,n12/n13,n14,n15/n7,n8,n9")
 }

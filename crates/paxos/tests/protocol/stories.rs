@@ -102,6 +102,7 @@ impl Story {
             ("back-up", []) => Action::BackUp,
             ("roll-back", []) => Action::RollBack,
             ("consult", [others]) => Action::ConsultEach(members(others)),
+            ("hear-replaced", [lost]) => Action::HearReplaced(members(lost)[0]),
             ("ask-for-slots", [leader]) => Action::AskForSlots(members(leader)[0]),
             ("sync", []) => Action::Sync(usize::MAX),
             _ => panic!("unknown command `{line}`"),

@@ -132,6 +132,10 @@ impl Table {
         }
     }
 
+    pub(crate) fn kept_reports(&self) -> impl Iterator<Item = &Report> {
+        self.reports.values().flat_map(BTreeMap::values)
+    }
+
     pub(super) fn take_reports(&mut self, id: PartitionId) -> BTreeMap<Member, Report> {
         self.reports.remove(&id).unwrap_or_default()
     }

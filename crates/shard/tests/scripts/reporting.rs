@@ -1,14 +1,14 @@
 //! What a node that has just started asks of its neighbours, and where it votes meanwhile.
 
 use edgeward_cluster::{first_floor, ms};
-use edgeward_paxos::{Floor, Intents, Message, ReadRound, Slot};
+use edgeward_paxos::{Configuration, Floor, Intents, Message, ReadRound, Slot};
 use edgeward_schema::issued::{Forgotten, IssuedName};
-use edgeward_schema::{Address, Delivery, Descriptor, PeerMessage};
+use edgeward_schema::{Address, Delivery, Descriptor, PeerMessage, ReportPage};
 use edgeward_storage::Error;
 use edgeward_store::RequestId;
 use edgeward_topology::NodeId;
 
-use crate::script::{ME, RUN_ID, Script, ballot, floor};
+use crate::script::{ME, RUN_ID, Script, ballot, floor, header, member};
 
 /// Whether a candidate is promised its ballot on this floor.
 fn promises(script: &mut Script, floor: &Floor, round: u32) -> bool {
@@ -46,6 +46,38 @@ fn a_name_that_a_neighbour_has_forgotten_gets_no_vote_before_the_registry_is_ask
         script.hear_report(1, Forgotten::default());
         script.hear_report(2, forgotten);
         assert_eq!(promises(&mut script, &issued, 2), !is_forgotten);
+    }
+}
+
+/// It keeps the report until the registry lists the name. Until then it lacks whatever it once voted for there.
+#[test]
+fn a_node_that_has_only_a_report_of_a_regional_name_is_not_sound_to_its_members() {
+    let id = RequestId::new(1000, 7);
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 5000, id };
+    let address = Address::new("regional".into(), name.encode());
+    let groups = [[1, 2, ME], [7, 8, 9], [10, 11, 12]].map(|it| it.map(member).to_vec());
+    let issued = first_floor(&address, Configuration::new(groups.into()));
+    let mut reporter = Script::new();
+    promises(&mut reporter, &issued, 1);
+    let report = reporter.shard.replica(address.id()).unwrap().acceptor().report();
+
+    let (mut script, mut forgotten) = (Script::unreported(), Forgotten::default());
+    forgotten.insert(&name);
+    script.hear_report(3, forgotten);
+    let (reports, (groups, gaps, forgotten)) = (vec![(address.id(), report)], Default::default());
+    let page =
+        ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+    script.shard.on_reports(&header(1), page, script.cluster.view());
+    // Its gaps are then none.
+    script.shard.trust_disk();
+    for (asker, is_sound) in [(2, false), (4, true)] {
+        script.shard.on_report_wanted(&header(asker), 0, script.cluster.view());
+        script.turn();
+        let says = script.sent().into_iter().find_map(|(_, it)| match it {
+            PeerMessage::Reports(page) => Some(page.gaps.is_empty()),
+            _ => None,
+        });
+        assert_eq!(says, Some(is_sound));
     }
 }
 

@@ -79,9 +79,9 @@ pub(crate) struct Script {
     /// It only supplies the view, in which all nodes are up. It is told nothing that the shard does.
     pub(crate) cluster: Cluster,
     sent: Vec<(u16, PeerMessage)>,
-    /// The number of the last frame that each peer has sent.
     /// Of the last frame that it sent.
     pub(crate) acknowledged: Delivery,
+    /// The number of the last frame that each peer has sent.
     numbers: [u64; ME as usize],
     now: Now,
 }
@@ -278,6 +278,6 @@ pub(crate) fn starting_cluster(now: Now) -> Cluster {
     cluster
 }
 
-fn header(from: u16) -> Header {
+pub(crate) fn header(from: u16) -> Header {
     Header { from: member(from), run_id: 1, sequence: 1, ..Header::default() }
 }

@@ -350,6 +350,35 @@ fn an_old_volume_beside_a_lost_disk_does_not_outvote_another_zone() -> Result<()
     cluster.finish()
 }
 
+/// The record of its end names no zones. A zone that has forgotten the end must be told all the same.
+#[test]
+fn a_zone_that_restarts_is_told_of_a_regional_partition_that_has_retired() -> Result<(), Violation>
+{
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    plan.result_ttl_ms = 2000;
+    let mut cluster = led_by_a(plan)?;
+    let [home, second, witnesses] = zones_of_groups(&cluster);
+    cluster.inflict(Harm::Kill.on(witnesses));
+    cluster.delete(0)?;
+    cluster.wait(15_000)?;
+    assert!(cluster.holders(0).is_empty(), "it has retired");
+    // They then owe the witnesses no notice of it.
+    for node in (home | second).iter() {
+        cluster.inflict_for(Harm::Kill.on(node), 100);
+        cluster.wait(3000)?;
+    }
+    cluster.heal();
+    cluster.await_catching_up()?;
+    for node in witnesses.iter() {
+        let floor = cluster.replica(node, 0).expect("it had one").acceptor().intents().floor();
+        assert!(
+            floor.configuration.members().iter().all(|it| it.node != node),
+            "{node} would vote again"
+        );
+    }
+    cluster.finish()
+}
+
 /// A zone restarts while another is dead. Nothing tells that from a zone that has gone back.
 fn restart_beside_a_dead_zone() -> Result<(Cluster, [Nodes; 2]), Violation> {
     let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL, Tolerance::LOCAL]))?;

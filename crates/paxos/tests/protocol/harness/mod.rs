@@ -79,6 +79,8 @@ pub(crate) enum Action {
     Consult(Member),
     /// The same with each of these, in one step.
     ConsultEach(Vec<Member>),
+    /// Hears that this member's disk is lost, from the empty one that its node now has.
+    HearReplaced(Member),
     /// Tells this leader what it holds, if it is in debt.
     AskForSlots(Member),
 }

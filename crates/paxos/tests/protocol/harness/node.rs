@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use edgeward_paxos::Value;
 use edgeward_paxos::{
-    Acceptor, Ballot, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox, Reach,
-    ReadRound, Record, Replica, Slot, Snapshot, Testimony, WriteId,
+    Acceptor, Ballot, Floor, Gaps, Incarnation, Intents, Leader, Member, Message, Mistake,
+    Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Slot, Snapshot, Testimony,
+    WriteId,
 };
 
 use super::{Action, Event, Holding, Ledger, PARTITION, Packet, Page, Runs, Violation};
@@ -75,6 +76,10 @@ impl Node {
     /// Whether it has gone back, and has yet to catch up with all the others.
     pub(crate) fn is_old(&self) -> bool {
         !self.forgotten.is_empty()
+    }
+
+    pub(crate) fn neighbours(&self) -> &Neighbours {
+        self.outbox.neighbours()
     }
 
     pub(crate) fn has_caught_up(&self) -> bool {
@@ -177,6 +182,13 @@ impl Node {
                 {
                     self.receive(from, (*message).clone());
                 }
+            }
+            Action::HearReplaced(lost) => {
+                let neighbours = self.outbox.neighbours_mut();
+                let testimony = Testimony { gaps: Gaps::none(), ..Testimony::default() };
+                neighbours.set_lost([lost].into());
+                neighbours.on_reported(Member { incarnation: Incarnation(1), ..lost }, testimony);
+                neighbours.take_stock();
             }
             Action::Doubt => self.shows_slots = true,
             Action::BackUp => self.backup.clone_from(&self.disk),
