@@ -271,4 +271,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Checks that failed when nothing was wrong](checks-that-cried-wolf.md)
 - [The audit passed while half of the promises could be broken](the-stricter-audit.md)
 - [Some promises had no check, and the known issues no scene](checks-that-were-missing.md)
+- [Go's race detector crashed now and then](race-detector-crash.md)
 - [The seeds never reached a limit](small-limits.md).
