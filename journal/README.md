@@ -187,6 +187,7 @@ Partitions that stopped serving although their disks were there.
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)
+- [Revocations kept a drained node from being removed](removal-under-revocations.md)
 - [Removed zones took the places for a detour](removed-neighbours.md)
 
 ## Bugs: answers

@@ -25,6 +25,8 @@ const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 pub struct Catalog {
     /// Counts changes, so that nodes can tell whose copy is newer.
     pub version: u64,
+    /// The last version that changed more than the extras, and so may have changed where partitions belong.
+    pub layout_version: u64,
     /// Zones, sites and nodes.
     pub topology: Topology,
     /// By name.
@@ -90,12 +92,22 @@ impl Catalog {
         ]);
         Self {
             version: 0,
+            layout_version: 0,
             topology,
             keyspaces,
             extras: BTreeMap::new(),
             fences: Vec::new(),
             refounded: Vec::new(),
         }
+    }
+
+    /// Numbers this as the catalog that comes `step` versions after `old`.
+    pub fn succeed(&mut self, old: &Self, step: u64) {
+        // Until the first version is saved, nodes may have different topologies.
+        let is_laid_out_alike =
+            old.version > 0 && *self == Self { extras: self.extras.clone(), ..old.clone() };
+        self.version = old.version + step;
+        self.layout_version = if is_laid_out_alike { old.layout_version } else { self.version };
     }
 
     /// Puts up a fence, or renews it, as part of the next version.

@@ -1,6 +1,8 @@
 //! Clusters grow and shrink under load, by the commands of docs/runbooks/membership.md.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use edgeward_client::Client;
 use edgeward_link::{Cut, Rules};
@@ -8,7 +10,7 @@ use edgeward_local::loopback_addresses;
 use edgeward_topology::{NodeId, TopologyFile, ZoneId};
 use futures_util::future::join_all;
 
-use crate::clients::{check, run};
+use crate::clients::{check, run, shell};
 use crate::players::Players;
 use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
@@ -169,6 +171,27 @@ async fn a_zone_can_go_once_another_keeps_the_promise() {
         let log = fs::read_to_string(cluster.log_path(NodeId(node))).unwrap();
         assert!(!log.contains(&cluster.token().unwrap()), "a secret was logged");
     }
+}
+
+#[test]
+fn a_drained_node_is_removed_while_tokens_are_being_revoked() {
+    let cluster = founded([1, 4, 1], |_| true);
+    check(&cluster, &[("cluster drain n3", 0, "Drained.")]);
+    let token = cluster.run("token create spy --access read");
+    let (expiry, _) = token["id"].as_str().unwrap().split_once('-').unwrap();
+    let (revoked, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for count in (1..=2000).take_while(|_| !is_done.load(Relaxed)) {
+                shell(&cluster, &format!("edgeward token revoke {expiry}-{count:016x}"));
+                revoked.store(count, Relaxed);
+            }
+        });
+        until("some revocations", || revoked.load(Relaxed) >= 5);
+        let removal = shell(&cluster, "edgeward cluster remove n3");
+        is_done.store(true, Relaxed);
+        assert!(removal.status.success(), "{}", String::from_utf8_lossy(&removal.stderr));
+    });
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

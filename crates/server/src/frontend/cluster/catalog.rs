@@ -95,7 +95,7 @@ async fn try_change(
     if new == old && old.version > 0 {
         return Ok(old);
     }
-    new.version += 1;
+    new.succeed(&old, 1);
     let write = Write::Transaction(Transaction {
         conditions: vec![Condition {
             key: key.clone(),

@@ -66,7 +66,7 @@ pub(super) async fn set_state(
         let new = catalog.topology.with_state(&nodes, state).map_err(refusal)?;
         // The drain could have been called off and begun again since the survey.
         if new != catalog.topology
-            && surveyed.is_some_and(|catalog_version| catalog_version != catalog.version)
+            && surveyed.is_some_and(|layout_version| layout_version != catalog.layout_version)
         {
             let message = "the catalog changed while the drain was being checked: try again";
             return Err(Error::new(Reason::UnsafeChange, message));
@@ -98,7 +98,7 @@ pub(super) async fn reliance(
     survey(subject, &catalog, &caller.handle, others).await
 }
 
-/// Returns the catalog's version for which it holds.
+/// Returns the catalog's layout version for which it holds.
 async fn check_drained(
     caller: &Caller,
     others: &OtherNodes,
@@ -110,7 +110,7 @@ async fn check_drained(
     check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
     catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;
     match survey(Subject::Draining(nodes), &catalog, &caller.handle, others).await?.obstacle {
-        None => Ok(catalog.version),
+        None => Ok(catalog.layout_version),
         Some(why) => {
             Err(Error::new(Reason::UnsafeChange, format!("the drain has not finished: {why}")))
         }

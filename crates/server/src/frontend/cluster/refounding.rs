@@ -40,7 +40,7 @@ pub(super) async fn refound(
     if new == *old {
         return Ok(api::RefoundDirectoryResponse { catalog_version: old.version });
     }
-    new.version += LEAD_OVER_LOST_ROOT;
+    new.succeed(&old, LEAD_OVER_LOST_ROOT);
     let (catalog_version, operation) = (new.version, Operation::Adopt(Box::new(new)));
     let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
     let adopt = Request {

@@ -1,0 +1,14 @@
+# Revocations kept a drained node from being removed
+
+**How it showed.** In the audit (`lost-disks`, seed 19944638, busy cores) a zone was not removed within its minute (P100). Half of the refusals that we sampled said that some node
+"has yet to act on the latest topology", although the topology had not changed. The audit was revoking a token every two seconds.
+
+**Cause.** The [survey](safe-removal.md) wanted each node's counts to be of the catalog's latest version, and the removal wanted that version to be the same afterwards. Every revocation
+makes a new version, and a node's counts are a second or more old. So a steady stream of revocations held off `drain`, `remove` and `disk prune` for as long as it lasted.
+
+**Fix.** The catalog also has the last version that changed anything but its extras, where revocations and signing keys are kept. Both checks go by that.
+Nodes do not look inside the extras, so the checks prove what they proved before.
+
+**Test.** `membership::a_drained_node_is_removed_while_tokens_are_being_revoked`, with real processes.
+
+**Cost.** One more number in the catalog, on the disk and on the wire.
