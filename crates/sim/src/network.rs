@@ -35,6 +35,8 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let weather = self.plan.weather;
         self.meter_frame(from, to, &frame);
+        let leaves_zone = self.zone_of(from) != self.zone_of(to);
+        self.tally.note_frame(&frame, leaves_zone);
         let blow = self.watch_for_step(from, to, lane, &frame);
         if self.faults.blocks(from, to, self.agenda.now(), &mut self.dice)
             || self.dice.per_mille(weather.lost)

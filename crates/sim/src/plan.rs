@@ -25,6 +25,8 @@ pub struct Plan {
     pub settings: Settings,
     /// Whether each fault comes with rotten pages, and some with nodes that are low on room.
     pub has_worn_disks: bool,
+    /// Whether some faults come with nodes that are short of CPU.
+    pub has_starved_nodes: bool,
     /// A mistake for every node to make.
     #[cfg(feature = "mistakes")]
     pub mistake: Option<edgeward_paxos::Mistake>,
@@ -79,6 +81,9 @@ impl Plan {
     /// The load of this seed and of all later ones includes partitions with issued names.
     pub const FIRST_SEED_WITH_MATCHES: u64 = 1_000_000;
 
+    /// From this seed on, some have [worn disks](Self::has_worn_disks) or [starved nodes](Self::has_starved_nodes).
+    pub const FIRST_SEED_WITH_WEAR: u64 = 2_000_000;
+
     /// The share of the seeds that make limits smaller.
     pub(crate) const SHRUNK_PERCENT: u64 = 67;
 
@@ -102,6 +107,7 @@ impl Plan {
             sync_time: MS,
             flush_window: 0,
             has_worn_disks: false,
+            has_starved_nodes: false,
             skew_ms: 0,
             step_time: USUAL_STEP,
         }
@@ -144,7 +150,9 @@ impl Plan {
             step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
             ..Self::calm(shape, &[])
         };
-        if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan }
+        let plan = if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan };
+        let mut wears = || seed >= Self::FIRST_SEED_WITH_WEAR && dice.percent(15);
+        Self { has_worn_disks: wears(), has_starved_nodes: wears(), ..plan }
     }
 
     /// Whether its limits, its memory and its links are as large as a real cluster's.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_node::{Event, Reason};
-use edgeward_paxos::Probe;
+use edgeward_node::{Event, Frame, PeerMessage, Reason};
+use edgeward_paxos::{Message, Probe};
 
 macro_rules! rare {
     ($($name:ident: $text:literal,)*) => {
@@ -56,6 +56,11 @@ rare! {
     RollbackCaught: "a rolled-back disk was found to be old",
     RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
     ZoneRolledBack: "most disks of a zone were rolled back while another zone was silent",
+    AskedOtherZone: "a node that had restarted asked another zone for reports",
+    PromisedInDebt: "a node promised while it lacked slots that were reported to it",
+    ShowedSlots: "a disk in doubt showed its slots to a candidate",
+    ReplicaDamaged: "a replica gave up a damaged state",
+    RepairsFirst: "a starved node put repairs first",
     LeftGracefully: "a node left gracefully",
     AmbushedSnapshot: "a fault struck as a snapshot was sent",
     AmbushedDeclaration: "a fault struck during a declaration",
@@ -65,6 +70,7 @@ rare! {
     AmbushedForward: "a fault struck as a request was passed on",
     AmbushedRead: "a fault struck as a leader confirmed a read",
     CreationCancelled: "a creation that was never confirmed was taken back",
+    LeftEpitaph: "a match that ended outside its birth zone left an epitaph",
     UsedAgain: "a retired partition's name was used again",
     ProposedTwice: "one request was committed in two slots",
     UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",
@@ -107,9 +113,26 @@ impl Tally {
         });
     }
 
+    pub(crate) fn note_frame(&mut self, frame: &Frame, leaves_zone: bool) {
+        if frame.header.load.puts_repairs_first {
+            self.note(Rare::RepairsFirst);
+        }
+        for message in &frame.messages {
+            match message {
+                PeerMessage::ReportWanted(0) if leaves_zone => self.note(Rare::AskedOtherZone),
+                PeerMessage::Paxos(_, Message::Shown(_)) => self.note(Rare::ShowedSlots),
+                PeerMessage::Paxos(_, Message::Promise(it)) if !it.debts.is_empty() => {
+                    self.note(Rare::PromisedInDebt);
+                }
+                _ => {}
+            }
+        }
+    }
+
     pub(crate) fn note_event(&mut self, event: &Event) {
         match event {
             Event::CreationCancelled { .. } => self.note(Rare::CreationCancelled),
+            Event::Damaged { .. } => self.note(Rare::ReplicaDamaged),
             Event::Elected { first: false, .. } => self.note(Rare::Reelected),
             Event::TookOver { reason: Reason::Asked, .. } => self.note(Rare::MovedOnRequest),
             Event::TookOver { reason: Reason::Followed, .. } => self.note(Rare::Followed),

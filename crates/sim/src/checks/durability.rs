@@ -2,6 +2,7 @@
 //!
 //! This keeps its own account of each disk, from the records that the disk has synced, and knows
 //! nothing of quorums. A disk that a fault destroyed still counts: that is what the spares are for.
+//! So does whatever a disk lost by going back, since it cannot drop what it no longer has.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -38,8 +39,44 @@ struct Log {
 #[derive(Default)]
 struct Holding {
     /// A snapshot stands for the slots up to here.
-    snapshot: Slot,
-    values: BTreeMap<Slot, Bytes>,
+    snapshot: (Slot, Source),
+    values: BTreeMap<Slot, (Bytes, Source)>,
+}
+
+/// The record that has given a disk something, or `None` if a fault has taken that record away.
+type Source = Option<Lsn>;
+
+impl Holding {
+    fn holds(&self, slot: Slot, value: &Bytes) -> bool {
+        self.snapshot.0 >= slot || self.values.get(&slot).is_some_and(|it| it.0 == *value)
+    }
+
+    /// Returns whether it had another value there.
+    fn accept(&mut self, slot: Slot, value: Bytes, lsn: Lsn) -> bool {
+        self.snapshot.1.get_or_insert(lsn);
+        let old = self.values.get(&slot);
+        let is_overwritten = old.is_some_and(|it| it.0 != value);
+        let source = old.filter(|_| !is_overwritten).and_then(|it| it.1);
+        self.values.insert(slot, (value, source.or(Some(lsn))));
+        is_overwritten
+    }
+
+    fn install(&mut self, through: Slot, lsn: Lsn) {
+        self.snapshot = (through, Some(lsn));
+        self.values.range_mut(..=through).for_each(|(_, it)| it.1 = it.1.or(Some(lsn)));
+    }
+
+    fn go_back_to(&mut self, last: Lsn) {
+        let sources = self.values.values_mut().map(|it| &mut it.1).chain([&mut self.snapshot.1]);
+        sources.for_each(|source| *source = source.filter(|lsn| *lsn <= last));
+    }
+
+    fn drop_all(&mut self) {
+        self.values.retain(|_, it| it.1.is_none());
+        if self.snapshot.1.is_some() {
+            self.snapshot = Default::default();
+        }
+    }
 }
 
 impl Durability {
@@ -65,7 +102,7 @@ impl Durability {
                 return Ok(());
             };
             disk.synced = disk.synced.max(lsn);
-            self.apply(member, partition, record)?;
+            self.apply((member, lsn), partition, record)?;
         }
     }
 
@@ -73,6 +110,8 @@ impl Durability {
     pub(crate) fn reopened(&mut self, member: Member, last: Lsn) -> Result<(), Violation> {
         self.synced(member, last)?;
         self.disks.entry(member).or_default().unsynced.clear();
+        let holdings = self.logs.values_mut().filter_map(|log| log.holdings.get_mut(&member));
+        holdings.for_each(|holding| holding.go_back_to(last));
         Ok(())
     }
 
@@ -104,7 +143,7 @@ impl Durability {
 
     fn apply(
         &mut self,
-        by: Member,
+        (by, lsn): (Member, Lsn),
         partition: PartitionId,
         record: Record,
     ) -> Result<(), Violation> {
@@ -115,14 +154,13 @@ impl Durability {
                     values.iter().map(|value| Bytes::copy_from_slice(value)).enumerate()
                 {
                     let slot = first.plus(offset);
-                    let old = self.holding(log, by).values.insert(slot, value.clone());
-                    if old.is_some_and(|old| old != value) {
+                    if self.holding(log, by).accept(slot, value, lsn) {
                         self.check(log, slot, &format!("once {by} overwrote it"))?;
                     }
                 }
             }
             Record::Installed { ballot, chosen, .. } => {
-                self.holding((partition, ballot.generation), by).snapshot = chosen.through;
+                self.holding((partition, ballot.generation), by).install(chosen.through, lsn);
             }
             Record::Learned(intents) => {
                 self.logs.entry((partition, intents.floor().ballot.generation)).or_default();
@@ -135,7 +173,7 @@ impl Durability {
                 // Only the latest generation is owed anything.
                 let mut logs = self.logs.range_mut((partition, 0)..=(partition, u32::MAX));
                 let Some((&id, log)) = logs.next_back() else { return Ok(()) };
-                log.holdings.remove(&by);
+                log.holdings.entry(by).and_modify(Holding::drop_all);
                 let when = format!("once {by} dropped it");
                 self.logs[&id]
                     .committed
@@ -153,8 +191,7 @@ impl Durability {
     fn check(&self, id: LogId, slot: Slot, when: &str) -> Result<(), Violation> {
         let (log, tolerance) = (&self.logs[&id], self.tolerances[&id.0]);
         let Some(value) = log.committed.get(&slot) else { return Ok(()) };
-        let holds = |it: &Holding| it.snapshot >= slot || it.values.get(&slot) == Some(value);
-        let holders = log.holdings.iter().filter(|(_, holding)| holds(holding));
+        let holders = log.holdings.iter().filter(|(_, holding)| holding.holds(slot, value));
         let holders: Nodes = holders.map(|(member, _)| member.node).collect();
         let is_safe = |zone: &&Nodes| (holders & **zone).len() > tolerance.f_d.into();
         if self.zones.iter().filter(is_safe).count() > tolerance.f_z.into() {
@@ -164,5 +201,41 @@ impl Durability {
             "{when}, slot {} of {} ({tolerance}) was synced only on {holders:?}",
             slot.0, id.0
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALUE: Bytes = Bytes::from_static(b"v");
+
+    /// Slot 1 is on the disk. It lost slot 2 by going back.
+    fn gone_back() -> Holding {
+        let mut holding = Holding::default();
+        for (slot, lsn) in [(1, 10), (1, 20), (2, 21)] {
+            holding.accept(Slot(slot), VALUE, Lsn(lsn));
+        }
+        holding.go_back_to(Lsn(15));
+        holding
+    }
+
+    #[test]
+    fn a_disk_that_went_back_drops_only_what_it_still_has() {
+        let mut holding = gone_back();
+        holding.drop_all();
+        assert!(!holding.holds(Slot(1), &VALUE) && holding.holds(Slot(2), &VALUE));
+    }
+
+    #[test]
+    fn what_it_has_been_given_again_it_can_drop_or_overwrite() {
+        let (mut accepted, mut installed) = (gone_back(), gone_back());
+        accepted.accept(Slot(2), VALUE, Lsn(16));
+        installed.install(Slot(2), Lsn(16));
+        for mut holding in [accepted, installed] {
+            holding.drop_all();
+            assert!(!holding.holds(Slot(2), &VALUE));
+        }
+        assert!(gone_back().accept(Slot(2), Bytes::new(), Lsn(16)));
     }
 }

@@ -12,8 +12,9 @@ mod remains;
 mod replaced;
 
 use bytes::Bytes;
+use edgeward_node::Entry;
 use edgeward_paxos::{Member, PartitionId, Slot};
-use edgeward_store::Command;
+use edgeward_store::{Action, Command, Write};
 use edgeward_topology::Topology;
 
 use crate::agenda::Micros;
@@ -96,6 +97,9 @@ impl Checks {
         }
         let command = Command::decode(value);
         command.iter().for_each(|command| self.matches.committed(log.0, command, now));
+        if command.as_ref().is_some_and(is_epitaph) {
+            tally.note(Rare::LeftEpitaph);
+        }
         // A registry's write has the ID of the caller's, which it does not apply.
         if let Some(Command::Write { id, .. }) =
             command.filter(|_| !self.matches.is_registry(log.0))
@@ -105,4 +109,10 @@ impl Checks {
         }
         Ok(true)
     }
+}
+
+fn is_epitaph(command: &Command) -> bool {
+    let Command::Write { body, .. } = command else { return false };
+    let Ok(Write::Transaction(it)) = body.decode() else { return false };
+    matches!(&it.actions[..], [Action::Put { key, .. }] if Entry::is_epitaph_key(key))
 }

@@ -193,7 +193,9 @@ impl Cluster {
             self.machines[node.index()].drive.set_full(self.faults.has(node, Harm::FullDisk));
             if matches!(harm, Harm::Pause | Harm::Starve(_)) && !self.faults.has(node, Harm::Pause)
             {
-                self.checks.answers.excuse(node, self.agenda.now());
+                if self.faults.turn_gap(node).is_none() {
+                    self.checks.answers.excuse(node, self.agenda.now());
+                }
                 self.resume(node);
             }
             // An operator does not wait for ever for a node that cannot hand off.

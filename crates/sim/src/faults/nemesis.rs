@@ -123,6 +123,10 @@ impl Cluster {
         if self.plan.has_worn_disks {
             self.wear_disks(node, milliseconds);
         }
+        if self.plan.has_starved_nodes && self.dice.percent(25) {
+            let (gap_ms, nodes) = (self.dice.scale(100..=700), self.draw_around(node));
+            self.inflict_if_fair(Harm::Starve(gap_ms).on(nodes), 4000 + milliseconds);
+        }
         let fault = match self.dice.weighted(&self.nemesis.mix) {
             Kind::Crash => self.dice.pick(&[Harm::Kill, Harm::PowerCut]).on(self.draw_around(node)),
             Kind::Leave => Harm::Leave.on(node),

@@ -4,13 +4,24 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use edgeward_node::MemoryBudget;
-use edgeward_sim::{Plan, run, run_seeds};
+use edgeward_sim::{Plan, Rare, run, run_seeds};
+
+/// The first seeds have no matches and no starved nodes.
+const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
-    assert_eq!(summary.unreached(), [], "{summary}");
+    assert!(summary.unreached().iter().all(|it| OF_LATER_SEEDS.contains(it)), "{summary}");
+}
+
+#[test]
+fn seeds_with_worn_disks_and_starved_nodes_keep_every_promise_and_reach_the_other_rare_states() {
+    let seeds = Plan::FIRST_SEED_WITH_WEAR..Plan::FIRST_SEED_WITH_WEAR + 200;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert!(OF_LATER_SEEDS.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
 /// With this budget a few large writes fill the write backlog, so followers often drop Accepts.

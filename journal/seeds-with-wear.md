@@ -1,0 +1,10 @@
+# What the seeds did not reach, and a check that blamed an old disk twice
+
+**Not reached.** Only 40 fixed seeds had rotten pages, and none had a starved node. From seed 2,000,000 on, 15% have each. Six more rare states are counted: a question to another zone
+after a restart, a promise in debt, shown slots, a damaged replica, repairs first, and an epitaph. Earlier seeds draw the same faults as before. An operator's salvage still has only stories.
+
+**The check.** Seed 64000142 failed `durability`. A partition moved away from n0 and back, and n0 and n2 committed a slot. Then n0's volume went back to before both moves. It heard of the first,
+and rightly dropped the older replica that it now had. The check still credited n0 with the slot, since what a fault destroys goes on counting, and so took the drop for the loss of a copy.
+
+The check now notes which record gave a disk each slot, and a drop takes only those whose records the disk still has. A slot that it is given again can be dropped again, and an overwritten slot never counts.
+Nothing changes for a disk that has not gone back. The tests are in `durability.rs`.
