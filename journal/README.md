@@ -172,6 +172,7 @@ Partitions that stopped serving although their disks were there.
 
 - [An intent that never led](unused-intents.md) blocked every election.
 - [A debt to a disk in doubt](debt-to-a-copy.md) held up an election for 20 s.
+- [A disk in doubt that was alone in its zone](doubt-in-a-group-of-one.md) was never refilled.
 - [A disk was given up while an old one needed its slots](given-up-too-soon.md).
 - [A withdrawal rested on one disk](withdrawn-by-an-old-disk.md), which could go back and lead after all.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.

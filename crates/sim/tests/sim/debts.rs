@@ -107,3 +107,35 @@ fn a_moved_disk_is_kept_while_it_alone_has_applied_a_write() -> Result<(), Viola
     cluster.put(0)?;
     cluster.finish()
 }
+
+/// Each zone has one node. After a power cut, the folders of the data members in `moved` are copies.
+fn moved_in_groups_of_one(moved: &[usize]) -> Result<(Cluster, Vec<NodeId>), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 1, 1], &[Tolerance { f_d: 0, f_z: 1 }]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let holders = Vec::from_iter(cluster.holders(0).iter());
+    let moved = Vec::from_iter(moved.iter().map(|at| holders[*at]));
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    moved.iter().for_each(|node| cluster.move_folder(*node));
+    cluster.heal();
+    Ok((cluster, moved))
+}
+
+#[test]
+fn a_disk_in_doubt_that_is_alone_in_its_zone_is_refilled_from_the_others() -> Result<(), Violation>
+{
+    let (mut cluster, moved) = moved_in_groups_of_one(&[0])?;
+    cluster.expect_set_aside(moved[0]);
+    cluster.wait(40_000)?;
+    assert!(!has_first_disk(&cluster, moved[0]), "it is still in doubt");
+    cluster.finish()
+}
+
+#[test]
+fn disks_in_doubt_that_are_alone_in_their_zones_are_kept_while_only_a_witness_serves()
+-> Result<(), Violation> {
+    let (mut cluster, moved) = moved_in_groups_of_one(&[0, 1])?;
+    cluster.wait(60_000)?;
+    assert!(moved.iter().all(|node| has_first_disk(&cluster, *node)));
+    Ok(())
+}
