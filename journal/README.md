@@ -251,6 +251,7 @@ Backups, restores, imports and lost zones.
 - [A candidate fetched from a damaged replica, again and again](fetch-from-a-damaged-replica.md): while the third one was sound.
 - [A recovery that had only fenced its zone could not be finished cleanly](fenced-and-back.md): it now looks again once the fence is settled.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
+- [`status --check` passed while partitions had no replica at all](status-without-replicas.md): it now looks for them in the directory.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 

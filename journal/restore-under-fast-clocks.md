@@ -35,4 +35,9 @@ where there is no trace of it, since one that has finished leaves none. No fix i
 Take two histories. In one the clocks are a day ahead at the write-off, are corrected, and a new ID arrives. In the other they are right, are then set a day back, and the retry of a day-old write arrives,
 which only the lost disks knew of. The partition gets the same commands in both. It must take the first write, and must never apply the second again, so it refuses both.
 
-`stages::known_issues`, in the store's tests, shows the first history, and the test beside it the second. Only an operator could say which it is, and there is no command for that.
+`stages::known_issues`, in the store's tests, shows the first history, and the test beside it the second.
+
+Knowing which history it is would not help, whether from monotonic clocks or from an operator. While the agreed time was a day ahead, the lost generation took any ID up to that time, from any client whose clock was ahead by less than a day.
+So for each ID in that day there is a first history in which it was applied and acknowledged after the backup, and only the lost disks knew. A copy of that request may still arrive, and would apply again after later writes. Refusing is the only answer that is right in all of them.
+
+The bound rests on no time that is not agreed: a node that has none refuses to write off, and a leader that has none refuses to restore. The keys can be read meanwhile, and exported to another keyspace that takes writes at once.

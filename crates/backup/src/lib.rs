@@ -5,6 +5,7 @@
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
+//! `vanished` finds a partition that has no replica at all.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
@@ -25,6 +26,7 @@ mod schedule;
 mod survey;
 mod take;
 mod transfers;
+mod vanished;
 
 pub use admin::{Admin, Pace};
 pub use damage::Damaged;
@@ -41,3 +43,4 @@ pub use schedule::Series;
 pub use survey::{Loss, Survey, survey};
 pub use take::take;
 pub use transfers::StrayTransfers;
+pub use vanished::find_vanished;

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
+use edgeward_backup::{Admin, Pace, find_vanished};
 use edgeward_client::api::node_status::Phase;
 use edgeward_client::api::{NodeStatus, Stats, Topology, json, topology};
 use edgeward_client::{Client, Error, Reason};
@@ -43,7 +44,10 @@ impl Run for Args {
         let client = options.connect().await?;
         let topology = client.topology();
         let reports = ask_all(&client, &topology).await;
-        let problems = problems(&reports);
+        let mut problems = problems(&reports);
+        if problems.is_empty() {
+            problems.extend(vanished_partitions(client, &reports).await);
+        }
         if output.is_json {
             let nodes: Vec<_> = reports.iter().map(Report::to_json).collect();
             output.line(
@@ -244,6 +248,25 @@ fn unled_system_partitions(reports: &[Report]) -> Option<String> {
              new cluster, some nodes were not founded by `edgeward init`: begin again."
         )
     })
+}
+
+/// Nor is a client's partition that has lost every disk. Only the directory shows that, so this is
+/// for when all else is well, and some node is no longer on its founding disk.
+async fn vanished_partitions(client: Client, reports: &[Report<'_>]) -> Option<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let disks: BTreeMap<_, _> = statuses.map(|it| (it.node, it.incarnation)).collect();
+    if disks.values().all(|incarnation| *incarnation == 0) {
+        return None;
+    }
+    match find_vanished(&Admin::new(client, Pace::default(), |_, _| {}), &disks).await {
+        Ok(found) => found.map(|name| {
+            format!(
+                "{name} does not answer, and may have lost every disk, as may others. If that lasts, \
+                 see `edgeward lost list --help`."
+            )
+        }),
+        Err(error) => Some(format!("Partitions that have lost every disk would not show: {error}.")),
+    }
 }
 
 pub(super) fn names(nodes: &[u32]) -> String {

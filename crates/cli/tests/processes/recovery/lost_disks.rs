@@ -66,6 +66,39 @@ async fn a_partition_that_has_lost_two_disks_comes_back_from_its_last_replica_or
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_does_not_pass_while_a_partition_has_lost_every_disk() {
+    let cluster = TestCluster::running(3, &[]);
+    let outside = cluster.client().await;
+    let (ada, game) = (outside.partition("local", "ada"), issue(&outside, "local", HOUR).await);
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let status = || cluster.operator("status --check").output().unwrap();
+    for partition in [&ada, &game] {
+        partition.pin("z2-s0").await.unwrap();
+        cluster.until_listed_in(partition, "z2");
+        // Until then, the zone that it left has replicas to report it.
+        for node in cluster.zone("z0") {
+            cluster.until_metric(node, "tombstones", |count| count >= 1.0);
+        }
+        for node in cluster.zone("z2") {
+            cluster.kill(node).unwrap();
+        }
+        for node in cluster.zone("z2") {
+            fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+        }
+        cluster.start_and_wait();
+        until("the status names it", || {
+            let output = status();
+            assert!(!output.status.success(), "it passed with a partition that has no leader");
+            let said = String::from_utf8_lossy(&output.stdout);
+            said.contains(&format!("local/{} does not answer", sorted([partition])[0]))
+        });
+        cluster.run(&format!("lost restore z2 --from {backup} --confirm z2 --at z0-s0"));
+        until("the status passes", || status().status.success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_last_replica_that_has_restarted_gives_every_acknowledged_write() {
     let cluster = TestCluster::running(3, &[]);
     let inside = cluster.client_at("z2-s0").await;
