@@ -252,6 +252,7 @@ Backups, restores, imports and lost zones.
 - [A recovery that had only fenced its zone could not be finished cleanly](fenced-and-back.md): it now looks again once the fence is settled.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
 - [`status --check` passed while partitions had no replica at all](status-without-replicas.md): it now looks for them in the directory.
+- [The runbooks of recovery, with every command killed](runbooks-with-kills.md): a walk through them, and a review of the last fixes.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 
