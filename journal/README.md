@@ -278,4 +278,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [The audit passed while half of the promises could be broken](the-stricter-audit.md)
 - [Some promises had no check, and the known issues no scene](checks-that-were-missing.md)
 - [Go's race detector crashed now and then](race-detector-crash.md)
+- [The check of the promises on `25d2672`](the-check-of-25d2672.md)
 - [The seeds never reached a limit](small-limits.md).
