@@ -51,3 +51,4 @@ The scripts that had made the check were not in the project, so `scripts/check-p
 
 **Another check that was wrong.** `exit-codes` demanded 1 of a write that is rejected, and once got 4 on busy cores (seed 915936157). [A write stays in doubt](../docs/sdk-behaviour.md#fate)
 while any attempt is unanswered, so 4 is right if it was hedged. The check had kept no output, so that cause is not proved. It now allows 4 only with that reason, and then demands 1 of a repeat.
+A second reader found that as strict as P79, which forbids 1 after a change and 0 after a failure: the old check demanded 1 where the documents demand 4. The tighter bound on pauses only takes an excuse away.

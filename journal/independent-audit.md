@@ -218,7 +218,7 @@ no valid token. The intruder now opens fresh ones for each method, and still req
 ## The check repeated again
 
 A sixth person, who wrote neither the system nor the audit, ran all of it on `5f6c1c7`: 18 runs, each once, two of them on three machines with power cuts.
-**None broke a promise**, and each of the ten old seeds that we repeated passed. [The guarantees](../docs/guarantees.md#earlier-results) have the figures, and three more claims that the audit does not try.
+**None broke a promise**, and each of the ten old seeds that we repeated passed. [The results](earlier-audits.md#earlier-results) have the figures, and three more claims that the audit does not try.
 
 One thing is unexplained. After one of 41 rolling restarts (seed 64), the cluster was whole, but the scene took 19 s to go on, and not the usual 3. All that it does
 then is to locate 20 partitions through the restarted node. No row limits that time, and a run that passes keeps no logs.
@@ -345,5 +345,5 @@ Each was planted in a real node, and given a run of nine nodes.
 
 ### The last check
 
-On `01ce713`, three runs with fresh seeds played all 41 scenes, and [kept all 35 rows](../docs/guarantees.md#results). We wrote three of the four fixes above ourselves, so for
+On `01ce713`, three runs with fresh seeds played all 41 scenes, and [kept all 35 rows](earlier-audits.md#results). We wrote three of the four fixes above ourselves, so for
 those we are no stranger. The audit's code still shares nothing with the system, but we read the system's source to trace each finding.
