@@ -25,3 +25,4 @@ It also covered [the work that gives way after a failure](returning-zone.md#the-
 **The tests that those fixes changed.** `a_starved_zone_replaces_a_disk_before_it_loses_the_next` and `a_burst_gets_its_half_second_wherever_in_a_period_it_begins` lost only their marks as expected failures.
 `a_busy_zone_fails_no_request_when_its_neighbour_returns` has the same load and seeds, and now counts the failures of every second. The two older stories in `giving_way`, and the unit tests of the backlog and the scheduler,
 only pass a new argument that changes nothing. The simulator's streams take the new signal as the server's do, and its surge is zero in every older story. None is less strict than it was.
+The test of new nodes still sent its 300 puts 20 at a time, although [the journal](short-bursts.md) said otherwise. It now sends them at once, as it first did.

@@ -75,11 +75,8 @@ async fn a_new_node_and_a_new_site_take_their_share() {
     // A node that has room keeps all of its site's leaders, so 300 more partitions fill its cache.
     let large: Vec<_> =
         (0..300).map(|it| client.partition("local", format!("large{it}"))).collect();
-    // A few at a time, since a busy node can take a burst for excess load: see journal/short-bursts.md.
-    for some in large.chunks(20) {
-        join_all(some.iter().map(|it| async { it.put("key", vec![0; 16 << 10]).await.unwrap() }))
-            .await;
-    }
+    join_all(large.iter().map(|it| async { it.put("key", vec![0; 16 << 10]).await.unwrap() }))
+        .await;
     let reader = tokio::spawn(async move {
         for partition in large.iter().cycle() {
             partition.get("key").await.unwrap();

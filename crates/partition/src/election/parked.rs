@@ -11,6 +11,8 @@ pub(super) struct Parked {
     keys: Vec<RequestKey>,
     /// When the first of them came.
     since: Instant,
+    /// How many stayed when all were last looked at.
+    kept: usize,
 }
 
 impl Parked {
@@ -27,6 +29,15 @@ impl Parked {
 
     /// Gives back the requests that have nothing more to wait for.
     pub(super) fn release(&mut self, expects_election: bool, core: &Core, env: &mut Env) {
+        // This follows every arrival, and a node that looked at thousands each time would fall silent.
+        // While all may stay, it only matters whether any still waits, and that the rest do not pile up.
+        let is_waiting = |key: &RequestKey| env.shard().ballot_heard_of(*key).is_some();
+        if expects_election
+            && self.keys.len() < 2 * self.kept
+            && self.keys.last().is_some_and(is_waiting)
+        {
+            return;
+        }
         let (me, until) = (env.view().me(), self.since + timeouts::HANDOFF);
         let may_wait = env.now() < until;
         self.keys.retain(|key| {
@@ -37,6 +48,7 @@ impl Parked {
             }
             stays
         });
+        self.kept = self.keys.len();
         if !expects_election && !self.is_empty() {
             env.wake(until);
         }

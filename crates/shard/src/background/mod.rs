@@ -9,6 +9,8 @@ mod routine_limit;
 mod scrub;
 mod sweep;
 
+use std::time::Duration;
+
 use edgeward_cluster::{Instant, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
@@ -25,6 +27,9 @@ use crate::partitions::{Index, Partitions};
 use crate::routing::Router;
 use crate::traffic::Traffic;
 
+/// A stopping neighbour's clients go on arriving for about this long after it has gone.
+const TAKEOVER_LASTS: Duration = ms(3000);
+
 pub(crate) struct Background {
     sweeper: Sweeper,
     checkpointer: Checkpointer,
@@ -37,6 +42,7 @@ pub(crate) struct Background {
     may_scrub: bool,
     /// Whether repairs came first at the last tick.
     has_put_work_off: bool,
+    taking_over_until: Instant,
 }
 
 impl Background {
@@ -52,6 +58,7 @@ impl Background {
             second_at: now,
             may_scrub: false,
             has_put_work_off: false,
+            taking_over_until: now,
         }
     }
 
@@ -79,6 +86,11 @@ impl Background {
 
     pub(crate) fn is_after_failure(&self, now: Instant) -> bool {
         self.sweeper.is_after_failure(now)
+    }
+
+    /// Whether it may be getting the leaders and the clients of a neighbour that stops.
+    pub(crate) fn is_taking_over(&self, now: Instant) -> bool {
+        now < self.taking_over_until
     }
 
     /// Pages have been read for the partition at `index`.
@@ -133,6 +145,10 @@ impl Background {
         }
         self.placements.on_tick(window, view);
         self.may_scrub = has_time;
+        let is_leaving = |node| view.peers().is_leaving(node) && view.peers().is_node_up(node);
+        if view.topology().zone(view.zone()).nodes.iter().copied().any(is_leaving) {
+            self.taking_over_until = now + TAKEOVER_LASTS;
+        }
         if self.has_put_work_off && !puts_repairs_first(view) {
             // The elections that have waited have no timer.
             self.sweeper.hurry();

@@ -59,3 +59,24 @@ fn a_member_that_stalls_while_another_restarts_fails_no_request() -> Result<(), 
     cluster.heal();
     cluster.finish()
 }
+
+/// Its clients come on streams that were idle, and would otherwise be refused as a spike.
+#[test]
+fn the_neighbours_of_a_stopping_node_expect_its_load() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.wait(5000)?;
+    let leader = cluster.leader(0).expect("it has one");
+    let recovering = |cluster: &Cluster| {
+        let nodes = (cluster.all() - leader).iter().filter_map(|it| cluster.node(it));
+        nodes.filter(|node| node.window().1).count()
+    };
+    assert_eq!(recovering(&cluster), 0);
+    cluster.inflict(Harm::Leave.on(leader));
+    cluster.wait(200)?;
+    assert_eq!(recovering(&cluster), 2);
+    cluster.wait(10_000)?;
+    assert_eq!(recovering(&cluster), 0);
+    cluster.heal();
+    cluster.finish()
+}
