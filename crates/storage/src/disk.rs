@@ -7,7 +7,7 @@ use crate::files::Files;
 use crate::label::{self, Salt};
 use crate::log::{self, Layout, Scan};
 use crate::progress::Progress;
-use crate::state::{Engine, Stamp, Tables};
+use crate::state::{Engine, LargeEntries, Stamp, Tables};
 use crate::{Error, Label, Log, Lsn, Reader, Records, Saver};
 
 /// An open disk. It stays locked until all three parts are dropped.
@@ -64,6 +64,7 @@ pub(crate) struct Verified {
     pub(crate) files_are_original: bool,
     pub(crate) tables: Tables,
     pub(crate) stamp: Stamp,
+    large: LargeEntries,
     pub(crate) scan: Scan,
     /// What is wrong with one of the two copies of the rows.
     pub(crate) damage: Option<String>,
@@ -84,7 +85,7 @@ impl Verified {
         let files_are_original = files.are_original()?;
         let scan = Scan::read(&*files, salt, layout.block)?;
         let mut tables = Tables::new(open_engine()?, salt);
-        let (stamp, damage) = tables.verify()?;
+        let (stamp, large, damage) = tables.verify()?;
         check_agreement(&stamp, &scan)?;
         Ok(Self {
             files,
@@ -95,6 +96,7 @@ impl Verified {
             files_are_original,
             tables,
             stamp,
+            large,
             scan,
             damage,
         })
@@ -119,6 +121,7 @@ impl Verified {
             files_are_original,
             tables,
             stamp,
+            large,
             scan,
             damage,
         } = self;
@@ -140,7 +143,7 @@ impl Verified {
             mended,
         };
         let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;
-        Ok(Disk { log, saver: Saver::new(tables, stamp, progress, damage), recovered })
+        Ok(Disk { log, saver: Saver::new(tables, stamp, large, progress, damage), recovered })
     }
 }
 

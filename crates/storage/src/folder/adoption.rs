@@ -4,6 +4,7 @@
 //! in the host's memory, and the folder has only a note of its random name. A start uses the word up.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -39,8 +40,12 @@ pub(super) fn give(folder: &Path) -> Result<(), Error> {
 /// it is forgotten before this returns.
 pub fn take_adoption(folder: &Path) -> Result<Adoption, Error> {
     let note = folder.join(NOTE);
-    let Ok(name) = fs::read_to_string(&note) else { return Ok(Adoption::None) };
-    let age = name.parse().ok().map(word_path).and_then(|word| {
+    let name = match fs::read(&note) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Adoption::None),
+        // No run may begin before the word is used up, or a snapshot of that run would have it too.
+        read => read.map_err(failed("read", &note))?,
+    };
+    let age = String::from_utf8_lossy(&name).parse().ok().map(word_path).and_then(|word| {
         let made = fs::symlink_metadata(&word).and_then(|it| it.modified()).ok()?;
         fs::remove_file(&word).ok()?;
         // A clock that was put back must not make the word last.
@@ -73,6 +78,20 @@ mod tests {
             assert_eq!(take_adoption(home.path()), Ok(adoption));
             assert_eq!(take_adoption(home.path()), Ok(Adoption::None));
         }
+    }
+
+    /// The word would outlast that run, and hold for a snapshot that was taken during it.
+    #[test]
+    fn no_run_begins_while_its_note_cannot_be_read() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, note, aside) = (home.path(), home.path().join(NOTE), home.path().join("a"));
+        give(folder).unwrap();
+        fs::rename(&note, &aside).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &note).unwrap();
+        let unread = take_adoption(folder);
+        fs::rename(&aside, &note).unwrap();
+        assert_eq!(take_adoption(folder), Ok(Adoption::Holds));
+        assert!(matches!(unread, Err(Error::Io(_))), "{unread:?}");
     }
 
     #[test]

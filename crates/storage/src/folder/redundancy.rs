@@ -68,7 +68,7 @@ impl Redundancy {
         let manifest = Manifest::read(&self.engine).or_else(|error| {
             let copy = self.load_manifest().filter(|it| self.has_files_of(it)).ok_or(error)?;
             for (name, bytes) in copy.files() {
-                self.replace(&self.engine.join(name), &bytes)?;
+                self.restore(&self.engine.join(name), &bytes)?;
             }
             mended.push("the engine's manifest".into());
             Ok(copy)
@@ -92,7 +92,7 @@ impl Redundancy {
         check: Check,
         mended: &mut Vec<String>,
     ) -> Result<bool, Error> {
-        let parity = self.load(&name_of(file)).and_then(|it| Parity::decode(&it));
+        let parity = self.load(&name_of(file.checksum)).and_then(|it| Parity::decode(&it));
         let Some(parity) = parity else { return Ok(false) };
         self.covered.insert(file.checksum);
         let (path, (tail_start, tail)) = (self.engine.join(&file.name), parity.tail());
@@ -109,11 +109,7 @@ impl Redundancy {
             }
             return Ok(false);
         };
-        match self.replace(&path, &rebuilt) {
-            // This needs no room, and a crash cannot spoil a sector by writing what it holds.
-            Err(Error::Full) => overwrite(&path, 0, &rebuilt)?,
-            replaced => replaced?,
-        }
+        self.restore(&path, &rebuilt)?;
         mended.push(format!("the engine's file {}", file.name.display()));
         Ok(true)
     }
@@ -143,7 +139,7 @@ impl Redundancy {
             let bytes = self.read(file, 0)?;
             if xxh3_128(&bytes) == file.checksum {
                 write_synced(
-                    &self.folder.join(name_of(file)),
+                    &self.folder.join(name_of(file.checksum)),
                     &sealed(Parity::of(&bytes).encode()),
                 )?;
             }
@@ -173,8 +169,10 @@ impl Redundancy {
 
     /// Deletes the parity of the files that are gone.
     fn prune(&self) -> Result<(), Error> {
-        let is_dead =
-            |name: &str| u128::from_str_radix(name, 16).is_ok_and(|it| !self.covered.contains(&it));
+        let is_dead = |name: &str| {
+            let checksum = u128::from_str_radix(name, 16);
+            checksum.is_ok_and(|it| name == name_of(it) && !self.covered.contains(&it))
+        };
         for entry in fs::read_dir(&self.folder).map_err(failed("list", &self.folder))? {
             let entry = entry.map_err(failed("list", &self.folder))?;
             if entry.file_name().to_str().is_some_and(is_dead) {
@@ -214,6 +212,15 @@ impl Redundancy {
         (xxh3_64(body).to_le_bytes() == *checksum).then(|| body.to_vec())
     }
 
+    /// Gives one of the engine's files its right bytes, even on a full disk.
+    fn restore(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
+        match self.replace(path, bytes) {
+            // This needs no room, and a crash cannot spoil a sector by writing what it holds.
+            Err(Error::Full) => overwrite(path, 0, bytes),
+            replaced => replaced,
+        }
+    }
+
     /// A new file has other sectors than the one that it replaces.
     fn replace(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
         let (draft, home) = (self.folder.join(DRAFT), home_of(path)?);
@@ -224,8 +231,8 @@ impl Redundancy {
     }
 }
 
-fn name_of(file: &Listed) -> String {
-    format!("{:032x}", file.checksum)
+fn name_of(checksum: u128) -> String {
+    format!("{checksum:032x}")
 }
 
 fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {

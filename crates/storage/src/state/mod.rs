@@ -8,7 +8,7 @@ mod tables;
 
 use bytes::Bytes;
 pub use saver::{Checkpoint, Save, Saver};
-pub(crate) use tables::{BETWEEN_COPIES, Stamp, Tables};
+pub(crate) use tables::{BETWEEN_COPIES, LargeEntries, SEPARATE_FROM_BYTES, Stamp, Tables};
 
 use crate::Error;
 

@@ -3,6 +3,7 @@
 //! A node that has forgotten a row must not vote, and cannot tell whose row it was. So the stamp and
 //! the tallied tables, which are all that a start needs of the engine, are stored twice.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -17,6 +18,23 @@ const STAMP_KEY: &[u8] = &[0];
 
 /// Sorts between the keys of the two copies, and starts no other key.
 pub(crate) const BETWEEN_COPIES: u8 = 0x7f;
+
+/// The engine keeps values of this size apart from their keys, with no spacers between the copies.
+pub(crate) const SEPARATE_FROM_BYTES: u32 = 1024;
+
+/// The checksums of the tallied entries of that size, since one bad sector can spoil both their copies.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct LargeEntries(BTreeMap<Vec<u8>, u64>);
+
+impl LargeEntries {
+    /// Takes the stored size and the checksum of a key's new value. Returns the old one's, if that was large.
+    pub(super) fn replace(&mut self, key: &[u8], new: Option<(usize, u64)>) -> Option<u64> {
+        match new.filter(|(size, _)| *size >= SEPARATE_FROM_BYTES as usize) {
+            Some((_, checksum)) => self.0.insert(key.to_vec(), checksum),
+            None => self.0.remove(key),
+        }
+    }
+}
 
 /// One of the two copies. They differ only in the first byte of their keys.
 #[derive(Clone, Copy)]
@@ -80,9 +98,9 @@ impl Tables {
 
     /// Returns the stamp, having checked that the engine holds just what the stamp says. If one copy
     /// cannot be read, it also returns why, and reads the other from then on.
-    pub(crate) fn verify(&mut self) -> Result<(Stamp, Option<String>), Error> {
-        let (stamp, damage) = match (self.tally(Side::First), self.tally(Side::Second)) {
-            (Ok(first), Ok(second)) => (first.filter(|_| first == second), None),
+    pub(crate) fn verify(&mut self) -> Result<(Stamp, LargeEntries, Option<String>), Error> {
+        let (tallied, damage) = match (self.tally(Side::First), self.tally(Side::Second)) {
+            (Ok(first), Ok(second)) => (first.filter(|it| Some(it) == second.as_ref()), None),
             (Ok(first), Err(Error::Damaged(why))) => (first, Some(why)),
             (Err(Error::Damaged(why)), Ok(second)) => {
                 self.side = Side::Second;
@@ -93,24 +111,27 @@ impl Tables {
         };
         // An engine that drops or revives entries unasked may have done so to pages too.
         let wrong = || Error::Damaged("the engine's entries are not those that were saved".into());
-        Ok((stamp.ok_or_else(wrong)?, damage))
+        tallied.map(|(stamp, large)| (stamp, large, damage)).ok_or_else(wrong)
     }
 
     /// One copy's stamp, unless that is missing or the entries do not add up to it.
-    fn tally(&self, side: Side) -> Result<Option<Stamp>, Error> {
+    fn tally(&self, side: Side) -> Result<Option<(Stamp, LargeEntries)>, Error> {
         let Some((mut fields, _)) = self.read(side, STAMP_KEY)? else { return Ok(None) };
         let short = |_| Error::Undecodable("the engine's stamp".into());
         let mut field = || fields.try_get_u64_le().map_err(short);
         let (covers, checkpoints) = (Lsn(field()?), field()?);
         let stamp = Stamp { covers, checkpoints, synced: Lsn(field()?), tally: field()? };
-        let mut tally = 0u64;
+        let (mut tally, mut large) = (0u64, LargeEntries::default());
         for table in Table::TALLIED {
             self.engine.scan(&side.key(&table.key(&[])), &mut |key, stored| {
-                tally = tally.wrapping_add(self.unwrap_value(&table.key(&key[1..]), stored)?.1);
+                let (key, size) = (table.key(&key[1..]), stored.len());
+                let (_, checksum) = self.unwrap_value(&key, stored)?;
+                tally = tally.wrapping_add(checksum);
+                large.replace(&key, Some((size, checksum)));
                 Ok(())
             })?;
         }
-        Ok((tally == stamp.tally).then_some(stamp))
+        Ok((tally == stamp.tally).then_some((stamp, large)))
     }
 
     pub(super) fn stamp_changes(&self, stamp: &Stamp) -> [(Vec<u8>, Option<Bytes>); 2] {

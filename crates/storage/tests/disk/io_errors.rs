@@ -275,6 +275,13 @@ fn a_block_of_the_log_that_cannot_be_read_ends_no_run() {
 }
 
 #[test]
+fn a_stray_folder_among_the_parity_stops_no_start() {
+    let (home, mut model) = busy_folder(1, 10);
+    fs::create_dir(home.path().join("disk/parity/2027")).unwrap();
+    model.check(&open(home.path()).unwrap()).unwrap();
+}
+
+#[test]
 fn stray_files_in_the_engine_are_kept_and_harm_nothing() {
     let (home, mut model) = busy_folder(1, 60);
     let engine = home.path().join("disk/engine");

@@ -6,12 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use edgeward_storage::folder::{self, Options};
 use edgeward_storage::simulated::Drive;
-use edgeward_storage::{Disk, Error, Lsn, Save, Table, folder};
+use edgeward_storage::{Disk, Error, Lsn, Save, Table};
 use rand::Rng;
 use tempfile::TempDir;
 
-use crate::folder::{busy_folder, files, open};
+use crate::folder::{SMALL, busy_folder, files, open};
 use crate::model::{CLUSTER, FRESH, Model, NODE, seeds};
 
 /// Flips a bit, or fills a sector or two blocks with zeros or noise.
@@ -97,6 +98,30 @@ fn a_sector_that_spoils_both_copies_of_a_large_row_is_mended() {
     assert_eq!(disk.recovered.reader.get(Table::Rows, &[1]), Ok(Some(row)));
 }
 
+/// The save cannot read the row that it replaces, and must still take it out of the stamp's sum.
+#[test]
+fn a_sector_that_spoils_both_copies_of_a_large_row_while_the_disk_is_open_costs_no_row() {
+    for is_of_earlier_run in [false, true] {
+        let (home, _) = busy_folder(0, 0);
+        let uncached = Options { engine_cache_bytes: 0, ..SMALL };
+        let open = || folder::open(home.path(), CLUSTER, NODE, FRESH, uncached).unwrap();
+        let mut disk = open();
+        save(&mut disk, Table::Rows, vec![7; 50_000].into());
+        if is_of_earlier_run {
+            drop(disk);
+            disk = open();
+        }
+        let values = &files_of(&home, "engine/blobs")[0];
+        let file = fs::File::options().write(true).open(values).unwrap();
+        file.write_all_at(&[0; 4096], 49_152).unwrap();
+        save(&mut disk, Table::Rows, "new".into());
+        assert!(disk.saver.check().unwrap().is_some());
+        drop(disk);
+        let reader = check_opens_unharmed(home.path()).recovered.reader;
+        assert_eq!(reader.get(Table::Rows, &[1]), Ok(Some("new".into())));
+    }
+}
+
 #[test]
 fn a_file_of_values_that_is_lost_or_cut_short_costs_only_its_pages() {
     for kept_bytes in [None, Some(0), Some(100_000)] {
@@ -155,6 +180,15 @@ fn a_table_is_mended_on_a_full_disk() {
     std::os::unix::fs::symlink("/dev/full", home.path().join("disk/parity/draft")).unwrap();
     let disk = check_opens_unharmed(home.path());
     assert_eq!(disk.recovered.reader.get(Table::Rows, &[1]), Ok(Some("row".into())));
+}
+
+/// Only an open engine can delete what an unfinished compaction has filled the disk with.
+#[test]
+fn the_manifest_is_mended_on_a_full_disk() {
+    let (home, mut model) = busy_folder(1, 30);
+    fs::write(home.path().join("disk/engine/current"), "rot").unwrap();
+    std::os::unix::fs::symlink("/dev/full", home.path().join("disk/parity/draft")).unwrap();
+    model.check(&check_opens_unharmed(home.path())).unwrap();
 }
 
 /// A batch that a crash left in one copy is confirmed by the next start, and must then outlast a bad byte too.
