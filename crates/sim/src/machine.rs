@@ -13,6 +13,7 @@ use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Reader, Save, Saver};
 use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
+use crate::checks::heads_touched_by;
 use crate::dice::Dice;
 use crate::stopwatch::stopwatch;
 use crate::transcript::say;
@@ -230,8 +231,8 @@ impl Cluster {
             return Ok(());
         };
         let save = process.saving.take().expect("a save is under way");
-        let number = save.id;
-        let checkpoint = process.saver.save(save);
+        let (number, heads) = (save.id, heads_touched_by(&save));
+        let (checkpoint, reader) = (process.saver.save(save), Arc::clone(&process.reader));
         if let Ok(Some(why)) = process.saver.check() {
             process.node.condemn_disk(why);
         }
@@ -240,6 +241,7 @@ impl Cluster {
             Ok(None) => {}
             Err(error) => return self.handle_disk_error(id, &error),
         }
+        self.checks.disks.saved(self.machines[id.index()].member, heads, &*reader)?;
         self.input(id, Input::Saved(number))
     }
 

@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use edgeward_paxos::Member;
+use edgeward_paxos::{Member, PartitionId};
 use edgeward_storage::simulated::Restore;
+use edgeward_storage::{Reader, Save, Table};
+use edgeward_store::State;
 
 use super::Violation;
 use crate::Rare;
@@ -36,6 +38,27 @@ impl Disks {
         }
     }
 
+    /// A page that a node loses may be replaced before anything reads it, so this looks after each save.
+    pub(crate) fn saved(
+        &self,
+        member: Member,
+        heads: BTreeSet<Vec<u8>>,
+        reader: &dyn Reader,
+    ) -> Result<(), Violation> {
+        for key in heads {
+            // Damage is judged when the node meets it.
+            let head = reader.get(Table::Pages, &key).ok().flatten();
+            let Some(state) = head.and_then(|it| State::open(&it).ok()) else { continue };
+            let Ok(stored) = reader.keys(Table::Pages, &key) else { continue };
+            for page in state.page_ids() {
+                if stored.binary_search(&[&key[..], &page.0.to_be_bytes()].concat()).is_err() {
+                    self.finds_damage(member, &format!("a saved head lacks its page {page:?}"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn made_old(&mut self, member: Member, how: Restore) {
         self.old.insert(member, how);
     }
@@ -65,6 +88,12 @@ impl Disks {
             None => Err(Violation::DiskMisjudged(format!("{member} was good, yet: {why}"))),
         }
     }
+}
+
+/// The keys of the heads of the partitions whose heads or pages a save changes.
+pub(crate) fn heads_touched_by(save: &Save) -> BTreeSet<Vec<u8>> {
+    let changes = save.changes.iter().filter(|(table, ..)| *table == Table::Pages);
+    changes.map(|(_, key, _)| key[..size_of::<PartitionId>()].to_vec()).collect()
 }
 
 #[cfg(test)]
