@@ -148,6 +148,9 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
 - [One bad sector outside the pages cost the disk](one-bad-sector.md): the log and the label are stored twice, and the engine has parity.
 - [Passing errors condemned a sound disk](passing-errors.md).
+- [A node filled its disk with log that it had no room to save](log-that-fills-the-disk.md).
+- [One sector in both copies of a large row cost the disk](both-copies-of-a-row.md).
+- [A review of the disk's redundancy](review-of-the-redundancy.md), with three small bugs.
 - [A dead member kept sound replicas damaged](retry-beside-the-dead.md).
 - [Looking for pages that go missing](missing-pages.md) on a sound disk.
 - [Failing reads of the rows still cost sound disks](unreadable-rows.md): both copies failed alike.

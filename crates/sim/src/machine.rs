@@ -357,7 +357,7 @@ impl Cluster {
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.faults.turn_gap(id).map_or(self.plan.step_time, |gap| gap / 100);
         let node = &mut self.running(id).node;
-        node.set_room(room, if room == Room::Ample { 1 << 30 } else { 1 << 20 });
+        node.set_room(if room == Room::Ample { 1 << 30 } else { 1 << 20 }, |_| room);
         if is_leaving {
             node.leave(now);
         }

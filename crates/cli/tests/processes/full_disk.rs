@@ -16,13 +16,22 @@ use crate::power_cut::{enter_private_mount_namespace, run};
 use crate::support::{BINARY, TestCluster, grid, until};
 
 const FLAGS: &[&str] = &["--min-free-mb", "24", "--checkpoint-mb", "1"];
+/// A put that takes this long is taken for refused.
+const REFUSAL: Duration = Duration::from_secs(3);
 const PARTITIONS: u8 = 48;
 const VALUE_BYTES: usize = 300_000;
 
 /// Runs `test` on three nodes that each have a file system of 96 MiB.
 fn on_small_disks(test: impl AsyncFnOnce(&TestCluster, &Client, &[PathBuf]) + Send + 'static) {
+    on_small_disks_with(FLAGS, test);
+}
+
+fn on_small_disks_with(
+    flags: &'static [&'static str],
+    test: impl AsyncFnOnce(&TestCluster, &Client, &[PathBuf]) + Send + 'static,
+) {
     // A thread of its own, because the mount namespace belongs to the thread that makes it.
-    let thread = std::thread::spawn(|| {
+    let thread = std::thread::spawn(move || {
         let folder = TempDir::new().unwrap();
         let disks = ["n0", "n1", "n2"].map(|node| folder.path().join(node));
         let mount = |disk: &PathBuf| {
@@ -38,7 +47,7 @@ fn on_small_disks(test: impl AsyncFnOnce(&TestCluster, &Client, &[PathBuf]) + Se
             writeln!(io::stderr(), "SKIPPED a full-disk test: {why:#}").ok();
             return;
         }
-        let cluster = TestCluster::create_in(folder, BINARY, grid(1), FLAGS);
+        let cluster = TestCluster::create_in(folder, BINARY, grid(1), flags);
         let unmount = |disk| _ = run(Command::new("umount").arg("--lazy").arg(disk));
         let _unmount = scopeguard::guard((), |()| disks.iter().for_each(unmount));
         cluster.start_and_wait();
@@ -119,6 +128,36 @@ fn a_node_that_has_stepped_aside_for_want_of_room_comes_back_for_the_deletes() {
         leave_free(&disks[2], 11 << 20);
         cluster.until_metric(NodeId(2), "disk_low", |low| low == 1.0);
         check_deletes_free_the_room(cluster, client).await;
+    });
+}
+
+/// The window is longer than the disks, as the usual one can be on a disk of some gigabytes.
+#[test]
+fn a_zone_that_is_filled_faster_than_it_saves_keeps_the_room_to_cut_its_logs() {
+    let flags = &["--min-free-mb", "24", "--checkpoint-mb", "1024"];
+    on_small_disks_with(flags, async |cluster, client, disks| {
+        let partition = |number: usize| client.partition("local", format!("p{number}"));
+        let put = |number| {
+            let (partition, value) = (partition(number), vec![7; VALUE_BYTES]);
+            tokio::time::timeout(REFUSAL, async move { partition.put("key", value).await })
+        };
+        let mut written = 0;
+        while matches!(put(written).await, Ok(Ok(_))) {
+            written += 1;
+        }
+        let log_bytes = |disk: &PathBuf| {
+            let files = fs::read_dir(disk.join("data/disk")).unwrap().flatten();
+            files.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum::<u64>()
+        };
+        // A node that has room may keep spare segments.
+        let is_cut = |disk: &PathBuf| log_bytes(disk) < 40 << 20 || free_bytes(disk) >= 30 << 20;
+        until("the logs are cut", || disks.iter().all(is_cut));
+        for number in 0..written {
+            until("a delete", || {
+                shell(cluster, &format!("edgeward del local/p{number} key")).status.success()
+            });
+        }
+        until_all_are_low(cluster, false);
     });
 }
 

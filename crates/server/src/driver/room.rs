@@ -5,6 +5,30 @@ use edgeward_node::Room;
 /// About what one flush of the engine takes. With less, the next write may well fail.
 const WORKING_BYTES: u64 = 16 << 20;
 
+/// The level of a running node, which must keep the room for its saves. Only those let its log be cut.
+pub(super) struct Gauge {
+    /// By the free bytes alone.
+    measured: Room,
+    level: Room,
+}
+
+impl Gauge {
+    pub(super) fn new() -> Self {
+        Self { measured: Room::Ample, level: Room::Ample }
+    }
+
+    pub(super) fn level(&self) -> Room {
+        self.level
+    }
+
+    pub(super) fn update(&mut self, free_bytes: u64, unsaved_bytes: u64, reserve_bytes: u64) {
+        self.measured = judge(free_bytes, reserve_bytes, self.measured);
+        // A level that only a backlog of saves has brought ends with that backlog.
+        let before = if unsaved_bytes < reserve_bytes / 16 { self.measured } else { self.level };
+        self.level = judge(free_bytes.saturating_sub(unsaved_bytes), reserve_bytes, before);
+    }
+}
+
 /// Going up a level takes a quarter more than going down, so that a node at a line does not flap.
 pub(super) fn judge(free_bytes: u64, reserve_bytes: u64, before: Room) -> Room {
     let lines = [
@@ -21,6 +45,17 @@ pub(super) fn judge(free_bytes: u64, reserve_bytes: u64, before: Room) -> Room {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unsaved_bytes_count_as_used_and_leave_no_level_behind() {
+        use Room::{Exhausted, Low, Tight};
+        let mut gauge = Gauge::new();
+        let steps = [(400, 0, Tight), (400, 390, Exhausted), (400, 100, Low), (300, 1, Tight)];
+        for (free_mb, unsaved_mb, expected) in steps {
+            gauge.update(free_mb << 20, unsaved_mb << 20, 256 << 20);
+            assert_eq!(gauge.level(), expected, "with {unsaved_mb} MiB unsaved");
+        }
+    }
 
     #[test]
     fn each_level_is_left_a_quarter_above_its_line() {

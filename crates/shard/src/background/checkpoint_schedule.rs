@@ -80,6 +80,11 @@ impl Schedule {
         self.under_way.is_empty()
     }
 
+    /// How much log the node had written before the oldest change that may be unsaved.
+    pub(crate) fn saved_through(&self) -> u64 {
+        self.under_way.front().map_or(self.next_since, |oldest| oldest.since).logged
+    }
+
     /// Sets the length of the window, whose size in log stays within `limits`.
     ///
     /// The replicas of a partition see the same changes at the same time. Each node's window is

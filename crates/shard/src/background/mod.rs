@@ -71,6 +71,10 @@ impl Background {
         self.sweeper.stats()
     }
 
+    pub(crate) fn unsaved_bytes(&self, partitions: &Partitions) -> u64 {
+        self.checkpointer.unsaved_bytes(partitions.disk())
+    }
+
     pub(crate) fn creditors(&self) -> NodeMask {
         self.sweeper.creditors()
     }

@@ -37,7 +37,8 @@ pub struct Disk {
     failure: Option<Error>,
     /// Why the disk is to be given up, as soon as no group needs it.
     condemnation: Option<String>,
-    free_bytes: u64,
+    /// `None` until the driver has said.
+    free_bytes: Option<u64>,
 }
 
 /// One partition's part of the disk.
@@ -121,11 +122,15 @@ impl Disk {
 
     /// Says how much room the disk has, for peers to hear.
     pub fn set_free_bytes(&mut self, bytes: u64) {
-        self.free_bytes = bytes;
+        self.free_bytes = Some(bytes);
+    }
+
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        self.free_bytes
     }
 
     pub(crate) fn free_mb(&self) -> u32 {
-        (self.free_bytes >> 20).try_into().unwrap_or(u32::MAX)
+        (self.free_bytes.unwrap_or(0) >> 20).try_into().unwrap_or(u32::MAX)
     }
 
     pub(crate) fn new() -> Self {
