@@ -15,9 +15,13 @@ The sound one let the candidate finish. When that timed out it began again, and 
 A damaged replica passes a candidate's `Fetch` on to another data member that is up, chosen at random. That member takes it as if the candidate had sent it, which the
 candidate may do at any time, so no rule of the protocol changes. A member that is damaged too drops it, and the next campaign tries again.
 
+In seed 68000994, nine campaigns in a row failed all the same. Witnesses had just been named as data members and had nothing, and most choices fell on them.
+The choice is now among the data members of the floor, and of the intents up to the ballot of the replica's last commit. Most of each such group had what it committed.
+It is still a random one, so a member that is behind can cost a campaign, which takes about 2 s.
+
 ## The test
 
-`a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state` in the simulator.
+`a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state` and `a_fetch_is_not_passed_on_to_members_that_were_never_filled` in the simulator.
 
 ## The cost
 

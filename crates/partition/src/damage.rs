@@ -158,10 +158,18 @@ pub(crate) fn pass_fetch_on(candidate: Member, ballot: Ballot, core: &Core, env:
     if !core.content().is_damaged() || ballot.candidate != candidate {
         return;
     }
-    let view = env.view();
-    let members = core.intents().live().flat_map(|live| live.data_members()).copied();
-    let others: Vec<_> =
+    let (view, intents, by) = (env.view(), core.intents(), core.log().chosen().by);
+    let members = intents.live().flat_map(|live| live.data_members()).copied();
+    let mut others: Vec<_> =
         members.filter(|it| ![candidate, view.me()].contains(it) && view.is_up(*it)).collect();
+    // Those of later intents took no part in its commits, and may have nothing.
+    let took_part = |member: &Member| {
+        intents.floor().configuration.holds_data(*member)
+            || intents.standing().any(|it| it.lowest <= by && it.configuration.holds_data(*member))
+    };
+    if others.iter().any(took_part) {
+        others.retain(took_part);
+    }
     if let Some(other) = others.choose(env.rng()) {
         env.send_pre_vote(other.node, PreVote::FetchFor(candidate, ballot));
     }

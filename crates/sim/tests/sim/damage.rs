@@ -350,3 +350,46 @@ fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Vio
     }
     Ok(())
 }
+
+/// The witnesses were about to take a silent zone's place, and are data members that have nothing.
+#[test]
+fn a_fetch_is_not_passed_on_to_members_that_were_never_filled() -> Result<(), Violation> {
+    let mut passed_on = 0;
+    for seed in 0..24 {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+        (plan.seed, plan.settings.cache_bytes, plan.settings.placement.follow) = (seed, 0, false);
+        let mut cluster = Cluster::start(plan)?;
+        cluster.put(0)?;
+        cluster.settle()?;
+        cluster.wait(8000)?;
+        let leader = cluster.leader(0).expect("it has settled");
+        let home = cluster.zone(cluster.zone_of(leader));
+        let (second, empty) = (cluster.holders(0) - home, cluster.all() - cluster.holders(0));
+        cluster.isolate(second);
+        cluster.inflict(Harm::StalledPageReads.on(home));
+        let is_data_member = |cluster: &Cluster, node| {
+            let newest = cluster.replica(node, 0).map(|it| it.acceptor().intents().newest().1);
+            newest.is_some_and(|it| it.holds_data(Member::founding(node)))
+        };
+        cluster.start_asking(leader, 0, Operation::Locate);
+        cluster.wait_until(|it| empty.iter().all(|node| is_data_member(it, node)))?;
+        assert!((cluster.holders(0) & empty).is_empty());
+        cluster.inflict(Harm::Kill.on(home));
+        cluster.rot(leader, 0, true);
+        cluster.heal();
+        // The damaged replica's promise comes first, and the empty members campaign first.
+        cluster.inflict(Harm::SlowDisk.on(cluster.all() - empty - leader));
+        let (sink, lines) = std::sync::mpsc::channel();
+        cluster.tell(Box::new(move |line| _ = sink.send(line.to_owned())));
+        cluster.await_leader(0, cluster.all())?;
+        let id = cluster.address(0).id();
+        for line in lines.try_iter().filter(|it| it.contains(&format!("{id} FetchFor"))) {
+            passed_on += 1;
+            assert!(!empty.iter().any(|node| line.contains(&format!("-> {node} "))), "{line}");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(passed_on > 0, "no candidate fetched from the damaged replica");
+    Ok(())
+}
