@@ -393,3 +393,42 @@ fn a_fetch_is_not_passed_on_to_members_that_were_never_filled() -> Result<(), Vi
     assert!(passed_on > 0, "no candidate fetched from the damaged replica");
     Ok(())
 }
+
+mod known_issues {
+    use edgeward_sim::{Ambush, Blow, Step};
+
+    use super::*;
+
+    /// The first node has a slot from its own ballot, and the third has those of the next. The second has
+    /// applied them all, and can only say that the later ballot committed the last.
+    fn damage_the_only_whole_replica() -> Result<Cluster, Violation> {
+        let (mut cluster, [first, second, third]) = (saved()?, NODES);
+        cluster.isolate(third);
+        cluster.inflict(Harm::StalledSaves.on(first));
+        assert!(cluster.try_put(first, 0)?.is_ok());
+        cluster.wait(8000)?;
+        cluster.inflict(Harm::PowerCut.on(first));
+        cluster.heal();
+        cluster.inflict(Harm::PowerCut.on(first));
+        (0..1000).for_each(|_| cluster.lay(Ambush { step: Step::Snapshot, blow: Blow::Lose }));
+        cluster.put(0)?;
+        cluster.wait(8000)?;
+        cluster.rot(second, 0, true);
+        assert!(!scan(&mut cluster, second, 0)?);
+        cluster.heal();
+        cluster.wait(5000)?;
+        let log = |node| cluster.replica(node, 0).expect("it runs").acceptor().log();
+        let mut missed = log(first).last().0 + 1..=log(second).commit().0;
+        assert!(missed.all(|slot| log(third).get(edgeward_paxos::Slot(slot)).is_some()));
+        Ok(cluster)
+    }
+
+    #[test]
+    #[should_panic(expected = "the sound replicas have every slot between them")]
+    fn two_replicas_that_are_each_behind_outlive_the_damage_of_the_third() {
+        let mut cluster = damage_the_only_whole_replica().unwrap();
+        cluster.wait(60_000).unwrap();
+        assert!(cluster.leader(0).is_some(), "the sound replicas have every slot between them");
+        cluster.finish().unwrap();
+    }
+}
