@@ -139,3 +139,41 @@ fn disks_in_doubt_that_are_alone_in_their_zones_are_kept_while_only_a_witness_se
     assert!(moved.iter().all(|node| has_first_disk(&cluster, *node)));
     Ok(())
 }
+
+/// Two nodes of a zone restart in turn, and catch up. Later another zone goes dark, and their mate gets
+/// a new disk, whose first questions go unanswered until a campaign has named it.
+fn replace_a_disk_beside_a_dark_zone() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let home = cluster.zone(cluster.zone_of(cluster.leader(0).expect("it has settled")));
+    let zone = cluster.holders(0) - home;
+    let [first, second, wiped] = Vec::from_iter(zone.iter())[..] else { panic!("it has three") };
+    for node in [first, second] {
+        cluster.inflict_for(Harm::Kill.on(node), 300);
+        cluster.wait(400)?;
+        cluster.await_catching_up()?;
+        cluster.wait(2000)?;
+    }
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(home));
+    cluster.wipe(wiped);
+    cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
+    cluster.wait(3000)?;
+    Ok(cluster)
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "one dark zone and one lost disk")]
+    fn a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting() {
+        let mut cluster = replace_a_disk_beside_a_dark_zone().unwrap();
+        cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
+        cluster.finish().unwrap();
+    }
+}
