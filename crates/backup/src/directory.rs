@@ -3,6 +3,7 @@
 //! With fewer than three zones each of them lives in one. They begin again on surviving nodes, closed,
 //! and are filled like a registry. A name that the directory lacks is free, so none may open before it
 //! has the names of every keyspace: those that a node has a record of, and those that a backup has.
+//! What is left of the old ones is dropped when they begin again, so [`ends`] first takes what only that knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,9 +18,9 @@ use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes
 use crate::format::Image;
 use crate::registry::gather;
 use crate::restore::Loader;
-use crate::{Admin, Holdings};
+use crate::{Admin, Holdings, ends};
 
-const SYSTEM_KEYSPACE: &str = "_system";
+pub(crate) const SYSTEM_KEYSPACE: &str = "_system";
 const ROOT: &str = "root";
 
 /// The system's partitions that must be rebuilt.
@@ -27,6 +28,8 @@ const ROOT: &str = "root";
 pub(crate) struct Ruins {
     /// Those that can have no leader, each with its highest generation.
     lost: BTreeMap<String, u32>,
+    /// What is left of those.
+    copies: BTreeMap<String, Copies>,
     /// Those that an earlier run began again, and did not fill.
     closed: BTreeMap<String, u32>,
     /// Each node's incarnation.
@@ -59,19 +62,12 @@ impl Ruins {
         if findings.disks.values().all(Option::is_none) {
             return Ok(ruins);
         }
-        let topology = admin.client.topology();
-        let is_lost = |name: &str| {
-            let by_disks = topology.zones.iter().map(|zone| Inquiry {
-                zone: zone.name.clone(),
-                cause: Cause::Disks,
-                ..Inquiry::default()
-            });
-            by_disks.chain([inquiry.clone()]).any(|it| it.is_lost(&findings, name.as_bytes(), None))
-        };
         for name in names {
             match findings.partitions.get(name.as_bytes()) {
                 None => _ = ruins.lost.insert(name, 0),
-                Some(it) if is_lost(&name) => {
+                Some(it) if inquiry.is_lost_anywhere(admin, &findings, name.as_bytes()) => {
+                    let copies = inquiry.copies(&findings, (name.as_bytes(), 0), None);
+                    ruins.copies.insert(name.clone(), copies);
                     _ = ruins.lost.insert(name, it.generation());
                 }
                 Some(it) if it.generation() > 0 && !it.has_opened() => {
@@ -181,6 +177,14 @@ impl Ruins {
                 );
             }
             keyspaces.push((keyspace, its));
+        }
+        let left =
+            self.copies.iter().filter(|(name, _)| self.lost.contains_key(*name) && *name != ROOT);
+        let mut ends = ends::read(admin, left).await?;
+        for (keyspace, holdings) in &keyspaces {
+            let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
+            let its = ends.remove(&keyspace.name).unwrap_or_default();
+            ends::hand_on(admin, &inquiry, holdings, its).await?;
         }
         let catalog_version = self.refound(admin, inquiry).await?;
         let inquiry = Inquiry { catalog_version, ..inquiry.clone() };

@@ -11,6 +11,7 @@ use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::topology::Zone;
 use edgeward_client::api::{
     Ballot, ExportPartitionRequest, InspectPartitionsRequest, ListRecordsRequest, Member,
+    registry_of,
 };
 use edgeward_client::{ClusterClient, Reason};
 use futures_util::{StreamExt, stream};
@@ -92,12 +93,14 @@ pub struct Copies {
 
 /// What a node does besides showing its records.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Errand {
+pub(crate) enum Errand<'a> {
     None,
     /// It asks the directory about them.
     Inquire,
     /// Those that are damaged give their states up for good.
     StopRetrying,
+    /// It records that they have ended. There is a tombstone for each.
+    LearnEnds(&'a [Bytes]),
 }
 
 /// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
@@ -152,14 +155,26 @@ impl Inquiry {
         (all, silent)
     }
 
-    pub(crate) async fn inspect(&self, admin: &Admin, names: &[Bytes], errand: Errand) -> Findings {
+    pub(crate) async fn inspect(
+        &self,
+        admin: &Admin,
+        names: &[Bytes],
+        errand: Errand<'_>,
+    ) -> Findings {
         let (inquire, stop_retrying) = (errand == Errand::Inquire, errand == Errand::StopRetrying);
         let inspect = async |node: &mut Node| {
             let mut pages = Vec::new();
             while let Some(names) = names.chunks(INSPECTED_AT_ONCE).nth(pages.len()) {
                 let (keyspace, partitions) = (self.keyspace.clone(), names.to_vec());
+                let ends = match errand {
+                    Errand::LearnEnds(ends) => {
+                        &ends[pages.len() * INSPECTED_AT_ONCE..][..names.len()]
+                    }
+                    _ => &[],
+                }
+                .to_vec();
                 let request =
-                    InspectPartitionsRequest { keyspace, partitions, inquire, stop_retrying };
+                    InspectPartitionsRequest { keyspace, partitions, inquire, stop_retrying, ends };
                 let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
                 match page.map(tonic::Response::into_inner) {
                     Ok(page) if page.catalog_version >= self.catalog_version => pages.push(page),
@@ -196,6 +211,27 @@ impl Inquiry {
         self.has_lost_members(findings, name, entry) || self.has_lost_states(findings, name, entry)
     }
 
+    /// Whether it is lost with this zone, or with the disks of any.
+    pub(crate) fn is_lost_anywhere(&self, admin: &Admin, findings: &Findings, name: &[u8]) -> bool {
+        let by_disks =
+            |zone: &Zone| Self { zone: zone.name.clone(), cause: Cause::Disks, ..Self::default() };
+        self.is_lost(findings, name, None)
+            || admin
+                .client
+                .topology()
+                .zones
+                .iter()
+                .any(|it| by_disks(it).is_lost(findings, name, None))
+    }
+
+    /// Whether the members that were to remove this issued name's entry are lost, and a node knows that it has finished.
+    pub(crate) fn is_left_behind(&self, findings: &Findings, entry: &Entry) -> bool {
+        let has_ended = |it: &Evidence| it.has_ended() && it.generation() > rank(entry.floor).0;
+        registry_of(&entry.partition).is_some()
+            && findings.partitions.get(&entry.partition).is_some_and(has_ended)
+            && self.is_out_of_reach(findings, &entry.members)
+    }
+
     /// What is left of a lost partition's `generation`, or of a later one.
     pub(crate) fn copies(
         &self,
@@ -228,17 +264,21 @@ impl Inquiry {
     fn has_lost_members(&self, findings: &Findings, name: &[u8], entry: Option<&Entry>) -> bool {
         let none = Evidence::default();
         let evidence = findings.partitions.get(name).unwrap_or(&none);
-        let is_out_of_reach = |members: &[Member]| match self.cause {
+        let is_out_of_reach = |members| self.is_out_of_reach(findings, members);
+        match evidence.is_led {
+            false => evidence.live_intents(entry).any(is_out_of_reach),
+            // A leader takes some seconds to resign. With its disks gone it can commit nothing meanwhile.
+            true => self.cause == Cause::Disks && evidence.live_intents(entry).all(is_out_of_reach),
+        }
+    }
+
+    fn is_out_of_reach(&self, findings: &Findings, members: &[Member]) -> bool {
+        match self.cause {
             Cause::Zone => has_lost_quorum(members, &self.zone, |it| {
                 it.zone != self.zone && findings.may_have(it)
             }),
             Cause::Disks => findings.has_lost_quorum(members, &self.zone),
             Cause::Returned => false,
-        };
-        match evidence.is_led {
-            false => evidence.live_intents(entry).any(is_out_of_reach),
-            // A leader takes some seconds to resign. With its disks gone it can commit nothing meanwhile.
-            true => self.cause == Cause::Disks && evidence.live_intents(entry).all(is_out_of_reach),
         }
     }
 
@@ -370,6 +410,11 @@ impl Evidence {
             alike.filter(|it| it.stamp >= surest.stamp).max_by_key(|it| (it.version, *it))?;
         (its_generation >= generation.max(self.generation()))
             .then_some(Remnant { committed: surest.committed, ..longest })
+    }
+
+    /// Whether its highest floor is a tombstone that awaits no restore.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.newest.as_ref().is_some_and(|it| it.members.is_empty() && !it.written_off)
     }
 
     /// Whether its newest generation is known to take requests.

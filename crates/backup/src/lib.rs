@@ -3,7 +3,7 @@
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
 //! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
-//! says what the backups have of each, and `registry` and `directory` rebuild what listed them.
+//! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
 //! `vanished` finds a partition that has no replica at all.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
@@ -12,6 +12,7 @@ mod admin;
 mod clock;
 mod damage;
 mod directory;
+mod ends;
 mod evidence;
 mod format;
 mod import;

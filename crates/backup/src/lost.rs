@@ -22,7 +22,7 @@ use crate::evidence::{Errand, Inquiry};
 use crate::format::{Expiry, Image};
 use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, list};
-use crate::{Admin, Cause, Copies, Holdings, Remnant, Saved, Survey, registry};
+use crate::{Admin, Cause, Copies, Holdings, Remnant, Saved, Survey};
 
 const RESUME: &str = "Run the same command again to resume";
 const PAUSE: Duration = Duration::from_millis(200);
@@ -182,7 +182,7 @@ impl Recovery<'_> {
         lost: Vec<(&Bytes, &Copies)>,
         deadline: &mut Option<Instant>,
     ) -> Result<bool> {
-        let is_live = |(name, _): &(&Bytes, _)| !registry::is_over(name, survey.agreed_ms);
+        let is_live = |(name, _): &(&Bytes, _)| !survey.is_over(name);
         self.check_salvaged(lost.iter().copied().filter(is_live))?;
         let names = lost.into_iter().filter(|(_, copies)| copies.may_return);
         let names: Vec<_> = names.map(|(name, _)| name.clone()).collect();
@@ -240,7 +240,7 @@ impl Recovery<'_> {
             self.write_off(admin, survey, lost.chain(survey.over.clone()).collect()).await?;
         announce_end(admin, inquiry, [&ended[..], &survey.ended].concat()).await?;
         let mut names: Vec<_> = ended.into_iter().map(|(name, _)| name).collect();
-        names.retain(|name| !registry::is_over(name, survey.agreed_ms));
+        names.retain(|name| !survey.is_over(name));
         names.extend_from_slice(&survey.awaiting);
         let registries: Vec<_> = names.iter().filter(|name| is_registry(name)).cloned().collect();
         for name in registries {
@@ -277,11 +277,11 @@ impl Recovery<'_> {
         mut entries: Vec<Entry>,
     ) -> Result<Vec<(Bytes, u32)>> {
         let (inquiry, mut written_off, mut deadline) = (&survey.inquiry, Vec::new(), None);
-        let is_over = |name: &Bytes| registry::is_over(name, survey.agreed_ms);
         // Only an entry that changes keeps this going, and a partition that is lost sends few more.
         while !entries.is_empty() {
             // Judged again, now that nothing more can move out of the zone.
             let lost = judge(admin, inquiry, entries).await?;
+            let lost: Vec<_> = lost.into_iter().map(|(loss, _)| loss).collect();
             let copies = lost.iter().map(|loss| (&loss.partition, &loss.copies)).collect();
             if !self.make_final(admin, survey, copies, &mut deadline).await? {
                 entries = lost.into_iter().filter_map(|loss| loss.entry).collect();
@@ -289,7 +289,7 @@ impl Recovery<'_> {
             }
             let calls = lost.into_iter().filter_map(|loss| loss.entry).map(|entry| {
                 let abandoned =
-                    is_over(&entry.partition) || self.holdings.abandons(&entry.partition);
+                    survey.is_over(&entry.partition) || self.holdings.abandons(&entry.partition);
                 write_off_one(admin, inquiry, entry, abandoned)
             });
             let results: Vec<_> =

@@ -66,11 +66,11 @@ async fn save(admin: &Admin, survey: &Survey, loss: &Loss, writer: &mut Writer) 
 }
 
 /// One node's own copy of a partition.
-struct Source<'a> {
-    admin: &'a Admin,
-    keyspace: &'a str,
-    partition: &'a Bytes,
-    node: u32,
+pub(crate) struct Source<'a> {
+    pub(crate) admin: &'a Admin,
+    pub(crate) keyspace: &'a str,
+    pub(crate) partition: &'a Bytes,
+    pub(crate) node: u32,
 }
 
 impl Source<'_> {
@@ -132,7 +132,7 @@ impl Source<'_> {
     }
 
     /// Gives `take` each page.
-    async fn read(
+    pub(crate) async fn read(
         &self,
         part: Part,
         mut take: impl FnMut(ExportPartitionResponse) -> Result<()>,

@@ -131,6 +131,8 @@ pub enum Operation {
     /// Has the node that is asked take up a newer catalog, and spread it, when the root partition is
     /// lost. The answer is that of `Inspect`.
     Adopt(Box<Catalog>),
+    /// Like `Inspect`, after the node has taken this directory tombstone from a directory that is lost.
+    LearnEnd(Box<Floor>),
 }
 
 impl Operation {

@@ -305,7 +305,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // One of these.
@@ -362,7 +362,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -415,7 +415,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Asks for the topology.
@@ -2639,7 +2639,9 @@ type ExportPartitionResponse struct {
 	// For a fragment: the ranges whose keys may be missing or out of date.
 	Gaps []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// For a fragment: how many of the replica's slots could not be applied to it.
-	Unapplied     uint64 `protobuf:"varint,13,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
+	Unapplied uint64 `protobuf:"varint,13,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
+	// For a node's own copy of a partition of the directory: those of `items` that show a name to have ended.
+	Ends          []*End `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,6 +2767,92 @@ func (x *ExportPartitionResponse) GetUnapplied() uint64 {
 	return 0
 }
 
+func (x *ExportPartitionResponse) GetEnds() []*End {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// A directory tombstone or an epitaph.
+type End struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The generations below this one have ended, at this version.
+	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Version    uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The same, whole, in a form that only nodes read.
+	EncodedFloor  []byte `protobuf:"bytes,5,opt,name=encoded_floor,json=encodedFloor,proto3" json:"encoded_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *End) Reset() {
+	*x = End{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *End) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*End) ProtoMessage() {}
+
+func (x *End) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use End.ProtoReflect.Descriptor instead.
+func (*End) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *End) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *End) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *End) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *End) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *End) GetEncodedFloor() []byte {
+	if x != nil {
+		return x.EncodedFloor
+	}
+	return nil
+}
+
 // Keys that a damaged replica cannot read.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2778,7 +2866,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2878,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2891,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -2846,7 +2934,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2946,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2959,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2970,7 +3058,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3070,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3083,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -3050,7 +3138,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3150,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3163,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -3099,7 +3187,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3199,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3212,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -3163,7 +3251,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3263,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3276,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -3221,14 +3309,17 @@ type InspectPartitionsRequest struct {
 	// Has the node also ask the directory about each. A later call shows what it learned.
 	Inquire bool `protobuf:"varint,3,opt,name=inquire,proto3" json:"inquire,omitempty"`
 	// In place of that, has each replica that is damaged give its state up for good. That cannot be undone.
-	StopRetrying  bool `protobuf:"varint,4,opt,name=stop_retrying,json=stopRetrying,proto3" json:"stop_retrying,omitempty"`
+	StopRetrying bool `protobuf:"varint,4,opt,name=stop_retrying,json=stopRetrying,proto3" json:"stop_retrying,omitempty"`
+	// In place of either, an `End.encoded_floor` for each partition. The node keeps it as its own record,
+	// unless it has a later one, and drops what it has of the generations that have ended.
+	Ends          [][]byte `protobuf:"bytes,5,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3331,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3344,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -3284,6 +3375,13 @@ func (x *InspectPartitionsRequest) GetStopRetrying() bool {
 	return false
 }
 
+func (x *InspectPartitionsRequest) GetEnds() [][]byte {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // One node's records.
 type InspectPartitionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3304,7 +3402,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3414,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3427,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -3381,7 +3479,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3491,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3504,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -3441,7 +3539,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3551,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3564,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -3495,7 +3593,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3605,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3618,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -3576,7 +3674,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3686,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3699,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -3630,7 +3728,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3740,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3753,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -3704,7 +3802,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3814,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3827,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -3754,7 +3852,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3864,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3920,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3932,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3979,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3991,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4046,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4058,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4112,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4124,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4228,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4240,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4253,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -4264,7 +4362,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4374,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4387,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -4323,7 +4421,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4433,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4446,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 2}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -4593,7 +4691,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PART_WHOLE\x10\x00\x12\x11\n" +
 	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
-	"\vPART_PIECES\x10\x02\"\xfc\x04\n" +
+	"\vPART_PIECES\x10\x02\"\xa2\x05\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -4611,13 +4709,22 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x05stamp\x18\v \x01(\v2\x13.edgeward.v1.BallotR\x05stamp\x12$\n" +
 	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
-	"\tunapplied\x18\r \x01(\x04R\tunapplied\x1aD\n" +
+	"\tunapplied\x18\r \x01(\x04R\tunapplied\x12$\n" +
+	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\t\n" +
 	"\a_pinnedB\r\n" +
-	"\v_guessed_ms\":\n" +
+	"\v_guessed_ms\"\x9e\x01\n" +
+	"\x03End\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
+	"\rencoded_floor\x18\x05 \x01(\fR\fencodedFloor\":\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
@@ -4668,14 +4775,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
-	"\x05_next\"\x95\x01\n" +
+	"\x05_next\"\xa9\x01\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
 	"partitions\x12\x18\n" +
 	"\ainquire\x18\x03 \x01(\bR\ainquire\x12#\n" +
-	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\"\xfc\b\n" +
+	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\x12\x12\n" +
+	"\x04ends\x18\x05 \x03(\fR\x04ends\"\xfc\b\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
@@ -4784,7 +4892,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -4826,128 +4934,130 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*TimeRange)(nil),                         // 37: edgeward.v1.TimeRange
 	(*ExportPartitionRequest)(nil),            // 38: edgeward.v1.ExportPartitionRequest
 	(*ExportPartitionResponse)(nil),           // 39: edgeward.v1.ExportPartitionResponse
-	(*Gap)(nil),                               // 40: edgeward.v1.Gap
-	(*RestorePartitionRequest)(nil),           // 41: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 42: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 43: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 44: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 45: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 46: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 47: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 48: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 49: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 50: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 51: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 52: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 53: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 54: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 55: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 56: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 57: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),      // 58: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 59: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	nil,                                       // 60: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 61: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Remnant)(nil), // 62: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 63: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 64: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 65: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 66: edgeward.v1.Item
-	(*Ballot)(nil), // 67: edgeward.v1.Ballot
-	(*Intent)(nil), // 68: edgeward.v1.Intent
+	(*End)(nil),                               // 40: edgeward.v1.End
+	(*Gap)(nil),                               // 41: edgeward.v1.Gap
+	(*RestorePartitionRequest)(nil),           // 42: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 43: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 44: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 45: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 46: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 47: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 48: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 49: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 50: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 51: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 52: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 53: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 54: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 55: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 56: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 57: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 58: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),      // 59: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 60: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	nil,                                       // 61: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 62: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Remnant)(nil), // 63: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 64: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 65: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 66: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 67: edgeward.v1.Item
+	(*Ballot)(nil), // 68: edgeward.v1.Ballot
+	(*Intent)(nil), // 69: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	54, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	55, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	11, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	12, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	12, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	14, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	57, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	58, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	22, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	24, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	25, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
 	23, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	58, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	58, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	61, // 15: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	59, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	59, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	62, // 15: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
 	37, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	3,  // 17: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	36, // 18: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	66, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	59, // 20: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	67, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	40, // 22: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	4,  // 23: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	36, // 24: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	66, // 25: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	60, // 26: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	42, // 27: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	5,  // 28: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	61, // 29: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	64, // 30: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	65, // 31: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	33, // 32: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	55, // 33: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	56, // 34: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	67, // 35: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	33, // 36: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	68, // 37: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	63, // 38: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	67, // 39: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	62, // 40: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	6,  // 41: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	67, // 42: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	33, // 43: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	7,  // 44: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	20, // 45: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	9,  // 46: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	11, // 47: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	31, // 48: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	15, // 49: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	14, // 50: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	17, // 51: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	18, // 52: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	26, // 53: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	27, // 54: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	28, // 55: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	29, // 56: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	34, // 57: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	38, // 58: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	41, // 59: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	44, // 60: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	46, // 61: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	48, // 62: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	50, // 63: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	52, // 64: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	8,  // 65: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	21, // 66: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	10, // 67: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	11, // 68: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	32, // 69: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	16, // 70: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	14, // 71: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	14, // 72: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	19, // 73: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	27, // 74: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 75: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 76: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	30, // 77: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	35, // 78: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	39, // 79: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	43, // 80: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	45, // 81: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	47, // 82: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	49, // 83: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	51, // 84: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	53, // 85: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	65, // [65:86] is the sub-list for method output_type
-	44, // [44:65] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	67, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	60, // 20: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	68, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	41, // 22: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	40, // 23: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	4,  // 24: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	36, // 25: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	67, // 26: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	61, // 27: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	43, // 28: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	5,  // 29: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	62, // 30: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	65, // 31: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	66, // 32: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	33, // 33: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	56, // 34: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	57, // 35: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	68, // 36: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	33, // 37: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	69, // 38: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	64, // 39: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	68, // 40: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	63, // 41: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	6,  // 42: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	68, // 43: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	33, // 44: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	7,  // 45: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	20, // 46: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	9,  // 47: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	11, // 48: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	31, // 49: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	15, // 50: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	14, // 51: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	17, // 52: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	18, // 53: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	26, // 54: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	27, // 55: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	28, // 56: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	29, // 57: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	34, // 58: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	38, // 59: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	42, // 60: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	45, // 61: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	47, // 62: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	49, // 63: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	51, // 64: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	53, // 65: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	8,  // 66: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	21, // 67: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	10, // 68: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	11, // 69: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	32, // 70: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	16, // 71: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	14, // 72: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	14, // 73: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	19, // 74: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	27, // 75: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 76: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 77: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	30, // 78: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	35, // 79: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	39, // 80: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	44, // 81: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	46, // 82: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	48, // 83: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	50, // 84: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	52, // 85: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	54, // 86: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	66, // [66:87] is the sub-list for method output_type
+	45, // [45:66] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -4961,17 +5071,17 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[54].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

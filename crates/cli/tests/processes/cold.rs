@@ -48,8 +48,7 @@ async fn streams_are_served_while_an_inspection_waits_for_the_disk() {
     let request = InspectPartitionsRequest {
         keyspace: "local".into(),
         partitions: vec!["cold".into()],
-        inquire: false,
-        stop_retrying: false,
+        ..Default::default()
     };
     for node in cluster.nodes() {
         let mut admin = client.cluster(Some(node.0.into())).await.unwrap();

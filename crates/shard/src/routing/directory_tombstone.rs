@@ -112,6 +112,13 @@ impl Listing {
         Some((Descriptor::of(entry.floor()).address(), entry.into_floor()))
     }
 
+    /// If an entry or an epitaph has this value because its name has ended, and awaits no restore: the tombstone.
+    pub fn end(value: &[u8]) -> Option<Floor> {
+        let floor = Entry::decode(value)?.into_floor();
+        (is_directory_tombstone(&floor.configuration) && Descriptor::of(&floor).lost_with.is_none())
+            .then(|| Floor { leftovers: [].into(), ..floor })
+    }
+
     /// Reads one entry of a directory partition.
     pub fn decode(item: &Item) -> Option<Self> {
         let floor = Entry::decode(&item.value)?.into_floor();
@@ -210,6 +217,7 @@ pub(super) fn answer(
         | Operation::StopRetrying
         | Operation::ExportPieces { .. }
         | Operation::Adopt(_)
+        | Operation::LearnEnd(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(Read::Get { .. }) => Finding::Item(None),
         Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {

@@ -21,6 +21,7 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
             | Operation::StopRetrying
             | Operation::ExportPieces { .. }
             | Operation::Adopt(_)
+            | Operation::LearnEnd(_)
             | Operation::Records { .. }
             | Operation::Export { own_copy: true, .. }
     )
@@ -37,6 +38,12 @@ pub(super) fn answer(
     if let Operation::Adopt(catalog) = &request.operation {
         traffic.offer_catalog(catalog.clone(), view);
     }
+    let index = match &request.operation {
+        Operation::LearnEnd(floor) if !partitions.disk().is_untrusted() => {
+            partitions.learn(request.address.id(), floor, traffic, view)
+        }
+        _ => index,
+    };
     match (&request.operation, index) {
         (Operation::Records { start }, _) => Some(Ok(names(&request.address, *start, partitions))),
         (Operation::ExportPieces { start }, Some(index)) => {

@@ -76,7 +76,7 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::StopRetrying => Operation::ExportPieces { start },
         Operation::ExportPieces { .. } => Operation::Records { start: 0 },
         Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
-        Operation::Adopt(_) => return None,
+        Operation::Adopt(_) | Operation::LearnEnd(_) => return None,
     })
 }
 

@@ -1,11 +1,13 @@
 //! A zone is given up with its registry of issued names, while matches have moved in and out of it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use edgeward_client::api::inspect_partitions_response::Record;
-use edgeward_client::api::{FenceZoneRequest, InspectPartitionsRequest};
-use edgeward_client::{Partition, Reason};
-use edgeward_topology::NodeId;
+use edgeward_client::api::{FenceZoneRequest, InspectPartitionsRequest, ListPartitionsRequest};
+use edgeward_client::{Client, Partition, Reason};
+use edgeward_link::{Cut, Rules};
+use edgeward_topology::{NodeId, ZoneId};
 use serde_json::json;
 
 use super::issued::{HOUR, issue, refusal, seen_by};
@@ -115,15 +117,19 @@ async fn matches_that_ended_since_the_backup_stay_ended_and_hold_nothing_up() {
     }
 }
 
-/// A match that is born in the zone `born`, is backed up, and then finishes and retires in `ended`.
-/// Another stays where it was born. Returns the two, and the backup.
-async fn one_finished(cluster: &TestCluster, born: &str, ended: &str) -> ([Partition; 2], String) {
+/// Two matches that are born in the zone `born`, and their backup.
+async fn two_born(cluster: &TestCluster, born: &str) -> ([Partition; 2], String) {
     cluster.run("keyspace create game --result-ttl 5s");
     let (outside, inside) =
         (cluster.client().await, cluster.client_at(&format!("{born}-s0")).await);
     let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
-    let [game, live] = [born_inside().await, born_inside().await];
-    let backup = cluster.back_up("game", "");
+    ([born_inside().await, born_inside().await], cluster.back_up("game", ""))
+}
+
+/// A match that is born in the zone `born`, is backed up, and then finishes and retires in `ended`.
+/// Another stays where it was born. Returns the two, and the backup.
+async fn one_finished(cluster: &TestCluster, born: &str, ended: &str) -> ([Partition; 2], String) {
+    let ([game, live], backup) = two_born(cluster, born).await;
     game.pin(format!("{ended}-s0")).await.unwrap();
     cluster.until_listed_in(&game, ended);
     game.delete_partition().await.unwrap();
@@ -240,6 +246,138 @@ async fn a_match_that_had_retired_on_its_last_replica_stays_finished() {
     let read = game.get("gold").await.map_err(|error| error.reason());
     assert_eq!(read.err(), Some(Reason::Finished), "a match that had finished came back");
     assert_eq!(text(&live, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuilt() {
+    let cluster = TestCluster::running(3, &[]);
+    let ([game, live], _) = two_born(&cluster, "z1").await;
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let [gone, again] = ["gone", "again"].map(|name| inside.partition("game", name));
+    for partition in [&gone, &again] {
+        partition.put("gold", "1").await.unwrap();
+    }
+    // The nodes of z0 will know where this one went, but not that it ended.
+    let moved = outside.partition("game", "moved");
+    moved.put("gold", "1").await.unwrap();
+    let backups = ["game", "local", "regional"].map(|it| cluster.back_up(it, ""));
+    for partition in [&game, &moved] {
+        partition.pin("z2-s0").await.unwrap();
+        cluster.until_listed_in(partition, "z2");
+    }
+    for partition in [&game, &gone, &again, &moved] {
+        partition.delete_partition().await.unwrap();
+    }
+    until("they retire", || names(&cluster.run("ls game")["entries"]) == sorted([&live]));
+    let again = seen_by(&outside, &again);
+    again.put("gold", "2").await.unwrap();
+    // Each partition of the directory has its data in two zones, so z0 or the last disk of z1 has a copy.
+    until_directory_is_applied(&cluster, &outside).await;
+    lose_a_zone_and_the_directory(&cluster);
+
+    let from = backups.map(|it| format!("--from {it}")).join(" ");
+    // The first run rebuilds the directory, and only a later one the registry of z1.
+    let output =
+        cluster.operator(&format!("lost restore z2 {from} --confirm z2")).output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+    cluster.run("lost salvage z1 --keyspace game --to backups");
+    cluster.run(&format!("lost restore z1 --keyspace game {from} --confirm z1"));
+    cluster
+        .operator(&format!("lost restore z2 --keyspace game {from} --confirm z2"))
+        .output()
+        .unwrap();
+    let read = game.get("gold").await.map_err(|error| error.reason());
+    assert_eq!(read.err(), Some(Reason::Finished), "a match that had finished came back");
+    for partition in [&gone, &moved].map(|it| seen_by(&outside, it)) {
+        assert_eq!(text(&partition, "gold").await, None, "a deleted name came back");
+        partition.put("gold", "3").await.unwrap();
+    }
+    assert_eq!(text(&again, "gold").await.unwrap(), "2");
+    assert_eq!(text(&live, "gold").await.unwrap(), "1");
+    cluster.back_up("game", "");
+}
+
+/// Waits until every replica of the directory has all that its leader has.
+async fn until_directory_is_applied(cluster: &TestCluster, client: &Client) {
+    let count = cluster.topology().file().directory_partitions;
+    let partitions = (0..count).map(|number| format!("directory-{number}").into()).collect();
+    let keyspace = "_system".into();
+    let inspect = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let mut versions = BTreeSet::new();
+        for node in cluster.nodes() {
+            let mut node = client.cluster(Some(node.0.into())).await.unwrap();
+            let records =
+                node.inspect_partitions(inspect.clone()).await.unwrap().into_inner().records;
+            versions.extend(records.into_iter().filter_map(|it| Some((it.partition, it.copy?))));
+        }
+        if versions.iter().map(|(name, _)| name).collect::<BTreeSet<_>>().len() == versions.len() {
+            return;
+        }
+        assert!(Instant::now() < deadline, "the directory's replicas still differ");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// Zone z2 goes dark, and z1 loses two disks.
+fn lose_a_zone_and_the_directory(cluster: &TestCluster) {
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    wipe(cluster, &cluster.zone("z1")[1..]);
+}
+
+async fn lose_the_zone_of_a_finished_match_that_is_still_listed(is_directory_lost: bool) {
+    let cluster = TestCluster::running(3, &[]);
+    let ([game, live], backup) = two_born(&cluster, "z0").await;
+    let others = ["local", "regional"].map(|it| format!("--from {}", cluster.back_up(it, "")));
+    for partition in [&game, &live] {
+        partition.pin("z2-s0").await.unwrap();
+        cluster.until_listed_in(partition, "z2");
+    }
+    for node in cluster.zone("z0") {
+        cluster.until_metric(node, "tombstones", |count| count >= 2.0);
+    }
+    // While its registry is away, the match can only leave its epitaph.
+    let inside = cluster.client_at("z2-s0").await;
+    let cuts = Cut::around_zone(ZoneId(0), cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    seen_by(&inside, &game).delete_partition().await.unwrap();
+    let list =
+        ListPartitionsRequest { keyspace: "game".into(), with_ended: true, ..Default::default() };
+    let mut node = inside.cluster(Some(cluster.zone("z2")[0].0.into())).await.unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while node
+        .list_partitions(list.clone())
+        .await
+        .ok()
+        .is_none_or(|it| it.get_ref().epitaphs.is_empty())
+    {
+        assert!(Instant::now() < deadline, "the match left no epitaph");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    // The two zones never meet again.
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    if is_directory_lost {
+        wipe(&cluster, &cluster.zone("z1")[1..]);
+    }
+    let restore = format!(
+        "lost restore z2 --keyspace game --from {backup} {} --confirm z2",
+        others.join(" ")
+    );
+    check_only_live_is_restored(&cluster, &[game, live], &restore).await;
+    assert_eq!(cluster.run("ls game")["entries"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_finished_match_that_its_registry_still_lists_stays_finished() {
+    lose_the_zone_of_a_finished_match_that_is_still_listed(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_finished_match_that_its_registry_still_lists_stays_finished_when_the_directory_is_rebuilt()
+ {
+    lose_the_zone_of_a_finished_match_that_is_still_listed(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

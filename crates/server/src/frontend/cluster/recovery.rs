@@ -15,8 +15,8 @@ use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, CATALOG_KEY, Catalog, Failure, Inspection, IssuedName, Listing, Member,
-    Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, is_registry,
+    Address, Answer, CATALOG_KEY, Catalog, Descriptor, Failure, Inspection, IssuedName, Listing,
+    Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
@@ -163,7 +163,10 @@ impl Recovery {
         let Summary { version, expires_at_ms, provisional_ttl_ms, issue_times } = page.summary;
         let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
         let issue_times = issue_times.into_iter().map(range).collect();
+        let is_old_directory = own_copy && request.keyspace == SYSTEM_KEYSPACE;
+        let ends = page.items.iter().filter(|_| is_old_directory).filter_map(end).collect();
         Ok(api::ExportPartitionResponse {
+            ends,
             summary: Some(api::PartitionSummary {
                 version: version.0,
                 expires_at_ms,
@@ -243,20 +246,23 @@ impl Recovery {
         request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
         let action = request.stop_retrying.then_some("give up damaged replicas for good");
+        let action = request.ends.first().map(|_| "record that partitions have ended").or(action);
         self.admit_or_system(&request.keyspace, action).await?;
         if request.partitions.len() > MAX_INSPECTED {
             let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
             return Err(Error::new(Reason::RequestTooLarge, message));
         }
-        let inspect = async |name: &Bytes| {
-            let operation = match (request.stop_retrying, request.inquire) {
-                (true, _) => Operation::StopRetrying,
-                (_, true) => Operation::Inquire,
+        let inspect = async |(at, name): (usize, &Bytes)| {
+            let address = address(&request.keyspace, name)?;
+            let operation = match (request.ends.get(at), request.stop_retrying, request.inquire) {
+                (Some(end), ..) => learn_end(&address, end)?,
+                (_, true, _) => Operation::StopRetrying,
+                (.., true) => Operation::Inquire,
                 _ => Operation::Inspect,
             };
-            answer(self.call(address(&request.keyspace, name)?, operation, None).await)
+            answer(self.call(address, operation, None).await)
         };
-        let answers = try_join_all(request.partitions.iter().map(inspect)).await?;
+        let answers = try_join_all(request.partitions.iter().enumerate().map(inspect)).await?;
         let Some(status) = self.caller.handle.status() else {
             return Err(answers::failure(&Failure::NotServing));
         };
@@ -532,6 +538,27 @@ fn epitaph(item: &Item, keyspace: &str) -> Option<api::inspect_partitions_respon
         encoded_floor: Listing::encode_record(&floor).0,
         ..Default::default()
     })
+}
+
+fn end(item: &Item) -> Option<api::End> {
+    let is_about_name = Listing::is_entry(item) || Listing::epitaph(item).is_some();
+    let floor = is_about_name.then(|| Listing::end(&item.value))??;
+    let descriptor = Descriptor::of(&floor);
+    Some(api::End {
+        keyspace: descriptor.keyspace.into(),
+        partition: descriptor.address().name().clone(),
+        generation: floor.ballot.generation,
+        version: descriptor.version.0,
+        encoded_floor: item.value.clone(),
+    })
+}
+
+fn learn_end(address: &Address, end: &[u8]) -> Result<Operation, Error> {
+    let floor = Listing::end(end).filter(|it| Descriptor::of(it).address() == *address);
+    match floor.filter(|_| **address.keyspace() != *SYSTEM_KEYSPACE) {
+        Some(floor) => Ok(Operation::LearnEnd(Box::new(floor))),
+        None => Err(Error::new(Reason::Malformed, "this is no end of that partition")),
+    }
 }
 
 fn address(keyspace: &str, name: &Bytes) -> Result<Address, Error> {

@@ -1,0 +1,81 @@
+//! Keeps the names that a lost directory knew to have ended from coming back with a backup.
+//!
+//! Its last replicas may hold the only tombstone of a deleted name, or the only epitaph of a match. Before
+//! they are dropped, every node takes those as records of its own. The rebuilding of the directory, and of
+//! any registry then or later, goes by the nodes' records, so a run that is cut short loses none of them.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use bytes::Bytes;
+use edgeward_client::api::export_partition_request::Part;
+use edgeward_client::api::{End, ExportPartitionResponse, registry_of};
+
+use crate::directory::SYSTEM_KEYSPACE;
+use crate::evidence::{Copies, Errand, Inquiry};
+use crate::salvage::Source;
+use crate::{Admin, Holdings};
+
+/// The last end of each name in one keyspace.
+pub(crate) type Ends = BTreeMap<Bytes, End>;
+
+/// By keyspace, from the best copy of each of these partitions, or else from its damaged ones.
+pub(crate) async fn read(
+    admin: &Admin,
+    left: impl Iterator<Item = (&String, &Copies)>,
+) -> Result<BTreeMap<String, Ends>> {
+    let mut all = BTreeMap::<String, Ends>::new();
+    let mut take = |page: ExportPartitionResponse| {
+        for end in page.ends {
+            let ends = all.entry(end.keyspace.clone()).or_default();
+            if ends.get(&end.partition).is_none_or(|it| it.generation < end.generation) {
+                ends.insert(end.partition.clone(), end);
+            }
+        }
+        Ok(())
+    };
+    for (name, Copies { remnant, damaged, .. }) in left {
+        let sources = match remnant {
+            Some(it) => vec![(it.node, Part::Whole)],
+            None => damaged.iter().map(|it| (it.node, Part::Fragment)).collect(),
+        };
+        let partition = &Bytes::from(name.clone());
+        for (node, part) in sources {
+            let source = Source { admin, keyspace: SYSTEM_KEYSPACE, partition, node };
+            source.read(part, &mut take).await?;
+        }
+    }
+    Ok(all)
+}
+
+/// Gives every node those of the `ends` that would otherwise be forgotten.
+pub(crate) async fn hand_on(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    holdings: &Holdings<'_>,
+    mut ends: Ends,
+) -> Result<()> {
+    let names: Vec<_> = ends.keys().cloned().collect();
+    let findings = inquiry.inspect(admin, &names, Errand::None).await;
+    inquiry.check(admin, &findings)?;
+    ends.retain(|name, end| {
+        // A copy may end in a deposed leader's writes. A retirement among them is true all the same, since
+        // the state was frozen first. A cancelled creation may not be, and then has later versions.
+        let remnant = inquiry.copies(&findings, (name, 0), None).remnant.map(|it| it.version);
+        let saved = holdings.get(name).filter(|it| it.generation < end.generation);
+        let is_refuted = remnant.max(saved.map(|it| it.version)) > Some(end.version);
+        let is_needed = findings.partitions.get(name).is_none_or(|it| match it.has_ended() {
+            // An epitaph is there to outlast the disks that know.
+            true => it.generation() < end.generation || registry_of(name).is_some(),
+            // Members that can still elect a leader retire it themselves.
+            false => {
+                it.generation() < end.generation && inquiry.is_lost_anywhere(admin, &findings, name)
+            }
+        });
+        is_needed && !is_refuted
+    });
+    let (names, floors): (Vec<_>, Vec<_>) =
+        ends.into_iter().map(|(name, end)| (name, end.encoded_floor)).unzip();
+    let learn = async { Ok(inquiry.inspect(admin, &names, Errand::LearnEnds(&floors)).await) };
+    inquiry.check(admin, &admin.client.change_if(learn, |_| !names.is_empty()).await?)
+}
