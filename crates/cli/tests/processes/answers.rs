@@ -1,6 +1,6 @@
 //! A request takes effect once, whatever token its retries come with, and what its caller is told is true.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edgeward_client::api::PutRequest;
 use edgeward_client::api::call::Request;
@@ -198,6 +198,36 @@ async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_a
     let (adas, lobbys) = (answers[0].clone(), answers[1].clone());
     assert!((adas.0, lobbys.0) == (1, 2) && adas.1 != lobbys.1);
     assert_eq!(answers[2..], [adas.clone(), adas, lobbys]);
+}
+
+#[tokio::test]
+async fn a_late_retry_with_the_other_kind_of_token_is_not_told_that_its_running_match_has_finished()
+{
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let grants = [GRANTS[1], GRANTS[3]].map(|grant| format!("--keyspace game {grant}"));
+    let clients = join_all(grants.iter().map(|grant| holder(&cluster, "ada", grant))).await;
+    let issue = |client: &Client, id| {
+        let issue = client.issue("game", Duration::from_secs(3600), prize());
+        issue.prefix("p/").request_id(id).birth_zone("z0")
+    };
+    let mut calls = Vec::new();
+    for first in &clients {
+        let id = RequestId::generate();
+        calls.push((first, id, issue(first, id).await.unwrap().partition));
+    }
+    let deadline = Instant::now() + PATIENCE;
+    for (first, id, game) in calls {
+        while issue(first, id).await.is_ok() {
+            assert!(Instant::now() < deadline, "the result was never forgotten");
+            game.put("move", "e4").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        for later in &clients {
+            let error = issue(later, id).await.map(drop).unwrap_err();
+            assert_eq!((error.reason(), error.fate()), (Reason::RequestIdExpired, Fate::Unknown));
+        }
+    }
 }
 
 /// A server may take its IDs from players, and the name that a player is issued shows its private ID.

@@ -92,8 +92,10 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
                 response.result = Err(Failure::TimedOut);
             }
         }
-        // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
-        Err(Failure::Rejected(Rejection::RequestIdExpired)) => {}
+        // The other name is in use, and may have had the call's result.
+        Err(expired @ Failure::Rejected(Rejection::RequestIdExpired)) => {
+            response.result = Err(expired);
+        }
         Ok(Elsewhere::Nowhere(_)) if may_be_anothers => {}
         // The write may just have been made under the first name.
         Err(_) if may_be_anothers => response.result = Err(Failure::TimedOut),
@@ -155,14 +157,23 @@ async fn look_elsewhere<F: Future<Output = (Response, Trace)>>(
             Ok(Elsewhere::Own(own))
         }
         Err(Failure::Finished) => {
-            let Some(birth) = look_up(&registry, id, sender).await? else {
-                return Ok(Elsewhere::Nowhere(Failure::Finished));
+            let in_registry = async {
+                let Some(birth) = look_up(&registry, id, sender).await? else {
+                    return Ok(Elsewhere::Nowhere(Failure::Finished));
+                };
+                Ok(match birth_refusal(&birth) {
+                    Some(refusal) => Elsewhere::Nowhere(refusal),
+                    None if look_up(&registry, unused_id, swapped).await?.is_none() => anothers,
+                    None => Elsewhere::Nowhere(Failure::Finished),
+                })
             };
-            Ok(match birth_refusal(&birth) {
-                Some(refusal) => Elsewhere::Nowhere(refusal),
-                None if look_up(&registry, unused_id, swapped).await?.is_none() => anothers,
-                None => Elsewhere::Nowhere(Failure::Finished),
-            })
+            match in_registry.await {
+                // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
+                Err(Failure::Rejected(Rejection::RequestIdExpired)) => {
+                    Ok(Elsewhere::Nowhere(Failure::Finished))
+                }
+                found => found,
+            }
         }
         Err(failure) => Err(failure),
     }
