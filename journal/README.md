@@ -203,6 +203,7 @@ Writes that applied twice, and answers that were false.
 
 - [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.
 - [A review of answers and access](reviewing-answers-and-access.md): a running match that was called finished, a second name, and a private ID that a server passed on.
+- [A review of the last fixes](reviewing-the-last-fixes.md): a late retry whose running match was called finished, and what held.
 - [A retry after the match](retry-after-the-match.md): a write that had applied was told `finished`.
 - [Exit codes that lied](exit-codes.md): "changed nothing" after 93,208 keys.
 - [Refused for another call's batch](refused-for-another-batch.md): a call that was never sent was told `malformed`.
@@ -255,6 +256,7 @@ Backups, restores, imports and lost zones.
 - [A candidate fetched from a damaged replica, again and again](fetch-from-a-damaged-replica.md): while the third one was sound.
 - [A recovery that had only fenced its zone could not be finished cleanly](fenced-and-back.md): it now looks again once the fence is settled.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
+- [Names that had ended came back with a rebuilt directory](ends-in-a-lost-directory.md): the nodes now take the old one's tombstones and epitaphs first.
 - [`status --check` passed while partitions had no replica at all](status-without-replicas.md): it now looks for them in the directory.
 - [The runbooks of recovery, with every command killed](runbooks-with-kills.md): a walk through them, and a review of the last fixes.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.

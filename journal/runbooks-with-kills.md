@@ -25,5 +25,5 @@ We read the commits for epitaphs, heirs, damage, fragments, the resumed restore 
 
 We found no way for a fragment to be restored, or for a damaged replica to come back after its write-off. Epitaphs expire with their matches' lifetimes.
 
-One documented loss is worth knowing. A rebuilt directory is made from the nodes' records and the backups, and not from what is left of the old one. In the run with a dark zone and two more disks lost,
+One documented loss has [since been fixed](ends-in-a-lost-directory.md). A rebuilt directory was made from the nodes' records and the backups, and not from what is left of the old one. In the run with a dark zone and two more disks lost,
 a match and two names that had ended in the dark zone came back from the backup of before the first loss, after the command's warning. A backup after the first recovery would have lacked them, so the runbook now asks for one.

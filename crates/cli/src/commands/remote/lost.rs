@@ -265,7 +265,8 @@ fn warn_of_directory(survey: &Survey) {
         "warning: {count} of the partitions that make up the directory are lost too, and `lost restore` \
          rebuilds them. A lost partition of any keyspace that they listed, and that neither a backup \
          nor a node has, cannot be named: it starts again empty. One that was deleted since its backup \
-         comes back, if the disks that saw the deletion were all lost too."
+         comes back, if the disks that saw the deletion, and those of the directory that had heard of it, \
+         were all lost too."
     );
     if survey.cause() == Cause::Zone {
         eprintln!(

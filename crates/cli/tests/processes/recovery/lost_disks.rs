@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::issued::{HOUR, issue, seen_by};
 use super::{names, sorted, text};
+use crate::clients::shell;
 use crate::support::{TestCluster, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -95,6 +96,30 @@ async fn the_status_does_not_pass_while_a_partition_has_lost_every_disk() {
         });
         cluster.run(&format!("lost restore z2 --from {backup} --confirm z2 --at z0-s0"));
         until("the status passes", || status().status.success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_passes_once_every_disk_has_been_replaced_in_turn_whatever_its_token_may_read() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    client.partition("local", "ada").put("gold", "1").await.unwrap();
+    issue(&client, "local", HOUR).await;
+    issue(&client, "local", HOUR).await.delete_partition().await.unwrap();
+    let status = |token: &str| {
+        let output = cluster.operator("status --check").env("EDGEWARD_TOKEN", token).output();
+        output.unwrap()
+    };
+    for node in cluster.zone("z0") {
+        cluster.kill(node).unwrap();
+        fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+        cluster.start_and_wait();
+        until("the repair", || status(&cluster.token().unwrap()).status.success());
+    }
+    for grant in ["read", "read --keyspace local", "admin --keyspace absent"] {
+        let token =
+            shell(&cluster, &format!("edgeward token create watch --access {grant}")).stdout;
+        until(grant, || status(str::from_utf8(&token).unwrap().trim()).status.success());
     }
 }
 
