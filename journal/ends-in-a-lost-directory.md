@@ -17,6 +17,7 @@ A copy may be old, or end in a deposed leader's writes. A retirement is true all
 so an end is passed over if a backup or a replica has a later version of that generation. So is one whose partition can still elect a leader, which retires it as usual.
 
 A lost match that is still listed is now given up as finished if it has an epitaph, or if a node has its tombstone.
+A first attempt also left it out of `lost list`, which failed the test of [a retired last replica](retired-last-replica.md). It is listed and salvaged as before.
 
 **Tests.** In `recovery::lost_matches`: `names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuilt`, and the two of `a_finished_match_that_its_registry_still_lists_stays_finished`.
 Each fails without the fix. None covers damaged copies of the directory, or a cancelled creation.

@@ -241,6 +241,9 @@ async fn a_match_that_had_retired_on_its_last_replica_stays_finished() {
 
     let lost = || names(&cluster.run("lost list z1 --keyspace game")["lost"]).len();
     until("both are lost", || lost() == 2);
+    // Its epitaph would keep it finished too, but a match does not always have one.
+    let listed = cluster.run("lost list z1 --keyspace game");
+    assert!(listed["lost"].as_array().unwrap().iter().all(|it| it["copy"].is_object()), "{listed}");
     cluster.run("lost salvage z1 --keyspace game --to backups");
     cluster.run(&format!("lost restore z1 --keyspace game --from {backup} --confirm z1"));
     let read = game.get("gold").await.map_err(|error| error.reason());
