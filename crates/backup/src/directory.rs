@@ -20,7 +20,7 @@ use crate::registry::gather;
 use crate::restore::Loader;
 use crate::{Admin, Holdings, ends};
 
-pub(crate) const SYSTEM_KEYSPACE: &str = "_system";
+const SYSTEM_KEYSPACE: &str = "_system";
 const ROOT: &str = "root";
 
 /// The system's partitions that must be rebuilt.
@@ -180,7 +180,7 @@ impl Ruins {
         }
         let left =
             self.copies.iter().filter(|(name, _)| self.lost.contains_key(*name) && *name != ROOT);
-        let mut ends = ends::read(admin, left).await?;
+        let mut ends = ends::read(admin, SYSTEM_KEYSPACE, left).await?;
         for (keyspace, holdings) in &keyspaces {
             let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
             let its = ends.remove(&keyspace.name).unwrap_or_default();

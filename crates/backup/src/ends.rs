@@ -11,9 +11,8 @@ use bytes::Bytes;
 use edgeward_client::api::export_partition_request::Part;
 use edgeward_client::api::{End, ExportPartitionResponse, registry_of};
 
-use crate::directory::SYSTEM_KEYSPACE;
 use crate::evidence::{Copies, Errand, Inquiry};
-use crate::salvage::Source;
+use crate::own_copy::Source;
 use crate::{Admin, Holdings};
 
 /// The last end of each name in one keyspace.
@@ -22,6 +21,7 @@ pub(crate) type Ends = BTreeMap<Bytes, End>;
 /// By keyspace, from the best copy of each of these partitions, or else from its damaged ones.
 pub(crate) async fn read(
     admin: &Admin,
+    keyspace: &str,
     left: impl Iterator<Item = (&String, &Copies)>,
 ) -> Result<BTreeMap<String, Ends>> {
     let mut all = BTreeMap::<String, Ends>::new();
@@ -41,7 +41,7 @@ pub(crate) async fn read(
         };
         let partition = &Bytes::from(name.clone());
         for (node, part) in sources {
-            let source = Source { admin, keyspace: SYSTEM_KEYSPACE, partition, node };
+            let source = Source { admin, keyspace, partition, node };
             source.read(part, &mut take).await?;
         }
     }

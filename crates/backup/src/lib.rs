@@ -18,6 +18,7 @@ mod format;
 mod import;
 mod lines;
 mod lost;
+mod own_copy;
 mod place;
 mod registry;
 mod restore;

@@ -9,17 +9,17 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::export_partition_request::Part;
-use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse, is_registry};
+use edgeward_client::api::{ExportPartitionResponse, is_registry};
 use serde_json::json;
 
-use crate::admin::size;
 use crate::clock::unix_ms;
 use crate::evidence::Errand;
 use crate::format::{Image, Writer};
 use crate::lines::{Text, write_image};
+use crate::own_copy::Source;
 use crate::take::describe;
 use crate::{Admin, Backup, Damaged, Fragment, Loss, Place, Remnant, Survey};
 
@@ -63,14 +63,6 @@ async fn save(admin: &Admin, survey: &Survey, loss: &Loss, writer: &mut Writer) 
         writer.manifest.fragments.push(fragment);
     }
     Ok(())
-}
-
-/// One node's own copy of a partition.
-pub(crate) struct Source<'a> {
-    pub(crate) admin: &'a Admin,
-    pub(crate) keyspace: &'a str,
-    pub(crate) partition: &'a Bytes,
-    pub(crate) node: u32,
 }
 
 impl Source<'_> {
@@ -131,33 +123,7 @@ impl Source<'_> {
         Ok(Fragment { partition, replica, version, keys, gaps, unapplied, files })
     }
 
-    /// Gives `take` each page.
-    pub(crate) async fn read(
-        &self,
-        part: Part,
-        mut take: impl FnMut(ExportPartitionResponse) -> Result<()>,
-    ) -> Result<()> {
-        let (client, mut next) = (&self.admin.client, Some(Bytes::new()));
-        let mut cluster = client.cluster(Some(self.node)).await?;
-        while let Some(start) = next {
-            let (keyspace, partition, part) =
-                (self.keyspace.into(), self.partition.clone(), part.into());
-            let request =
-                ExportPartitionRequest { keyspace, partition, start, own_copy: true, part };
-            let page = client.in_time(async { Ok(cluster.export_partition(request).await?) });
-            let mut page = page.await.map_err(|error| self.cannot_read(error))?;
-            self.admin.pay(size(&page.items)).await;
-            next = page.next.take();
-            take(page)?;
-        }
-        Ok(())
-    }
-
     fn changing(&self) -> anyhow::Error {
         self.cannot_read("it is changing, so it may not be lost")
-    }
-
-    fn cannot_read(&self, why: impl std::fmt::Display) -> anyhow::Error {
-        anyhow!("cannot read {} from n{}: {why}", self.partition.escape_ascii(), self.node)
     }
 }
