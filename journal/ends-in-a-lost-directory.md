@@ -19,11 +19,14 @@ so an end is passed over if a backup or a replica has a later version of that ge
 A lost match that is still listed is now given up as finished if it has an epitaph, or if a node has its tombstone.
 A first attempt also left it out of `lost list`, which failed the test of [a retired last replica](retired-last-replica.md). It is listed and salvaged as before.
 
-**Tests.** In `recovery::lost_matches`: `names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuilt`, and the two of `a_finished_match_that_its_registry_still_lists_stays_finished`.
+The last replica of a lost registry was dropped unread too, although it may be all that knows of a match whose three disks went. There a match has finished by having no entry.
+That counts only if the copy has once had the entry: the match is in a whole backup, which read the registry after listing it, and the copy has committed as much as that backup has of the registry.
+
+**Tests.** In `recovery::lost_matches`: `names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuilt`, `a_match_stays_finished_if_only_the_last_replica_of_its_registry_knows`, and the two of `a_finished_match_that_its_registry_still_lists_stays_finished`.
 Each fails without the fix. None covers damaged copies of the directory, or a cancelled creation.
 
 **Cost.** One read of the old directory. Every node keeps a tombstone for each epitaph, until its lifetime is over, and for each chosen name whose end no surviving node knew.
-`ExportPartition` and `InspectPartitions` each have a new field. No format changes.
+`ExportPartition` and `InspectPartitions` have new fields. No format changes.
 
 ## What cannot be known
 

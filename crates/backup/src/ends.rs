@@ -1,17 +1,17 @@
-//! Keeps the names that a lost directory knew to have ended from coming back with a backup.
+//! Keeps the names that a lost directory or registry knew to have ended from coming back with a backup.
 //!
 //! Its last replicas may hold the only tombstone of a deleted name, or the only epitaph of a match. Before
 //! they are dropped, every node takes those as records of its own. The rebuilding of the directory, and of
 //! any registry then or later, goes by the nodes' records, so a run that is cut short loses none of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::export_partition_request::Part;
 use edgeward_client::api::{End, ExportPartitionResponse, registry_of};
 
-use crate::evidence::{Copies, Errand, Inquiry};
+use crate::evidence::{Copies, Errand, Inquiry, Remnant};
 use crate::own_copy::Source;
 use crate::{Admin, Holdings};
 
@@ -46,6 +46,40 @@ pub(crate) async fn read(
         }
     }
     Ok(all)
+}
+
+/// From the last copy of a lost registry, in which a match has finished by having no entry.
+pub(crate) async fn read_registry(
+    admin: &Admin,
+    keyspace: &str,
+    (registry, remnant): (&Bytes, Remnant),
+    holdings: &Holdings<'_>,
+) -> Result<Ends> {
+    let (mut ends, mut listed, mut versions) = (Ends::new(), BTreeSet::new(), BTreeSet::new());
+    let take = |page: ExportPartitionResponse| {
+        ends.extend(page.ends.into_iter().map(|end| (end.partition.clone(), end)));
+        listed.extend(page.listed);
+        versions.insert(page.summary.unwrap_or_default().version);
+        Ok(())
+    };
+    let source = Source { admin, keyspace, partition: registry, node: remnant.node };
+    source.read(Part::Whole, take).await?;
+    // A whole backup read the registry after it had listed its matches. A copy that has come as far has had each of their entries.
+    let has_had_entries =
+        holdings.get(registry).is_some_and(|it| it.committed <= remnant.committed)
+            && versions.first() >= Some(&remnant.committed);
+    for (name, saved) in holdings.partitions.iter().filter(|_| has_had_entries) {
+        let manifest = &holdings.backups[saved.backup].manifest;
+        if registry_of(name).is_some_and(|it| it == *registry)
+            && (manifest.salvaged.is_none() && manifest.missing.is_empty())
+            && manifest.cluster_id.is_some()
+            && (saved.generation == 0 && !listed.contains(name))
+        {
+            let (partition, generation, version) = (name.clone(), 1, u64::MAX);
+            ends.insert(name.clone(), End { partition, generation, version, ..End::default() });
+        }
+    }
+    Ok(ends)
 }
 
 /// Gives every node those of the `ends` that would otherwise be forgotten.

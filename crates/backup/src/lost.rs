@@ -22,7 +22,7 @@ use crate::evidence::{Errand, Inquiry};
 use crate::format::{Expiry, Image};
 use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, list};
-use crate::{Admin, Cause, Copies, Holdings, Remnant, Saved, Survey};
+use crate::{Admin, Cause, Copies, Holdings, Loss, Remnant, Saved, Survey, ends};
 
 const RESUME: &str = "Run the same command again to resume";
 const PAUSE: Duration = Duration::from_millis(200);
@@ -235,6 +235,13 @@ impl Recovery<'_> {
             survey.inquiry.catalog_version = fence(admin, &survey.inquiry, false).await?;
         }
         let inquiry = &survey.inquiry;
+        for Loss { partition, copies, .. } in &survey.lost {
+            if let Some(remnant) = copies.remnant.filter(|_| is_registry(partition)) {
+                let (keyspace, last) = (&inquiry.keyspace, (partition, remnant));
+                let ends = ends::read_registry(admin, keyspace, last, self.holdings).await?;
+                ends::hand_on(admin, inquiry, self.holdings, ends).await?;
+            }
+        }
         let lost = survey.lost.iter().filter_map(|loss| loss.entry.clone());
         let ended =
             self.write_off(admin, survey, lost.chain(survey.over.clone()).collect()).await?;

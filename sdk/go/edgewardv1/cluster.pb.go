@@ -2640,8 +2640,10 @@ type ExportPartitionResponse struct {
 	Gaps []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// For a fragment: how many of the replica's slots could not be applied to it.
 	Unapplied uint64 `protobuf:"varint,13,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
-	// For a node's own copy of a partition of the directory: those of `items` that show a name to have ended.
-	Ends          []*End `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
+	// For a node's own copy of a registry or a partition of the directory: those of `items` that show a
+	// name to have ended, and the names of all the entries among them.
+	Ends          []*End   `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
+	Listed        [][]byte `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2770,6 +2772,13 @@ func (x *ExportPartitionResponse) GetUnapplied() uint64 {
 func (x *ExportPartitionResponse) GetEnds() []*End {
 	if x != nil {
 		return x.Ends
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetListed() [][]byte {
+	if x != nil {
+		return x.Listed
 	}
 	return nil
 }
@@ -3312,6 +3321,7 @@ type InspectPartitionsRequest struct {
 	StopRetrying bool `protobuf:"varint,4,opt,name=stop_retrying,json=stopRetrying,proto3" json:"stop_retrying,omitempty"`
 	// In place of either, an `End.encoded_floor` for each partition. The node keeps it as its own record,
 	// unless it has a later one, and drops what it has of the generations that have ended.
+	// An empty one says that an issued name has finished.
 	Ends          [][]byte `protobuf:"bytes,5,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4691,7 +4701,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PART_WHOLE\x10\x00\x12\x11\n" +
 	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
-	"\vPART_PIECES\x10\x02\"\xa2\x05\n" +
+	"\vPART_PIECES\x10\x02\"\xba\x05\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -4710,7 +4720,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05stamp\x18\v \x01(\v2\x13.edgeward.v1.BallotR\x05stamp\x12$\n" +
 	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
 	"\tunapplied\x18\r \x01(\x04R\tunapplied\x12$\n" +
-	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x1aD\n" +
+	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x12\x16\n" +
+	"\x06listed\x18\x0f \x03(\fR\x06listed\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +

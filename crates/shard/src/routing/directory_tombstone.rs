@@ -119,6 +119,11 @@ impl Listing {
             .then(|| Floor { leftovers: [].into(), ..floor })
     }
 
+    /// If the name is an issued one: the tombstone that stands for its having no entry.
+    pub fn finished(address: &Address) -> Option<Floor> {
+        IssuedName::parse(address.name()).map(|_| Entry::of_finished(address).into_floor())
+    }
+
     /// Reads one entry of a directory partition.
     pub fn decode(item: &Item) -> Option<Self> {
         let floor = Entry::decode(&item.value)?.into_floor();

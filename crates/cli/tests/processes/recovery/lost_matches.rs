@@ -5,14 +5,15 @@ use std::time::{Duration, Instant};
 
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::{FenceZoneRequest, InspectPartitionsRequest, ListPartitionsRequest};
-use edgeward_client::{Client, Partition, Reason};
+use edgeward_client::{Partition, Reason};
 use edgeward_link::{Cut, Rules};
-use edgeward_topology::{NodeId, ZoneId};
+use edgeward_local::loopback_addresses;
+use edgeward_topology::{NodeId, TopologyFile, ZoneId};
 use serde_json::json;
 
 use super::issued::{HOUR, issue, refusal, seen_by};
 use super::{names, sorted, text};
-use crate::support::{PATIENCE, TestCluster, until};
+use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
 async fn read_refusal(partition: &Partition) -> Reason {
     partition.get("gold").await.unwrap_err().reason()
@@ -275,7 +276,9 @@ async fn names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuil
     let again = seen_by(&outside, &again);
     again.put("gold", "2").await.unwrap();
     // Each partition of the directory has its data in two zones, so z0 or the last disk of z1 has a copy.
-    until_directory_is_applied(&cluster, &outside).await;
+    let directory =
+        (0..cluster.topology().file().directory_partitions).map(|it| format!("directory-{it}"));
+    until_applied(&cluster, "_system", directory).await;
     lose_a_zone_and_the_directory(&cluster);
 
     let from = backups.map(|it| format!("--from {it}")).join(" ");
@@ -300,11 +303,44 @@ async fn names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuil
     cluster.back_up("game", "");
 }
 
-/// Waits until every replica of the directory has all that its leader has.
-async fn until_directory_is_applied(cluster: &TestCluster, client: &Client) {
-    let count = cluster.topology().file().directory_partitions;
-    let partitions = (0..count).map(|number| format!("directory-{number}").into()).collect();
-    let keyspace = "_system".into();
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_stays_finished_if_only_the_last_replica_of_its_registry_knows() {
+    let file = TopologyFile::grid([3, 4, 1], |_, _| ROUND_TRIP_MS, loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    cluster.start_and_wait();
+    let ([first, live], _) = two_born(&cluster, "z2").await;
+    let outside = cluster.client().await;
+    let members = async |partition: &Partition| {
+        let intent = partition.locate().await.unwrap().live_intents.remove(0);
+        Vec::from_iter(intent.data_groups[0].nodes.iter().map(|it| NodeId(*it as u16)))
+    };
+    let registry = members(&outside.partition("game", "~issued~z2")).await;
+    let spare = cluster.zone("z2").iter().position(|it| !registry.contains(it)).unwrap();
+    let inside = cluster.client_at(&format!("z2-s{spare}")).await;
+    let game = seen_by(&outside, &issue(&inside, "game", HOUR).await);
+    let (its_members, backup) = (members(&game).await, cluster.back_up("game", ""));
+    assert!(registry.iter().any(|it| !its_members.contains(it)));
+    game.delete_partition().await.unwrap();
+    until("it retires", || names(&cluster.run("ls game")["entries"]) == sorted([&first, &live]));
+    until_applied(&cluster, "game", ["~issued~z2".into()].into_iter()).await;
+    wipe(&cluster, &its_members);
+    until("the registry is lost", || {
+        names(&cluster.run("lost list z2 --keyspace game")["lost"]).contains(&"~issued~z2")
+    });
+
+    cluster.run("lost salvage z2 --keyspace game --to backups");
+    cluster.run(&format!("lost restore z2 --keyspace game --from {backup} --confirm z2"));
+    let read = game.get("gold").await.map_err(|error| error.reason());
+    assert_eq!(read.err(), Some(Reason::Finished), "a match that had finished came back");
+    for partition in [&first, &live] {
+        assert_eq!(text(partition, "gold").await.unwrap(), "1");
+    }
+}
+
+/// Waits until every replica of these partitions has all that its leader has.
+async fn until_applied(cluster: &TestCluster, keyspace: &str, names: impl Iterator<Item = String>) {
+    let (client, keyspace) = (cluster.client().await, keyspace.into());
+    let partitions = names.map(Into::into).collect();
     let inspect = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
     let deadline = Instant::now() + PATIENCE;
     loop {
@@ -318,7 +354,7 @@ async fn until_directory_is_applied(cluster: &TestCluster, client: &Client) {
         if versions.iter().map(|(name, _)| name).collect::<BTreeSet<_>>().len() == versions.len() {
             return;
         }
-        assert!(Instant::now() < deadline, "the directory's replicas still differ");
+        assert!(Instant::now() < deadline, "the replicas still differ");
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }

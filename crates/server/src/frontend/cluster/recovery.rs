@@ -163,10 +163,13 @@ impl Recovery {
         let Summary { version, expires_at_ms, provisional_ttl_ms, issue_times } = page.summary;
         let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
         let issue_times = issue_times.into_iter().map(range).collect();
-        let is_old_directory = own_copy && request.keyspace == SYSTEM_KEYSPACE;
-        let ends = page.items.iter().filter(|_| is_old_directory).filter_map(end).collect();
+        let lists_names = request.keyspace == SYSTEM_KEYSPACE || is_registry(&request.partition);
+        let items = || page.items.iter().filter(|_| own_copy && lists_names);
+        let entries = items().filter(|it| Listing::is_entry(it));
+        let listed = entries.map(|it| Ok(decode(it)?.address.name().clone()));
         Ok(api::ExportPartitionResponse {
-            ends,
+            ends: items().filter_map(end).collect(),
+            listed: listed.collect::<Result<_, Error>>()?,
             summary: Some(api::PartitionSummary {
                 version: version.0,
                 expires_at_ms,
@@ -554,7 +557,8 @@ fn end(item: &Item) -> Option<api::End> {
 }
 
 fn learn_end(address: &Address, end: &[u8]) -> Result<Operation, Error> {
-    let floor = Listing::end(end).filter(|it| Descriptor::of(it).address() == *address);
+    let floor = if end.is_empty() { Listing::finished(address) } else { Listing::end(end) };
+    let floor = floor.filter(|it| Descriptor::of(it).address() == *address);
     match floor.filter(|_| **address.keyspace() != *SYSTEM_KEYSPACE) {
         Some(floor) => Ok(Operation::LearnEnd(Box::new(floor))),
         None => Err(Error::new(Reason::Malformed, "this is no end of that partition")),
