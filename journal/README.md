@@ -273,6 +273,7 @@ Calls that did not end, and watches that stopped.
 - [A starved node answered after the deadline](late-answers.md): calls that were sent too late, and four tries at knowing when a node is well again.
 - [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, work that took no notice of the clients' window, and shifted load that was taken for a spike.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
+- [A detour was never agreed](probes-out-of-phase.md): each end gave the path up before its next probe could name it.
 - [A stopping node's load was taken for a spike](load-of-a-stopping-node.md), and requests that waited for an election held it up.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.

@@ -1,5 +1,7 @@
 //! A link that fails between two zones or two sites is routed round, and deposes nobody.
 
+use std::time::Duration;
+
 use edgeward_node::Operation;
 use edgeward_sim::{BadLink, Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -159,4 +161,34 @@ fn a_detour_goes_by_a_far_zone_if_the_near_ones_are_dark() -> Result<(), Violati
     }
     cluster.heal();
     cluster.finish()
+}
+
+/// While there is no way round, each end comes to probe once a second. A pause sets the two apart.
+#[test]
+fn a_detour_is_agreed_however_far_apart_its_ends_probe() -> Result<(), Violation> {
+    let (leader, mut failures) = (NodeId(0), Vec::new());
+    for (zones, far) in [(1, NodeId(2)), (3, NodeId(3))] {
+        for apart_ms in [0, 250, 500, 750] {
+            let mut plan = Plan::calm([zones, 3, 1], &[Tolerance { f_d: 0, f_z: 0 }]);
+            plan.settings.placement.follow = false;
+            plan.settings.placement.repair_after = Duration::from_secs(3600);
+            let mut cluster = Cluster::start(plan)?;
+            cluster.put(0)?;
+            cluster.move_to(0, leader)?;
+            cluster.settle()?;
+            let near = if zones == 1 { leader.into() } else { cluster.zone(ZoneId(0)) };
+            cluster.inflict(Harm::Cut(near, Way::Both).on(far));
+            cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(far), 80_000);
+            cluster.wait(6000 + apart_ms)?;
+            cluster.inflict_for(Harm::Pause.on(far), 2000);
+            cluster.wait(78_000)?;
+            if let Err(failure) = cluster.try_put(far, 0)? {
+                failures.push((far, apart_ms, failure));
+            }
+            cluster.heal();
+            cluster.finish()?;
+        }
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
 }
