@@ -190,6 +190,7 @@ Partitions that stopped serving although their disks were there.
 - [A follower dropped every offer](offers-and-offloaded-values.md) of a snapshot, for want of room.
 - [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
 - [A match that only one node knew of](birth-in-a-zone-without-a-majority.md) never found a leader.
+- [An abandoned birth lost its disks one by one](abandoned-births.md): its registry's leader now finishes it.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)

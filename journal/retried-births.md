@@ -13,3 +13,4 @@ name, a member that has been silent for long enough to be replaced now counts to
 **Cost.** Such a retry waits for one handoff. A birth on sound disks waits for nothing.
 
 **What stays.** If most of a group's disks go before any retry comes, that request ID is refused: they may have held an acknowledged write. A new ID gets a new name.
+Disks that go one at a time [are now replaced](abandoned-births.md).

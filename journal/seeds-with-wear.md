@@ -9,9 +9,9 @@ and rightly dropped the older replica that it now had. The check still credited 
 The check now notes which record gave a disk each slot, and a drop takes only those whose records the disk still has. A slot that it is given again can be dropped again, and an overwritten slot never counts.
 Nothing changes for a disk that has not gone back. The tests are in `durability.rs`.
 
+Seeds 70007918 and 70004001 showed [a detour that was never agreed](probes-out-of-phase.md) and [a birth that nobody repaired](abandoned-births.md).
+
 ## What is left
 
 - **Seed 70005619.** Zones were dark up to the tolerance, and a disk in another was replaced. Its two mates had long caught up, but did not vote in the configurations that named the new disk.
   Each needs both others of its group to be sound, or else the dark zones' reports, and a new disk that is in debt is not sound. `debts::known_issues` shows it with one dark zone.
-- **Seed 70004001.** A birth was abandoned, and two disks of its floor were replaced while it had no leader. It was taken up just as three more were lost, which left two groups without a majority. It had committed nothing,
-  and nobody had been told its name. But it stays listed, and a member that restarts stays in debt to it. The seeds wait for no repair of a partition that has committed nothing, so they may go beyond its tolerance.

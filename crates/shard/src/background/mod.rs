@@ -136,7 +136,7 @@ impl Background {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
             partitions.remind(traffic.links_mut().take_congested());
-            router.on_second(view);
+            router.on_second(self.sweeper.registries(), view);
             self.placements.on_second(traffic.totals(), partitions, view);
             self.idleness.observe(partitions.disk(), traffic.totals(), now);
             // Only what has been saved can leave memory.

@@ -12,8 +12,8 @@ use edgeward_cluster::{
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::Reach;
-use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Descriptor, NodeMask, is_directory_tombstone};
+use edgeward_schema::issued::{IssuedName, is_registry};
+use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
 use crate::heirs::heirs;
@@ -56,8 +56,17 @@ pub(crate) struct Sweeper {
     repairs_changed_at: Instant,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
-    /// The nodes to which the last pass found a replica in debt.
+    /// By the last pass.
+    findings: Findings,
+}
+
+/// What a pass lists, besides what it counts.
+#[derive(Default)]
+struct Findings {
+    /// The nodes to which a replica is in debt.
     creditors: BTreeSet<NodeId>,
+    /// The registries that this node leads.
+    registries: Vec<Address>,
 }
 
 struct Pass {
@@ -67,7 +76,7 @@ struct Pass {
     at: usize,
     stats: Stats,
     has_urgent_repairs: bool,
-    creditors: BTreeSet<NodeId>,
+    findings: Findings,
 }
 
 /// What a pass does at each partition, besides counting it and letting it check its members.
@@ -134,7 +143,11 @@ impl Sweeper {
     /// The nodes to which some replica may be in debt.
     pub(super) fn creditors(&self) -> NodeMask {
         let due = self.pass.iter().map(|pass| &pass.purpose).chain(&self.next);
-        due.flat_map(|it| &it.reporters).chain(&self.creditors).copied().collect()
+        due.flat_map(|it| &it.reporters).chain(&self.findings.creditors).copied().collect()
+    }
+
+    pub(super) fn registries(&self) -> &[Address] {
+        &self.findings.registries
     }
 
     pub(super) fn clear_out(&mut self) {
@@ -191,7 +204,7 @@ impl Sweeper {
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
-        self.creditors = pass.creditors;
+        self.findings = pass.findings;
         self.end(pass.stats, partitions, view);
         traffic.note_sweep_ended(view);
         self.next.is_some()
@@ -225,8 +238,8 @@ impl Sweeper {
         }
         let purpose = Purpose { tidy, inquire, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        let (has_urgent_repairs, creditors) = Default::default();
-        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs, creditors });
+        let (has_urgent_repairs, findings) = Default::default();
+        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs, findings });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
@@ -258,7 +271,15 @@ impl Pass {
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
         count_if_behind(index, partitions, &mut self.stats.at_risk);
         let acceptor = partitions.table()[index].replica().acceptor();
-        self.creditors.extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
+        self.findings
+            .creditors
+            .extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
+        if partitions.table()[index].is_leading() {
+            let descriptor = Descriptor::of(acceptor.intents().floor());
+            self.findings
+                .registries
+                .extend(is_registry(descriptor.name).then(|| descriptor.address()));
+        }
         if purpose.register_all {
             for heir in heirs(partitions.table()[index].replica(), view) {
                 partitions.tell_of_deletion(index, heir, traffic, view);

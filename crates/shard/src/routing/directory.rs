@@ -88,10 +88,15 @@ pub(super) fn send(
     view: View,
 ) {
     let Some(address) = home(about, view.topology()) else { return };
-    // A registry is created in its zone, and stays there whoever asks it.
-    let far_zone = birth_zone(about, view).filter(|zone| zone.id != view.zone());
-    let origin = far_zone.and_then(|zone| zone.nodes.first().copied()).unwrap_or(view.me().node);
+    let origin = origin_in(birth_zone(about, view), view);
     send_to((address, origin), kind, about.id(), operation, traffic, view);
+}
+
+/// Where a request is to count as coming from. A registry is created in its `zone`, and stays there
+/// whoever asks it.
+pub(super) fn origin_in(zone: Option<&Zone>, view: View) -> NodeId {
+    let far_zone = zone.filter(|zone| zone.id != view.zone());
+    far_zone.and_then(|zone| zone.nodes.first().copied()).unwrap_or(view.me().node)
 }
 
 pub(super) fn send_to(

@@ -6,6 +6,7 @@
 
 mod abandoned;
 mod absent_watches;
+mod births;
 mod creation;
 mod directory;
 mod directory_tasks;
@@ -27,6 +28,7 @@ use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
+use births::Births;
 pub(crate) use directory_tasks::listed_entry;
 pub use directory_tombstone::{Listing, WriteOff};
 use forward::forward;
@@ -42,6 +44,7 @@ pub(crate) struct Router {
     run_id: u32,
     locator: Locator,
     recheck: Recheck,
+    births: Births,
     /// Requests for this node's own record of a partition, which wait for its pages.
     reading: FxHashMap<PartitionId, Vec<RequestKey>>,
     ticked_at: Instant,
@@ -54,6 +57,7 @@ impl Router {
             run_id,
             locator: Locator::new(),
             recheck: Recheck::default(),
+            births: Births::default(),
             reading: FxHashMap::default(),
         }
     }
@@ -196,6 +200,7 @@ impl Router {
             }
         }
         self.locator.on_tick(traffic, view);
+        self.births.on_tick(traffic, view);
     }
 
     /// Routes the unrouted requests, takes the directory's answers and starts the tasks that ask it.
@@ -231,7 +236,9 @@ impl Router {
         }
     }
 
-    pub(crate) fn on_second(&mut self, view: View) {
+    /// `registries` are those that this node leads.
+    pub(crate) fn on_second(&mut self, registries: &[Address], view: View) {
+        self.births.on_second(registries, view);
         self.locator.hints().expire(view.agreed_ms());
     }
 
@@ -398,6 +405,7 @@ impl Router {
                 }
             }
             DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
+            DirectoryRequest::Walk => self.births.on_answer(answer, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
             | DirectoryRequest::Publish(_)

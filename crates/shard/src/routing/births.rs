@@ -1,0 +1,155 @@
+//! Finishes the births that were abandoned, once they begin to lose their disks.
+//!
+//! Only the registry knows of a birth whose creator died. It has no leader to replace its members, and
+//! no node counts it as short of replicas, so it would lose one disk after another until it had no
+//! quorum. It cannot be cancelled either, since it looks like a match that has been acknowledged.
+//!
+//! So a registry's leader reads its entries whenever a disk is lost or drained, and asks for each name whose first
+//! floor has such a disk. Any request finishes a birth, and any client may send one, so this decides
+//! nothing about safety.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_cluster::{Instant, View, is_lost, ms};
+use edgeward_paxos::{Member, PartitionId};
+use edgeward_schema::creation::{Entry, is_birth};
+use edgeward_schema::issued::registry_zone;
+use edgeward_schema::{Address, Answer, Descriptor, Failure, Health, Operation};
+use edgeward_store::{Finding, Found, Item, Read};
+
+use super::directory;
+use crate::requests::DirectoryRequest;
+use crate::traffic::Traffic;
+
+const PAGE_ENTRIES: u32 = 256;
+/// A registry is read again after this long, and then after four times as long each time.
+const FIRST_PAUSE: Duration = ms(3000);
+/// A birth that chose a disk just before its loss may be listed late. So a walk in which nothing
+/// fails is the last only if a pause this long would follow it.
+const FINAL_PAUSE: Duration = ms(60_000);
+const LONGEST_PAUSE: Duration = ms(600_000);
+
+/// A node's latest disk, whether it must be replaced, and whether it is lost already.
+type Loss = (Member, bool, bool);
+
+/// It has one request under way at most, and sends one in a tick at most.
+#[derive(Default)]
+pub(super) struct Births {
+    /// For each node that has lost a disk, or is to.
+    losses: Vec<Loss>,
+    /// The registries that this node leads. It is empty while there is no loss.
+    registries: BTreeMap<PartitionId, Schedule>,
+    walk: Option<Walk>,
+    is_asking: bool,
+}
+
+struct Schedule {
+    registry: Address,
+    /// `None` until there is another loss.
+    walk_at: Option<Instant>,
+    /// What the next walk is followed by.
+    pause: Duration,
+}
+
+/// One reading of a registry.
+struct Walk {
+    registry: Address,
+    /// Where the next page starts, if there is one.
+    next: Option<Bytes>,
+    /// The names of the last page that have yet to be asked for.
+    names: Vec<Address>,
+    may_be_last: bool,
+}
+
+impl Births {
+    /// `led` are the registries that this node leads.
+    pub(super) fn on_second(&mut self, led: &[Address], view: View) {
+        let losses = if led.is_empty() { Vec::new() } else { losses(view) };
+        if losses != self.losses {
+            // The walk that is under way goes on, or frequent changes would keep it from the last pages.
+            self.walk.iter_mut().for_each(|walk| walk.may_be_last = false);
+            (self.losses, self.registries) = (losses, BTreeMap::new());
+        }
+        let mut before = std::mem::take(&mut self.registries);
+        for registry in led.iter().filter(|_| !self.losses.is_empty()) {
+            let (registry, walk_at) = (registry.clone(), Some(view.now()));
+            let (id, new) = (registry.id(), Schedule { registry, walk_at, pause: FIRST_PAUSE });
+            self.registries.insert(id, before.remove(&id).unwrap_or(new));
+        }
+    }
+
+    pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        if self.is_asking
+            || self.registries.is_empty() && self.walk.is_none()
+            || view.health() != Health::Well
+            || !traffic.requests().has_room(view.settings().memory.requests())
+        {
+            return;
+        }
+        let Some(mut walk) = self.walk.take().or_else(|| self.begin(view.now())) else { return };
+        let (me, id) = (view.me().node, walk.registry.id());
+        let (to, operation) = match (self.registries.get_mut(&id), walk.names.pop()) {
+            (None, _) => return,
+            (_, Some(name)) => ((name, me), Operation::Locate),
+            (Some(schedule), None) => {
+                let Some(start) = walk.next.take() else {
+                    schedule.walk_at = schedule.walk_at.filter(|_| !walk.may_be_last);
+                    return;
+                };
+                let zone = registry_zone(walk.registry.name());
+                let origin =
+                    directory::origin_in(zone.and_then(|it| view.topology().zone_named(it)), view);
+                let scan = Read::Scan { start, end: None, limit: PAGE_ENTRIES };
+                ((walk.registry.clone(), origin), Operation::Read(scan))
+            }
+        };
+        directory::send_to(to, DirectoryRequest::Walk, id, operation, traffic, view);
+        (self.walk, self.is_asking) = (Some(walk), true);
+    }
+
+    pub(super) fn on_answer(&mut self, answer: Result<Answer, Failure>, view: View) {
+        self.is_asking = false;
+        let Some(walk) = &mut self.walk else { return };
+        match answer {
+            Ok(Answer::Found(Found { finding: Finding::Items { items, next }, .. })) => {
+                walk.names = items.iter().filter_map(|item| needs_repair(item, view)).collect();
+                walk.next = next;
+            }
+            Ok(_) | Err(Failure::Finished) => {}
+            Err(_) => walk.may_be_last = false,
+        }
+    }
+
+    fn begin(&mut self, now: Instant) -> Option<Walk> {
+        let due = self.registries.values_mut().filter(|it| it.walk_at.is_some_and(|at| at <= now));
+        let schedule = due.min_by_key(|it| it.walk_at)?;
+        let (registry, may_be_last) = (schedule.registry.clone(), schedule.pause >= FINAL_PAUSE);
+        schedule.walk_at = Some(now + schedule.pause);
+        schedule.pause = (schedule.pause * 4).min(LONGEST_PAUSE);
+        Some(Walk { registry, next: Some(Bytes::new()), names: Vec::new(), may_be_last })
+    }
+}
+
+fn losses(view: View) -> Vec<Loss> {
+    let disks = view.topology().nodes().map(|node| view.peers().member(node.id));
+    let is_changed = |disk: &Member| *disk != Member::founding(disk.node) || must_go(*disk, view);
+    disks.filter(is_changed).map(|disk| (disk, must_go(disk, view), is_lost(disk, view))).collect()
+}
+
+/// Whether a leader would replace this member, because it is lost or is being drained.
+fn must_go(member: Member, view: View) -> bool {
+    is_lost(member, view) || !view.topology().is_active(member.node)
+}
+
+/// The name in a registry's entry, if its first floor has a member to replace, and still can. Asking for
+/// one that cannot would only make replicas that never have a leader.
+fn needs_repair(item: &Item, view: View) -> Option<Address> {
+    let is_entry = item.key.len() == size_of::<PartitionId>();
+    let floor = is_entry.then(|| Entry::decode(&item.value))??.into_floor();
+    let is_needy = is_birth(&floor)
+        && floor.configuration.members().iter().any(|member| must_go(*member, view))
+        && floor.configuration.is_election_quorum(|member| !is_lost(member, view));
+    is_needy.then(|| Descriptor::of(&floor).address())
+}
