@@ -45,8 +45,10 @@ pub(super) struct Redundancy {
     folder: PathBuf,
     /// The checksums of the files that have their parity, or can be given none.
     covered: BTreeSet<u128>,
-    /// Whether this start has read every table, and has left none that is wrong.
+    /// Whether this start has read every table, and has left none that differs from its parity.
     has_sound_tables: bool,
+    /// Why the parity of a file that is wrong could not be read.
+    unread: Option<Error>,
     /// The tree's version that was copied last. While it is held, the tree deletes none of its files.
     copied: Option<Box<dyn Any + Send>>,
 }
@@ -59,6 +61,7 @@ impl Redundancy {
             folder,
             covered: BTreeSet::new(),
             has_sound_tables: false,
+            unread: None,
             copied: None,
         }
     }
@@ -66,7 +69,8 @@ impl Redundancy {
     /// Rebuilds what it can of a closed engine, and adds the names to `mended`. What it cannot is left as it is.
     pub(super) fn mend(&mut self, check: Check, mended: &mut Vec<String>) -> Result<(), Error> {
         let manifest = Manifest::read(&self.engine).or_else(|error| {
-            let copy = self.load_manifest().filter(|it| self.has_files_of(it)).ok_or(error)?;
+            let copy = self.load(MANIFEST)?.and_then(|it| Manifest::decode(&it));
+            let copy = copy.filter(|it| self.has_files_of(it)).ok_or(error)?;
             for (name, bytes) in copy.files() {
                 self.restore(&self.engine.join(name), &bytes)?;
             }
@@ -85,15 +89,29 @@ impl Redundancy {
         self.has_sound_tables
     }
 
-    /// Returns whether the part that is checked is now known to be sound.
+    /// The failed read that kept a file from being mended, if one did.
+    pub(super) fn unread(&self) -> Option<Error> {
+        self.unread.clone()
+    }
+
+    /// Returns whether the part that is checked is now sound, as far as can be told.
     fn mend_file(
         &mut self,
         file: &Listed,
         check: Check,
         mended: &mut Vec<String>,
     ) -> Result<bool, Error> {
-        let parity = self.load(&name_of(file.checksum)).and_then(|it| Parity::decode(&it));
-        let Some(parity) = parity else { return Ok(false) };
+        let parity = match self.load(&name_of(file.checksum)) {
+            Ok(parity) => parity.and_then(|it| Parity::decode(&it)),
+            Err(error) => {
+                if xxh3_128(&self.read(file, 0)?) != file.checksum {
+                    self.unread = Some(error);
+                }
+                None
+            }
+        };
+        // The manifest's checksum is no guide, since the tree can get it wrong for a sound file.
+        let Some(parity) = parity else { return Ok(file.is_table && self.is_readable(file)) };
         self.covered.insert(file.checksum);
         let (path, (tail_start, tail)) = (self.engine.join(&file.name), parity.tail());
         let start = if file.is_table || check == Check::Everything { 0 } else { tail_start };
@@ -201,15 +219,24 @@ impl Redundancy {
         }
     }
 
-    fn load_manifest(&self) -> Option<Manifest> {
-        Manifest::decode(&self.load(MANIFEST)?)
+    fn is_readable(&self, file: &Listed) -> bool {
+        fs::read(self.engine.join(&file.name)).is_ok()
     }
 
-    /// One of its own files. Any that is wrong or unreadable is made again by the next update.
-    fn load(&self, name: &str) -> Option<Vec<u8>> {
-        let bytes = fs::read(self.folder.join(name)).ok()?;
-        let (body, checksum) = bytes.split_last_chunk()?;
-        (xxh3_64(body).to_le_bytes() == *checksum).then(|| body.to_vec())
+    fn load_manifest(&self) -> Option<Manifest> {
+        Manifest::decode(&self.load(MANIFEST).ok()??)
+    }
+
+    /// One of its own files, unless that is missing or wrong. The next update makes it again, as it does
+    /// one that cannot be read.
+    fn load(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let path = self.folder.join(name);
+        let bytes = match fs::read(&path).map_err(|it| Error::unreadable(path.display(), &it)) {
+            Err(Error::Damaged(_)) => return Ok(None),
+            read => read?,
+        };
+        let Some((body, checksum)) = bytes.split_last_chunk() else { return Ok(None) };
+        Ok((xxh3_64(body).to_le_bytes() == *checksum).then(|| body.to_vec()))
     }
 
     /// Gives one of the engine's files its right bytes, even on a full disk.

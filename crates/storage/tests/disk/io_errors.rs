@@ -9,6 +9,7 @@ use std::time::Duration;
 use edgeward_storage::folder::{self, Options};
 use edgeward_storage::simulated::Drive;
 use edgeward_storage::{Disk, Error, Lsn, Save, Table};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::folder::{SMALL, busy_folder, files, open};
 use crate::model::{CLUSTER, FRESH, Model, NODE};
@@ -148,9 +149,8 @@ fn check_is_not_condemned(disk: &Disk) -> Result<(), Error> {
     disk.saver.check()?.map_or(Ok(()), |why| Err(Error::Damaged(why)))
 }
 
-/// Each start reads all the tables, so none of them has a sector that is lost.
-#[test]
-fn compactions_that_fail_in_run_after_run_condemn_no_sound_disk() {
+/// The verdicts of four runs whose compactions cannot write, on a disk that has met `prepare`.
+fn verdicts_of_failing_compactions(test: &str, prepare: fn(&Path)) -> String {
     serve_as_child(Options { reserve_bytes: u64::MAX, ..IMPATIENT }, |disk| {
         loop {
             check_is_not_condemned(disk)?;
@@ -158,10 +158,52 @@ fn compactions_that_fail_in_run_after_run_condemn_no_sound_disk() {
         }
     });
     let (home, _) = busy_folder(1, 0);
+    prepare(&home.path().join("disk"));
     let next =
         Vec::from_iter((1..9).map(|it| home.path().join(format!("disk/engine/tables/{it}"))));
-    let found = run_four_children("compactions_that_fail", home.path(), "write:error=EIO", &next);
+    run_four_children(test, home.path(), "write:error=EIO", &next)
+}
+
+/// Each start reads all the tables, so none of them has a sector that is lost.
+#[test]
+fn compactions_that_fail_in_run_after_run_condemn_no_sound_disk() {
+    let found = verdicts_of_failing_compactions("compactions_that_fail", |_| {});
     assert_eq!(found, "exit exit exit exit");
+}
+
+/// The tree lists a wrong checksum for a sound file if one of its writes was cut short. It then gets no parity.
+#[test]
+fn a_sound_table_that_is_listed_with_a_wrong_checksum_condemns_no_disk() {
+    let found = verdicts_of_failing_compactions("a_sound_table_that_is_listed", |disk| {
+        let checksum = xxh3_128(&fs::read(disk.join("engine/tables/0")).unwrap()).to_le_bytes();
+        let mut pointer = fs::read(disk.join("engine/current")).unwrap();
+        let number = u64::from_le_bytes(*pointer.first_chunk().unwrap());
+        let path = disk.join(format!("engine/v{number}"));
+        let mut manifest = fs::read(&path).unwrap();
+        let at = manifest.windows(16).position(|it| it == checksum).unwrap();
+        manifest[at] ^= 1;
+        pointer[8..24].copy_from_slice(&xxh3_128(&manifest).to_le_bytes());
+        fs::write(path, manifest).unwrap();
+        fs::write(disk.join("engine/current"), pointer).unwrap();
+    });
+    assert_eq!(found, "exit exit exit exit");
+}
+
+/// A disk that opens as damaged is set aside at once, and this one can be mended when the storage is back.
+#[test]
+fn rot_whose_remedy_cannot_be_read_costs_no_disk() {
+    serve_as_child(IMPATIENT, |_| Ok(()));
+    for rotten in ["engine/tables/0", "engine/current"] {
+        let (home, mut model) = busy_folder(1, 0);
+        let path = home.path().join("disk").join(rotten);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().rev().take(100).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+        let parity = files(&home.path().join("disk/parity"));
+        let found = run_four_children("rot_whose_remedy", home.path(), "read:error=EIO", &parity);
+        assert_eq!(found, "exit exit exit exit", "{rotten}");
+        model.check(&open(home.path()).unwrap()).unwrap();
+    }
 }
 
 /// A start reads both copies of the 100 rows, and the save reads one. So the fault strikes in the save.
