@@ -16,4 +16,4 @@ which would explain it, though we did not keep those disks. A segment is now at 
 
 **Cost.** With less than 8 GiB free the window grows less, and with less than 1 GiB it is shorter than usual, so more is saved. Under fast writes a node is low a little sooner. The log's thread makes one `statvfs` for each 256 KiB.
 
-**What it does not cover.** The log is only an estimate of the saves. Many small writes to different large pages need more, which the reserve must hold. A disk that is full already needs room from its operator.
+**What it does not cover.** The log is only an estimate of the saves. Many small writes to different large pages need more, which was [a bug of its own](saves-that-do-not-fit.md). A disk that is full already needs room from its operator.

@@ -22,6 +22,8 @@ A replica that is passed a `Fetch` answers only if it has promised that very bal
 
 ## What is weaker than it might be
 
+[A later review](review-of-the-room.md) took up the first two.
+
 - One of those rounds left a sound file of values with no parity. The tree hashes a buffer again when it retries a short write, as a full disk can cause, so the checksum in the manifest can be wrong.
   We did not see that write itself. Parity for any file that fails its checksum could later "mend" right bytes into wrong ones, so such a file goes without until it is rewritten.
 - Parity that cannot be read counts as absent. A table that is wrong while its parity fails in every read of two starts therefore costs the disk.

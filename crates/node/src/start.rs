@@ -22,6 +22,9 @@ pub(crate) fn recover(
     let mut rng = SmallRng::seed_from_u64(seed);
     let run_id = rng.random();
     let (mut replay, facts) = Replay::new(me, &*reader, save, rng)?;
+    if let Some(bytes) = recovered.free_bytes {
+        replay.set_free_bytes(bytes);
+    }
     // The log is read only once, so partitions are replayed before the node's own records are all
     // known. They need nothing from those, and are shown the view of a node with an empty disk.
     let blank = Cluster::new(

@@ -61,8 +61,18 @@ pub trait Disk: Pages {
     /// Gives something that must exist. Panics unless [`Self::ask`] has said yes in this call.
     fn get(&mut self, item: Item) -> Result<Bytes, Damage>;
 
-    /// Writes an item, or deletes it with `None`. The changes of one call are saved atomically.
+    /// Writes an item, or deletes it with `None`. The changes of one call are saved atomically,
+    /// unless it [ends a save](Self::end_save).
     fn set(&mut self, item: Item, value: Option<Bytes>);
+
+    /// Lets what has been set be saved ahead of what follows. The partition must have just been saved.
+    fn end_save(&mut self);
+
+    /// The size of a save for which the disk has ample room.
+    fn largest_save(&self) -> usize;
+
+    /// How much has been set and has yet to reach the disk, for all partitions.
+    fn save_backlog(&self) -> usize;
 
     /// Whether something that was [set](Self::set) has yet to reach the disk.
     fn is_saving(&self, item: Item) -> bool;

@@ -58,6 +58,11 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         ))
     }
 
+    /// Says how much room the disk has, so that each save fits.
+    pub fn set_free_bytes(&mut self, bytes: u64) {
+        self.partitions.disk_mut().set_free_bytes(bytes);
+    }
+
     /// Takes the next record about a partition, which took `size` bytes in the log.
     pub fn push(
         &mut self,
@@ -145,6 +150,8 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             self.run(index, view, |partition, env| partition.replay(lsn, record, env))?;
             if records.peek().is_none_or(|(next, ..)| *next != index) {
                 self.pause(index, view)?;
+            } else if self.partitions.disk().engine().has_ended_saves() {
+                self.make_saves()?;
             }
         }
         Ok(())
@@ -175,10 +182,15 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         {
             self.run(index, view, |partition, env| partition.handle(Input::Offload, env))?;
         }
+        self.make_saves()
+    }
+
+    fn make_saves(&mut self) -> Result<(), Error> {
+        let most_bytes = self.partitions.disk().largest_save();
         // Whatever the log held at the start is synced.
         let engine = self.partitions.disk_mut().engine_mut();
         engine.close(Lsn(0), None);
-        if let Some(changes) = engine.poll_save(Lsn(0)) {
+        while let Some(changes) = engine.poll_save(Lsn(0), most_bytes) {
             let id = changes.id;
             (self.save)(changes)?;
             engine.handle_saved(id);

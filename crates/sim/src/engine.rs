@@ -25,6 +25,7 @@ impl Engine {
     /// Starts a founding node on this empty engine, at time zero.
     pub(crate) fn start_node(&self, settings: Settings, topology: &Topology, seed: u64) -> Node {
         let recovered = Recovered {
+            free_bytes: None,
             label: Label { cluster: topology.cluster_id(), node: settings.me.0, incarnation: 0 },
             files_are_original: true,
             mended: Vec::new(),

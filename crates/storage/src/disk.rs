@@ -30,6 +30,8 @@ pub struct Recovered {
     /// Whether it is known not to be an old disk. Nothing on a disk can show that, so this is false
     /// unless the caller sets it, having just made the disk or been given an operator's word.
     pub is_latest: bool,
+    /// How much room it has, if the caller has measured that.
+    pub free_bytes: Option<u64>,
     /// The saved state.
     pub reader: Arc<dyn Reader>,
     /// Every record after the last checkpoint.
@@ -137,6 +139,7 @@ impl Verified {
             label,
             files_are_original,
             is_latest: false,
+            free_bytes: None,
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),
             last: scan.last,

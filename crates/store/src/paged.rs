@@ -37,6 +37,8 @@ pub(crate) struct Ledger {
     pub(crate) memory: usize,
     /// How many leaves are not.
     pub(crate) stored_leaves: u32,
+    /// The memory of the pages of the last seal that have since been changed.
+    pub(crate) rewritten: u32,
 }
 
 /// What it takes to load or change a page.
@@ -69,6 +71,7 @@ impl Sealer<'_> {
     pub(crate) fn finish(self) -> Sealed {
         let Self { head, mut added, ledger } = self;
         let mut removed = std::mem::take(&mut ledger.retired);
+        ledger.rewritten = 0;
         // A page that was changed and changed back is neither new nor gone.
         removed.sort_unstable();
         added.retain(|(id, _)| removed.binary_search(id).map(|at| removed.remove(at)).is_err());
@@ -156,7 +159,11 @@ impl<T: Content> Paged<T> {
         change: impl FnOnce(&mut T) -> R,
     ) -> Result<R, Damage> {
         self.load(pager)?;
-        pager.ledger.retired.extend(self.id());
+        if let Some(id) = self.id() {
+            let ledger = &mut *pager.ledger;
+            ledger.retired.push(id);
+            ledger.rewritten = ledger.rewritten.saturating_add(self.content.memory() as u32);
+        }
         self.place = Place::Memory;
         Ok(self.edit_unsealed(pager.ledger, change).expect("it is in memory"))
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use edgeward_client::Client;
+use edgeward_client::{Client, Transaction};
 use edgeward_storage::folder;
 use edgeward_topology::NodeId;
 use tempfile::TempDir;
@@ -16,6 +16,8 @@ use crate::power_cut::{enter_private_mount_namespace, run};
 use crate::support::{BINARY, TestCluster, grid, until};
 
 const FLAGS: &[&str] = &["--min-free-mb", "24", "--checkpoint-mb", "1"];
+/// The window is longer than the disks, as the usual one can be on a disk of some gigabytes.
+const LONG_WINDOW: &[&str] = &["--min-free-mb", "24", "--checkpoint-mb", "1024"];
 /// A put that takes this long is taken for refused.
 const REFUSAL: Duration = Duration::from_secs(3);
 const PARTITIONS: u8 = 48;
@@ -71,6 +73,11 @@ fn free_bytes(disk: &Path) -> u64 {
     folder::space(disk).unwrap().free_bytes
 }
 
+fn saved_bytes(disk: &Path) -> usize {
+    let files = fs::read_dir(disk.join("data/disk/engine/blobs")).unwrap().flatten();
+    files.filter_map(|it| it.metadata().ok()).map(|it| it.len() as usize).sum()
+}
+
 /// Returns once every disk has saved all the partitions' values.
 async fn write_partitions(client: &Client, disks: &[PathBuf]) {
     for number in 0..PARTITIONS {
@@ -79,12 +86,8 @@ async fn write_partitions(client: &Client, disks: &[PathBuf]) {
             partition.put(key, vec![number; VALUE_BYTES]).await.unwrap();
         }
     }
-    let saved = |disk: &PathBuf| {
-        let files = fs::read_dir(disk.join("data/disk/engine/blobs")).unwrap().flatten();
-        files.filter_map(|it| it.metadata().ok()).map(|it| it.len() as usize).sum::<usize>()
-    };
     until("the saves", || {
-        disks.iter().all(|it| saved(it) >= 3 * usize::from(PARTITIONS) * VALUE_BYTES)
+        disks.iter().all(|it| saved_bytes(it) >= 3 * usize::from(PARTITIONS) * VALUE_BYTES)
     });
 }
 
@@ -131,11 +134,9 @@ fn a_node_that_has_stepped_aside_for_want_of_room_comes_back_for_the_deletes() {
     });
 }
 
-/// The window is longer than the disks, as the usual one can be on a disk of some gigabytes.
 #[test]
 fn a_zone_that_is_filled_faster_than_it_saves_keeps_the_room_to_cut_its_logs() {
-    let flags = &["--min-free-mb", "24", "--checkpoint-mb", "1024"];
-    on_small_disks_with(flags, async |cluster, client, disks| {
+    on_small_disks_with(LONG_WINDOW, async |cluster, client, disks| {
         let partition = |number: usize| client.partition("local", format!("p{number}"));
         let put = |number| {
             let (partition, value) = (partition(number), vec![7; VALUE_BYTES]);
@@ -161,6 +162,51 @@ fn a_zone_that_is_filled_faster_than_it_saves_keeps_the_room_to_cut_its_logs() {
     });
 }
 
+fn keys_of(batch: usize) -> impl Iterator<Item = String> {
+    (0..100).map(move |it| format!("{batch:03}/{it:02}"))
+}
+
+/// Writes 400 kB in each batch, in values that share their pages.
+async fn write_large_partition(client: &Client, disks: &[PathBuf], batches: usize) {
+    for batch in 0..batches {
+        let puts = keys_of(batch).fold(Transaction::new(), |all, key| all.put(key, vec![7; 4000]));
+        client.partition("local", "large").transact(puts).await.unwrap();
+    }
+    until("the saves", || disks.iter().all(|it| saved_bytes(it) >= batches * 400_000));
+}
+
+/// That takes little log, and changes every page.
+async fn delete_every_second_key(client: &Client, batches: usize) {
+    for first in (0..batches).step_by(5) {
+        let half = (first..first + 5).flat_map(keys_of).step_by(2);
+        let deletes = half.fold(Transaction::new(), Transaction::delete);
+        client.partition("local", "large").transact(deletes).await.unwrap();
+    }
+}
+
+#[test]
+fn deletes_that_rewrite_more_of_one_partition_than_fits_free_the_room() {
+    on_small_disks_with(LONG_WINDOW, async |cluster, client, disks| {
+        write_large_partition(client, disks, 120).await;
+        // It lets the nodes cut their logs and collect garbage. Room that they free later only eases the test.
+        disks.iter().for_each(|disk| leave_free(disk, 18 << 20));
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        until("the zone is low", || {
+            disks.iter().for_each(|disk| leave_free(disk, 18 << 20));
+            let said = shell(cluster, "edgeward put local/p0 more 1 --timeout 2s").stderr;
+            String::from_utf8_lossy(&said).contains("low on disk space")
+        });
+        delete_every_second_key(client, 120).await;
+        // A replay must fit too.
+        cluster.kill_all().unwrap();
+        cluster.start_and_wait();
+        until_all_are_low(cluster, false);
+        let partition = client.partition("local", "large");
+        assert_eq!(partition.get("119/99").await.unwrap().item.unwrap().value, vec![7; 4000]);
+        assert_eq!(partition.count("").await.unwrap().count, 120 * 50);
+    });
+}
+
 #[test]
 fn a_zone_whose_disks_run_out_of_blocks_or_inodes_keeps_them_and_comes_back() {
     on_small_disks(async |cluster, client, disks| {
@@ -182,4 +228,32 @@ fn a_zone_whose_disks_run_out_of_blocks_or_inodes_keeps_them_and_comes_back() {
             assert_eq!(gold.value, vec![round as u8; 900_000]);
         }
     });
+}
+
+/// Each of these fails once its bug is fixed.
+mod known_issues {
+    use super::*;
+
+    /// The others have forgotten the deletes, and their snapshot does not fit beside the old state.
+    #[test]
+    fn a_low_node_that_has_missed_deletes_all_over_a_large_partition_stays_low() {
+        on_small_disks_with(LONG_WINDOW, async |cluster, client, disks| {
+            write_large_partition(client, disks, 80).await;
+            // A node that is low, and whose log is still, keeps neither log nor garbage.
+            leave_free(&disks[2], 14 << 20);
+            tokio::time::sleep(Duration::from_secs(8)).await;
+            cluster.kill(NodeId(2)).unwrap();
+            leave_free(&disks[2], 14 << 20);
+            delete_every_second_key(client, 80).await;
+            cluster.kill_all().unwrap();
+            cluster.start_all().unwrap();
+            let count = client.partition("local", "large").count("").await.unwrap().count;
+            assert_eq!(count, 80 * 50);
+            tokio::time::sleep(Duration::from_secs(15)).await;
+            assert!(
+                saved_bytes(&disks[2]) > 60 * 400_000,
+                "it has freed the room: the bug is fixed"
+            );
+        });
+    }
 }

@@ -79,6 +79,16 @@ impl Disk for ScriptedDisk {
         false
     }
 
+    fn end_save(&mut self) {}
+
+    fn largest_save(&self) -> usize {
+        usize::MAX
+    }
+
+    fn save_backlog(&self) -> usize {
+        0
+    }
+
     fn misses(&self) -> u64 {
         self.misses
     }

@@ -31,9 +31,10 @@ pub(crate) struct Engine {
 struct Pending {
     id: u64,
     changes: Vec<(Key, Option<Bytes>)>,
+    bytes: usize,
     /// The log must be synced this far first. An engine ahead of the log would, after a crash,
-    /// claim to include records whose numbers are about to be used again.
-    after: Lsn,
+    /// claim to include records whose numbers are about to be used again. `None` until it is closed.
+    after: Option<Lsn>,
     covers: Option<Lsn>,
 }
 
@@ -100,34 +101,53 @@ impl Engine {
         value.ok_or_else(|| Error::Damaged(format!("{key:?} is missing from the state engine")))
     }
 
-    /// Puts, or deletes with `None`. Changes between two calls of `close` are saved atomically.
+    /// Puts, or deletes with `None`. Changes between two calls of `close` or `split` are saved atomically.
     pub(crate) fn set(&mut self, key: Key, value: Option<Bytes>) {
         self.page_reads.note_written(key);
         self.unsaved_bytes += size(&value);
         self.bytes_written += size(&value) as u64;
         let open = self.saves.back_mut().expect("one save is always open");
         self.unsaved.insert(key, (open.id, value.clone()));
+        open.bytes += size(&value);
         open.changes.push((key, value));
     }
 
-    /// Ends the open save, which includes the effect of records up to `after` at most.
-    pub(crate) fn close(&mut self, after: Lsn, covers: Option<Lsn>) {
-        let open = self.saves.back_mut().expect("one save is always open");
+    /// Begins another save. The last one still waits for `close`.
+    pub(crate) fn split(&mut self) {
+        let open = self.saves.back().expect("one save is always open");
         if !open.changes.is_empty() {
-            (open.after, open.covers) = (after, covers);
-            let id = open.id + 1;
-            self.saves.push_back(Pending { id, ..Pending::default() });
+            self.saves.push_back(Pending { id: open.id + 1, ..Pending::default() });
         }
     }
 
+    /// Whether any save has ended, and is not yet made.
+    pub(crate) fn has_ended_saves(&self) -> bool {
+        self.saves.len() > 1
+    }
+
+    /// Ends the open save. It, and those split from it, include the effect of records up to `after` at most.
+    pub(crate) fn close(&mut self, after: Lsn, covers: Option<Lsn>) {
+        let open = self.saves.back_mut().expect("one save is always open");
+        open.covers = covers.filter(|_| !open.changes.is_empty());
+        self.split();
+        let ended = self.saves.iter_mut().rev().skip(1);
+        ended.take_while(|save| save.after.is_none()).for_each(|save| save.after = Some(after));
+    }
+
     /// All the closed saves that the log allows, as one, unless the last is still being made. This is
-    /// group commit: a disk that takes long for each write gets fewer and larger ones.
-    pub(crate) fn poll_save(&mut self, synced: Lsn) -> Option<Save> {
+    /// group commit: a disk that takes long for each write gets fewer and larger ones. Only a save that
+    /// goes alone exceeds `most_bytes`.
+    pub(crate) fn poll_save(&mut self, synced: Lsn, most_bytes: usize) -> Option<Save> {
         if self.taken > 0 {
             return None;
         }
-        let closed = self.saves.range(..self.saves.len() - 1);
-        self.taken = closed.take_while(|save| save.after <= synced).count();
+        let mut bytes = 0;
+        let is_taken = |save: &&Pending| {
+            let is_first = bytes == 0;
+            bytes += save.bytes;
+            save.after.is_some_and(|it| it <= synced) && (is_first || bytes <= most_bytes)
+        };
+        self.taken = self.saves.iter().take_while(is_taken).count();
         let taken = self.saves.range(..self.taken);
         let (id, covers) =
             (taken.clone().last()?.id, taken.clone().filter_map(|it| it.covers).max());

@@ -25,6 +25,9 @@ pub(crate) use key::Key;
 pub use page_reads::{PageRead, PageReadResult};
 use wal_buffer::WalBuffer;
 
+/// A save takes about a quarter of the free room at most, but want of room makes none smaller than this.
+const LEAST_SAVE_BYTES: usize = 1 << 20;
+
 /// The log's buffer and the state engine, as the shard sees them. The driver does the real I/O.
 pub struct Disk {
     wal: WalBuffer,
@@ -75,7 +78,8 @@ impl Disk {
 
     /// The next save for the state engine. There is none until the last one has been made.
     pub fn poll_save(&mut self) -> Option<Save> {
-        self.engine.poll_save(self.wal.synced()).filter(|_| self.distrust.is_none())
+        let most_bytes = self.largest_save();
+        self.engine.poll_save(self.wal.synced(), most_bytes).filter(|_| self.distrust.is_none())
     }
 
     /// The state engine shows the saves up to `id`.
@@ -127,6 +131,12 @@ impl Disk {
 
     pub(crate) fn free_bytes(&self) -> Option<u64> {
         self.free_bytes
+    }
+
+    /// The size of a save for which there is ample room.
+    pub(crate) fn largest_save(&self) -> usize {
+        let share = self.free_bytes.and_then(|free| usize::try_from(free / 4).ok());
+        share.unwrap_or(usize::MAX).max(LEAST_SAVE_BYTES)
     }
 
     pub(crate) fn free_mb(&self) -> u32 {
@@ -235,6 +245,18 @@ impl partition::Disk for PartitionDisk<'_> {
 
     fn set(&mut self, item: Item, value: Option<Bytes>) {
         self.disk.engine.set(Key::of(self.id, item), value);
+    }
+
+    fn end_save(&mut self) {
+        self.disk.engine.split();
+    }
+
+    fn largest_save(&self) -> usize {
+        self.disk.largest_save()
+    }
+
+    fn save_backlog(&self) -> usize {
+        self.disk.engine.unsaved_bytes()
     }
 
     fn is_saving(&self, item: Item) -> bool {
