@@ -16,7 +16,9 @@ They found [saves that do not fit](saves-that-do-not-fit.md), and these. Each te
 The manifest, the headers of blocks and the tables of contents are written field by field, so their checksums are right. Those of blocks and values are computed apart.
 The tree never compares a whole file's checksum, and we never take a mismatch for damage. Such a file only lacks its parity until it is rewritten.
 
-**The older tests in `full_disk`.** With the cap on segments, the module passed RUNS times out of RUNS on four cores beside 8 to 16 busy loops. CAP
+**The older tests in `full_disk`.** With the cap on segments, the module passed 7 times out of 7 on four cores beside 8 or 16 busy loops, and with these fixes 3 out of 3 beside the simulator's tests.
+Without the cap two of its tests passed 4 times too, so we did not see the failure itself. But three runs of their set-up without it left 20 to 24 MiB of log on each disk, and 30 to 33 MiB free.
+Nearly every node had been low meanwhile, and stays so below 30 MiB. With the cap, 41 to 48 MiB were free. That bears out the cause that was inferred.
 
 **The unsaved log, by reading.** It counts from the oldest checkpoint that is under way. One begins after an eighth of a window even if no partition has changed, and saves go on while a node has stepped aside, so the count always falls again.
 The window is at most an eighth of the free room, so a node that keeps up loses no more than that of its room. The count decides only what is refused and when to save, and never what is cut.
