@@ -257,6 +257,7 @@ Backups, restores, imports and lost zones.
 - [A salvage left out writes that were on the disk](salvage-of-the-tail.md): a replica does not know of its last commits.
 - [A backup hid a last replica's later writes](backup-within-a-tail.md): nothing said that both had one leader.
 - [A candidate fetched from a damaged replica, again and again](fetch-from-a-damaged-replica.md): while the third one was sound.
+- [Two replicas that were each behind could not outlive the damage of the third](each-behind.md): they had every write, and no proof.
 - [A recovery that had only fenced its zone could not be finished cleanly](fenced-and-back.md): it now looks again once the fence is settled.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
 - [Names that had ended came back with a rebuilt directory](ends-in-a-lost-directory.md): the nodes now take the old one's tombstones and epitaphs first.

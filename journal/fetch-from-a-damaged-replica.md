@@ -27,11 +27,9 @@ It is still a random one, so a member that is behind can cost a campaign, which 
 
 One more kind of message, in wire format 9.
 
-## What is left
+## A second look
 
-In seed 70001568 a partition never elected again. A had slot 18 from its own ballot, and died before its disk knew of the commit. B was elected, and committed 19 and 20 with C, which still waited for a snapshot.
-B's state was then damaged, and it had applied and forgotten all three slots. It tells each candidate that 20 are committed, in ballots up to its own. So a candidate takes no value from a lower ballot, and nobody has a snapshot with slot 18.
+No sound replica need have all that the damaged one had. That is [a bug of its own](each-behind.md).
 
-A and C alone are a quorum, so B could withhold its promise after a fetch that it could not serve. That would not mend this seed: C had restarted, and is in debt to B for slots of B's ballot.
-A fix needs B to say in which ballot each stretch of its prefix was committed, which changes the log and the wire, or to keep the slots that a member has yet to get. We have tried neither.
-`damage::known_issues` shows it.
+A second reader tried to break the narrower choice, by argument. It changes only who is asked, and the candidate checks a snapshot as before, so it cannot cost a write.
+It leaves out a member that was caught up for a later intent. Within the tolerance, the members that took part have every slot without it. Beyond that, it holds data in a live intent, and so campaigns itself.

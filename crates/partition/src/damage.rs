@@ -154,10 +154,12 @@ pub(crate) fn ask_for_snapshot(core: &Core, env: &mut Env) {
 
 /// A candidate fetches from the first voter that has the most, and may find that the same one every
 /// time. If this is that voter and its state is damaged, it asks another member to send one instead.
-pub(crate) fn pass_fetch_on(candidate: Member, ballot: Ballot, core: &Core, env: &mut Env) {
+/// Perhaps none has all of it, so the candidate is also sent a digest, to check the others' slots against.
+pub(crate) fn answer_fetch(candidate: Member, ballot: Ballot, core: &Core, env: &mut Env) {
     if !core.content().is_damaged() || ballot.candidate != candidate {
         return;
     }
+    core.replica().send_digest(candidate, ballot, env.outbox());
     let (view, intents, by) = (env.view(), core.intents(), core.log().chosen().by);
     let members = intents.live().flat_map(|live| live.data_members()).copied();
     let mut others: Vec<_> =

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use edgeward_prefetch::{self as prefetch, Step};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Ballot, LogLimits, Slot, Value};
 
@@ -27,6 +28,18 @@ pub struct Chosen {
     pub by: Ballot,
 }
 
+/// A hash of the values in a prefix of the log, in their order. The default is that of no slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
+
+impl Digest {
+    /// With one more slot. Nodes compare and save these, so it must be the same in every build.
+    #[inline]
+    pub(crate) fn then(self, value: &Value) -> Self {
+        Self(xxh3_64_with_seed(&xxh3_64(value).to_le_bytes(), self.0))
+    }
+}
+
 /// A committed prefix with no holes, and accepted slots above it, which may have holes.
 ///
 /// The owner takes committed values out with [`crate::Replica::next_committed`], and from then on
@@ -37,6 +50,8 @@ pub struct Log {
     entries: VecDeque<Entry>,
     chosen: Chosen,
     applied: Slot,
+    /// Of the applied slots.
+    digest: Digest,
     /// The highest ballot that has sent slots or a snapshot. All that is here counts as
     /// accepted in it.
     stamp: Ballot,
@@ -61,6 +76,11 @@ impl Log {
     /// The last slot that the owner has taken.
     pub fn applied(&self) -> Slot {
         self.applied
+    }
+
+    /// That of the slots up to [`Self::applied`].
+    pub fn digest(&self) -> Digest {
+        self.digest
     }
 
     /// The highest ballot that has sent slots or a snapshot.
@@ -139,11 +159,11 @@ impl Log {
     }
 
     /// Replaces everything up to `chosen.through` with a snapshot that the owner holds.
-    pub(crate) fn install(&mut self, ballot: Ballot, chosen: Chosen) {
+    pub(crate) fn install(&mut self, ballot: Ballot, chosen: Chosen, digest: Digest) {
         self.restamp(ballot);
         self.forget_through(chosen.through);
         self.set_chosen(chosen);
-        self.applied = chosen.through;
+        (self.applied, self.digest) = (chosen.through, digest);
         self.extend_matched();
     }
 
@@ -171,7 +191,9 @@ impl Log {
             return None;
         }
         self.applied = self.applied.next();
-        let entry = self.get(self.applied).expect("the committed prefix has no holes");
+        let at = self.position(self.applied).expect("the committed prefix has no holes");
+        let entry = &self.entries[at];
+        self.digest = self.digest.then(&entry.value);
         Some((entry.slot, &entry.value))
     }
 
@@ -251,4 +273,25 @@ impl Log {
 
 fn size(value: &Value) -> u32 {
     value.len().try_into().expect("a value fits in a frame")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn digest(values: &[&str]) -> u64 {
+        values.iter().fold(Digest::default(), |digest, it| digest.then(&it.into())).0
+    }
+
+    #[test]
+    fn a_digest_is_part_of_the_formats() {
+        assert_eq!(digest(&["x", "", "y"]), 2_360_331_622_380_834_001);
+    }
+
+    #[test]
+    fn a_digest_tells_the_order_of_values_and_where_the_empty_ones_are() {
+        let logs: [&[&str]; 7] =
+            [&[], &[""], &["", ""], &["x", "y"], &["y", "x"], &["xy", ""], &["", "xy"]];
+        assert_eq!(std::collections::BTreeSet::from(logs.map(digest)).len(), logs.len());
+    }
 }

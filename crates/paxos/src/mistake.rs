@@ -69,6 +69,8 @@ pub enum Mistake {
     CountingEndedReporters,
     /// A leader hands off although no other group would remember that it led.
     HandingOffWithinZone,
+    /// A candidate adopts the best reports of committed slots, although they do not have the voter's digest.
+    TrustingAnyDigest,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,

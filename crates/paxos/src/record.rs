@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Chosen, FormerMates, Intents, Member, Slot, Values};
+use crate::{Ballot, Chosen, Digest, FormerMates, Intents, Member, Slot, Values};
 
 /// One change to an acceptor. Replaying a partition's records in order rebuilds it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub enum Record {
     /// A floor or intents were learned. A partition's first record is always one of these.
     Learned(Box<Intents>),
     /// A snapshot was accepted.
-    Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
+    Installed { ballot: Ballot, chosen: Chosen, digest: Digest, image: Bytes },
     /// All slots were dropped.
     Dropped,
     /// A floor was about to drop the last groups that it shared with some members.

@@ -159,6 +159,12 @@ impl Cluster {
         self.begin_call(Call { via: Some(node), ..call }, 0);
     }
 
+    /// Likewise, to put a new value.
+    pub fn start_putting(&mut self, node: NodeId, partition: usize) {
+        let put = self.draw_put(partition);
+        self.start_asking(node, partition, put);
+    }
+
     /// Deletes a partition, which must succeed before long.
     pub fn delete(&mut self, partition: usize) -> Result<(), Violation> {
         self.insist(Some(partition), |cluster| cluster.identify(&Write::DeletePartition)).map(drop)

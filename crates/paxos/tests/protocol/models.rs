@@ -548,6 +548,41 @@ fn a_reinstalled_state_races_writes_a_crash_and_an_election() {
     .explore();
 }
 
+/// Only n2 has applied slots 1 and 2, and its state is damaged. n1 has x in slot 1 from the first ballot, and
+/// n3 has only z in slot 2, from the second. A crash mends n2, which must then hear from the others.
+fn slots_that_only_a_digest_can_prove(opening: &'static str, outcome: Outcome) -> Scenario {
+    Scenario {
+        opening,
+        moves: "campaign n1 n1,n2,n3 n2; crash n2; consult n2 n1,n3; propose n1 w",
+        repeats: true,
+        lost: &["collect", "refused", "n1>n2 accept"],
+        outcomes: vec![outcome],
+    }
+}
+
+#[test]
+fn a_digest_shows_that_a_slot_of_an_earlier_ballot_was_committed() {
+    let opening = "found 3 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n propose n1 x \n \
+                   run n1,n2 \n read n1 \n run n1,n2 \n lose \n crash n1 \n checkpoint n2 \n \
+                   campaign n2 n1,n2,n3 \n run n2,n3 -snapshot \n propose n2 z \n \
+                   run n2,n3 -snapshot \n lose \n checkpoint n2 \n resign n2 \n damage n2 \n \
+                   consult n1 n2,n3";
+    let outcome: Outcome =
+        ("n1 leads without a snapshot", |it| it.committed("w") && it.is_damaged(2));
+    slots_that_only_a_digest_can_prove(opening, outcome).explore();
+}
+
+#[test]
+fn a_digest_shows_that_a_slot_of_an_earlier_ballot_was_overwritten() {
+    let opening = "found 3 n1,n2,n3 \n old-disks \n campaign n1 n1,n2,n3 \n run \n propose n1 x \n \
+                   lose \n campaign n2 n1,n2,n3 \n run n2,n3 -collect \n propose n2 y \n lose \n \
+                   propose n2 z \n run n2>n3 \n back-up n3 \n run n2,n3 -collect \n lose \n \
+                   checkpoint n2 \n resign n2 \n damage n2 \n roll-back n3 \n consult n3 n1,n2";
+    let outcome: Outcome = ("n2 sends its state after all", |it| it.committed("w"));
+    slots_that_only_a_digest_can_prove(opening, outcome).explore();
+    slots_that_only_a_digest_can_prove(opening, outcome).catch(Mistake::TrustingAnyDigest);
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
@@ -734,6 +769,10 @@ impl State {
     fn has_withdrawn(&self, node: u16) -> bool {
         let acceptor = self.world.node(member(node)).acceptor();
         acceptor.is_some_and(|it| it.intents().above().iter().any(|intent| intent.is_withdrawn))
+    }
+
+    fn is_damaged(&self, node: u16) -> bool {
+        self.world.node(member(node)).is_damaged()
     }
 
     fn is_tombstone(&self, node: u16) -> bool {

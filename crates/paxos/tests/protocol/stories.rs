@@ -5,7 +5,7 @@
 //! | `found 6 n1,n2,n3` | six nodes, and a partition with that first configuration |
 //! | `campaign n1 n1/n2/n3 [n4]` | n1 campaigns with that intent (`/` parts groups), above n4's promise |
 //! | `propose n1 x [MIB]`, `catch-up n1 n4,n5`, `declare n1 TRANSFEREE CONFIGURATION` | a leader's calls |
-//! | `read`, `resend`, `remind`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
+//! | `read`, `resend`, `remind`, `resign`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
 //! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
 //! | `ask n1 n3` | n1 learns n3's intents, as from a pre-vote |
 //! | `old-disks`, `back-up n1`, `roll-back n1` | from now on a disk may go back; one is copied, and put back |
@@ -92,6 +92,7 @@ impl Story {
             ("resend", [gone]) => Action::ResendWithout(members(gone)[0]),
             ("remind", []) => Action::Remind,
             ("ask", [other]) => Action::Ask(members(other)[0]),
+            ("resign", []) => Action::Resign,
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
             ("offload", []) => Action::Offload,

@@ -36,7 +36,7 @@ fn sound_head() -> Bytes {
 
 fn snapshot(through: u64) -> Record {
     let chosen = Chosen { through: Slot(through), by: ballot(1, 1) };
-    Record::Installed { ballot: chosen.by, chosen, image: sound_head() }
+    Record::Installed { ballot: chosen.by, chosen, digest: Default::default(), image: sound_head() }
 }
 
 /// Starts on a saved state with this head, and a log in which a snapshot replaces that state.

@@ -158,7 +158,8 @@ impl Node {
         let acceptor = self.acceptor().filter(|_| !self.is_damaged())?;
         let (ballot, intents) = (acceptor.promised(), acceptor.intents().clone());
         let image = postcard::to_stdvec(self.state()).unwrap().into();
-        Some(Snapshot { ballot, intents, chosen: acceptor.log().chosen(), image })
+        let (chosen, digest) = (acceptor.log().chosen(), acceptor.log().digest());
+        Some(Snapshot { ballot, intents, chosen, digest, image })
     }
 
     /// Takes a snapshot that brings the protocol no news, if its state is damaged.
@@ -271,8 +272,12 @@ impl Node {
             {
                 memory.replica.show_slots(from, candidacy, &mut self.outbox);
             }
-            if memory.is_damaged && matches!(message, Message::Handoff(_) | Message::Fetch { .. }) {
-                return;
+            match message {
+                Message::Handoff(_) if memory.is_damaged => return,
+                Message::Fetch { ballot } if memory.is_damaged => {
+                    return memory.replica.send_digest(from, ballot, &mut self.outbox);
+                }
+                _ => {}
             }
             memory.reload();
             memory.replica.handle(from, message, &mut self.outbox);

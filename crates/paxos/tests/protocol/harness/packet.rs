@@ -40,6 +40,7 @@ impl Packet {
             Message::Behind { .. } => "behind",
             Message::Shown(_) => "shown",
             Message::Fetch { .. } => "fetch",
+            Message::Digest { .. } => "digest",
             Message::Snapshot(_) => "snapshot",
             Message::Declare { .. } => "declare",
             Message::Declared { .. } => "declared",
@@ -106,6 +107,7 @@ impl fmt::Debug for Packet {
             Message::Collect(floor) => write!(f, "{}", floor.ballot),
             Message::Prepare { ballot, .. }
             | Message::Fetch { ballot }
+            | Message::Digest { ballot, .. }
             | Message::FloorWanted { ballot }
             | Message::Behind { stamp: ballot, .. }
             | Message::Declare { hop: ballot, .. }

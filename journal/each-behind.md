@@ -1,0 +1,34 @@
+# Two replicas that were each behind could not outlive the damage of the third
+
+## How it showed
+
+In seed 70001568 a partition never elected again. Two candidates took turns, each fetched from a damaged replica, and each was sent the other's state, which was no newer than its own.
+
+## The cause
+
+A had slot 18 from its own ballot, and died before its disk knew of the commit. B was elected, and committed 19 and 20 with C, which still waited for a snapshot.
+B's state was then damaged, and it had applied and forgotten all three slots. So every write was still there: 17 slots in both sound states, 18 in A's log, and 19 and 20 in C's.
+
+But B could only say that 20 slots were committed, in ballots up to its own. A's value was from a lower ballot. B's ballot might have put another in its place, so no candidate could take it.
+
+## The fix
+
+Each log keeps a *digest*: a hash of 64 bits, chained over the values that it has applied. A snapshot brings its own. A damaged replica answers a `Fetch` with its digest, and still passes it on.
+The candidate carries its own digest on over the best report for each slot. If it comes to the same, those are the committed values, and it leads with them.
+The digest is in the row, so nothing is read from the damaged state. No other election uses it.
+
+Two other fixes were weighed, and not built:
+
+- **B withholds its promise,** since A and C are a quorum. C had restarted, and so might have forgotten a vote for another value in slot 18. Its debt to B rightly stops that election.
+- **B keeps the ballot in which each stretch was committed.** Commit points are not logged, and a follower learns them late, so that list would be too coarse after a restart or a snapshot.
+
+## The tests
+
+`digests` in the simulator has the seed's case, the same with f_d = 2, and with two data zones and witnesses. In a fourth, the second holder's disk is gone too, and the logs have only a deposed leader's writes.
+That partition must refuse, count as leaderless, and campaign less than once a second.
+Two models explore a slot that was committed in the earlier ballot, and one that was overwritten while the other holder's disk went back. The second catches a candidate that trusts any digest.
+
+## The cost
+
+Every replica hashes each value that it applies. That was not timed. A replica takes 8 more bytes in memory and in its row, and so does a snapshot. There is one more kind of message.
+That changes wire format 9 and disk format 8, which are not released. Two different runs of values have one digest about once in 2^64 times.
