@@ -33,6 +33,21 @@ That went when a retry came to check every page first.
 
 **Cost.** One more round of questions, and a save on each damaged replica. Only damage that has been met counts, so a partition may be listed only after a backup or the scrubber has read it.
 
+## A log that reached far enough hid the loss
+
+**How it showed.** By review, while [a digest](each-behind.md) was added. Every replica that had the last writes was damaged or gone, so the partition rightly refused. But `lost list` did not show it,
+and no restore could bring it back, if a sound replica's log reached as far as the damaged states.
+
+**Cause.** A record gave only the first and the last slot of its log. That log may have a hole, or hold a deposed leader's writes, which were never committed.
+
+**Fix.** If a partition has no leader, a damaged replica is ahead of all sound ones, and the logs reach that far, the command asks every node again, for its digest and a hash of each value.
+The partition is lost if no choice among those values brings a sound state to the damaged one's digest. No candidate can win then either.
+It does not count as lost if a node gives no hashes, as for a log of over 150,000 slots, or if the logs disagree in more than 256 combinations.
+
+**Test.** `damage::tests` in the backup crate, and `recovery::damaged::a_deposed_leaders_log_does_not_hide_that_the_last_writes_are_only_in_damaged_states`.
+
+**Cost.** One more round of questions for each such partition, and two fields in `InspectPartitions`.
+
 ## Earlier salvages were picked up
 
 A run that was given only salvages also used every earlier salvage of that zone in the folder, which could be of an earlier loss. It now uses only those that were begun after the first that it is given.

@@ -15,3 +15,13 @@ Seeds 70007918 and 70004001 showed [a detour that was never agreed](probes-out-o
 
 - **Seed 70005619.** Zones were dark up to the tolerance, and a disk in another was replaced. Its two mates had long caught up, but did not vote in the configurations that named the new disk.
   Each needs both others of its group to be sound, or else the dark zones' reports, and a new disk that is in debt is not sound. `debts::known_issues` shows it with one dark zone.
+
+- **Seed 70004001.** A birth was abandoned, and two disks of its floor were replaced while it had no leader. It was taken up just as three more were lost, which left two groups without a majority. It had committed nothing,
+  and nobody had been told its name. But it stays listed, and a member that restarts stays in debt to it. The seeds wait for no repair of a partition that has committed nothing, so they may go beyond its tolerance.
+
+## A second reading of the excuse for lateness
+
+A node that is paused or starved is excused from answering in time. When one such fault ended, the excuse ended too, even if the node was still starved. It now lasts until the last of them ends.
+
+Someone who did not write that change checked it by reading, and found it sound. The old check failed a node for lateness that the simulator itself imposed. The new one excuses no node that starvation alone
+would not have excused. The end of the last pause or starvation still starts the clock, and healing ends every fault, so each request must still be answered within its timeout from then.

@@ -3,10 +3,15 @@
 //! A damaged replica votes, but neither leads nor sends a snapshot, and has dropped the slots that it
 //! applied. So there can be no leader unless a sound replica can reach those slots from the logs.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use edgeward_client::api::inspect_partitions_response::{Health, Record};
+use edgeward_client::api::inspect_partitions_response::{Hashes, Health, Record};
+use edgeward_paxos::Digest;
 use serde::{Deserialize, Serialize};
+
+/// How many ways to combine logs that disagree are followed. With more, any might be the right one.
+const MOST_COMBINATIONS: usize = 256;
 
 /// A replica whose state is damaged. Writing its partition off deletes what is left of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,14 +32,17 @@ struct Replica {
     generation: u32,
     health: Health,
     applied: u64,
+    /// It may have holes, and values that were never committed.
     logged: RangeInclusive<u64>,
+    hashes: Option<Hashes>,
 }
 
 impl Replicas {
     pub(crate) fn add(&mut self, node: u32, record: &Record) {
         let generation = record.floor.unwrap_or_default().generation;
         let (health, logged) = (record.health(), record.first_logged..=record.last_logged);
-        self.0.push(Replica { node, generation, health, applied: record.applied, logged });
+        let (applied, hashes) = (record.applied, record.hashes.clone());
+        self.0.push(Replica { node, generation, health, applied, logged, hashes });
     }
 
     /// In order of node.
@@ -63,6 +71,48 @@ impl Replicas {
         };
         let needed = self.of(generation).filter(|it| it.is_damaged()).map(|it| it.applied).max();
         self.of(generation).filter(|it| !it.is_damaged()).filter_map(reach).max() < needed
+            || self.can_rebuild(generation) == Some(false)
+    }
+
+    /// Whether only the hashes of their logs can tell if they lack a sound state.
+    pub(crate) fn need_hashes(&self, generation: u32) -> bool {
+        self.ahead(generation).is_some() && !self.lack_a_sound_state(generation)
+    }
+
+    /// The damaged one that has applied most, if no sound one has applied as much.
+    fn ahead(&self, generation: u32) -> Option<&Replica> {
+        let first = self.of(generation).max_by_key(|it| (it.applied, !it.is_damaged()));
+        first.filter(|it| it.is_damaged())
+    }
+
+    /// Whether the logs can bring some sound state to the digest of the one that is ahead, as a candidate
+    /// must. `None` if that cannot be told.
+    fn can_rebuild(&self, generation: u32) -> Option<bool> {
+        let goal = self.ahead(generation)?;
+        let all = self.of(generation).map(|it| Some((it, it.hashes.as_ref()?)));
+        let all: Vec<_> = all.collect::<Option<_>>()?;
+        for (sound, own) in all.iter().filter(|(it, _)| !it.is_damaged()) {
+            let mut digests = BTreeSet::from([own.digest]);
+            for slot in sound.applied + 1..=goal.applied {
+                let held =
+                    |it: &Hashes| it.values.get(it.slots.binary_search(&slot).ok()?).copied();
+                let values = all.iter().filter_map(|(_, hashes)| held(hashes));
+                digests = values
+                    .flat_map(|value| {
+                        digests.iter().map(move |it| Digest(*it).then_hashed(value).0)
+                    })
+                    .collect();
+                match digests.len() {
+                    0 => break,
+                    1..=MOST_COMBINATIONS => {}
+                    _ => return None,
+                }
+            }
+            if digests.contains(&goal.hashes.as_ref()?.digest) {
+                return Some(true);
+            }
+        }
+        Some(false)
     }
 
     fn of(&self, generation: u32) -> impl Iterator<Item = &Replica> {
@@ -73,5 +123,58 @@ impl Replicas {
 impl Replica {
     fn is_damaged(&self) -> bool {
         matches!(self.health, Health::Damaged | Health::GivenUp)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Slot n was committed with a value whose hash is n. Each log has these slots and hashes.
+    fn record(health: Health, applied: u64, log: &[(u64, u64)]) -> Record {
+        let digest = (1..=applied).fold(Digest::default(), Digest::then_hashed).0;
+        let (slots, values): (Vec<_>, _) = log.iter().copied().unzip();
+        let [first_logged, last_logged] =
+            [slots.first(), slots.last()].map(|it| it.copied().unwrap_or_default());
+        let (health, hashes) = (health.into(), Some(Hashes { digest, slots, values }));
+        Record { health, applied, first_logged, last_logged, hashes, ..Record::default() }
+    }
+
+    fn replicas(records: [Record; 3]) -> Replicas {
+        let mut replicas = Replicas::default();
+        (0..).zip(records).for_each(|(node, record)| replicas.add(node, &record));
+        replicas
+    }
+
+    #[test]
+    fn logs_that_reach_far_enough_may_yet_lack_a_committed_value() {
+        type Log = &'static [(u64, u64)];
+        let cases: [(Log, Log, bool, &str); 5] = [
+            (&[(7, 7)], &[(8, 8), (9, 9)], false, "they have every value between them"),
+            (&[(7, 7), (9, 9)], &[(8, 8)], false, "one fills the other's hole"),
+            (&[(7, 7), (8, 0), (9, 0)], &[(8, 8), (9, 9)], false, "one corrects the other"),
+            (&[(7, 7), (9, 9)], &[], true, "nobody has slot 8"),
+            (&[(7, 7), (8, 8), (9, 0)], &[], true, "slot 9 was given to another value"),
+        ];
+        for (first, second, is_lost, why) in cases {
+            let mut records = [
+                record(Health::Sound, 6, first),
+                record(Health::Damaged, 9, &[]),
+                record(Health::Sound, 0, second),
+            ];
+            assert_eq!(replicas(records.clone()).lack_a_sound_state(0), is_lost, "{why}");
+            records[2].hashes = None;
+            let unknown = replicas(records);
+            assert!(!unknown.lack_a_sound_state(0) && unknown.need_hashes(0), "{why}");
+        }
+    }
+
+    #[test]
+    fn no_digest_counts_against_a_sound_state_that_is_as_new() {
+        let mut records =
+            [Health::Sound, Health::Damaged, Health::Sound].map(|it| record(it, 9, &[]));
+        records[1].hashes = Some(Hashes::default());
+        let replicas = replicas(records);
+        assert!(!replicas.lack_a_sound_state(0) && !replicas.need_hashes(0));
     }
 }

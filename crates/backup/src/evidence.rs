@@ -101,6 +101,8 @@ pub(crate) enum Errand<'a> {
     StopRetrying,
     /// It records that they have ended. There is a tombstone for each.
     LearnEnds(&'a [Bytes]),
+    /// It shows the hashes of one partition's log.
+    Hashes,
 }
 
 /// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
@@ -161,6 +163,27 @@ impl Inquiry {
         names: &[Bytes],
         errand: Errand<'_>,
     ) -> Findings {
+        let mut findings = self.inspect_once(admin, names, errand).await;
+        let silent =
+            findings.disks.iter().filter(|(_, disk)| disk.is_none()).map(|(node, _)| *node);
+        let again = Self { silent: silent.collect(), ..self.clone() };
+        for (name, evidence) in
+            findings.partitions.iter_mut().filter(|_| self.cause == Cause::Disks)
+        {
+            if !evidence.is_led && evidence.replicas.need_hashes(evidence.generation()) {
+                let names = std::slice::from_ref(name);
+                let mut closer = again.inspect_once(admin, names, Errand::Hashes).await;
+                // A node that has fallen silent meanwhile may have what the others lack.
+                if closer.disks == findings.disks {
+                    closer.partitions.remove(name).into_iter().for_each(|it| *evidence = it);
+                }
+            }
+        }
+        findings
+    }
+
+    async fn inspect_once(&self, admin: &Admin, names: &[Bytes], errand: Errand<'_>) -> Findings {
+        let with_hashes = errand == Errand::Hashes;
         let (inquire, stop_retrying) = (errand == Errand::Inquire, errand == Errand::StopRetrying);
         let inspect = async |node: &mut Node| {
             let mut pages = Vec::new();
@@ -173,8 +196,14 @@ impl Inquiry {
                     _ => &[],
                 }
                 .to_vec();
-                let request =
-                    InspectPartitionsRequest { keyspace, partitions, inquire, stop_retrying, ends };
+                let request = InspectPartitionsRequest {
+                    keyspace,
+                    partitions,
+                    inquire,
+                    stop_retrying,
+                    ends,
+                    with_hashes,
+                };
                 let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
                 match page.map(tonic::Response::into_inner) {
                     Ok(page) if page.catalog_version >= self.catalog_version => pages.push(page),

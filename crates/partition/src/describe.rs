@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_cluster::View;
-use edgeward_paxos::{Ballot, Configuration, Slot};
+use edgeward_paxos::{Ballot, Configuration, Digest, Log, Slot};
 use edgeward_schema::{
     Answer, Exported, Fragment, Inspection, IntentView, Location, Note, Remnant,
     is_directory_tombstone,
@@ -11,7 +11,10 @@ use edgeward_store::{Export, Rejection, Stage, State};
 
 use crate::core::Core;
 use crate::env::Env;
-use crate::{damage, fragment, residency, tail};
+use crate::{damage, fragment, offload, residency, tail};
+
+/// So many take under 3 MiB of an answer.
+const MOST_HASHES: usize = 150_000;
 
 /// A partition lacks a leader, or its leader lacks a member.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +104,15 @@ fn exported(read: (Export, Note, Option<Fragment>), core: &Core, env: &Env) -> A
 }
 
 /// This node's own record of the partition, whoever leads it. `None` while it waits for the disk.
-pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>> {
+pub(crate) fn inspect(
+    core: &mut Core,
+    with_hashes: bool,
+    env: &mut Env,
+) -> Option<Box<Inspection>> {
+    let has_values = with_hashes && offload::reload(core, env);
+    if with_hashes && core.content().is_stalled() {
+        return None;
+    }
     let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
     let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
     let has_applied = core.log().applied() > Slot(0) && !core.content().is_damaged();
@@ -124,7 +135,13 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
         soundness: damage::soundness(core, env),
         applied: core.log().applied(),
         logged: core.log().from(Slot(1)).next().map(|first| (first.slot, core.log().last())),
+        hashes: has_values.then(|| hashes(core.log())).flatten(),
     }))
+}
+
+fn hashes(log: &Log) -> Option<(Digest, Vec<(Slot, u64)>)> {
+    let all = || log.from(Slot(1)).map(|it| (it.slot, Digest::hash(&it.value)));
+    (log.from(Slot(1)).count() <= MOST_HASHES).then(|| (log.digest(), all().collect()))
 }
 
 fn live_intents(core: &Core) -> Vec<IntentView> {

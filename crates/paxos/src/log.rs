@@ -30,13 +30,25 @@ pub struct Chosen {
 
 /// A hash of the values in a prefix of the log, in their order. The default is that of no slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
+pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Digest {
     /// With one more slot. Nodes compare and save these, so it must be the same in every build.
     #[inline]
     pub(crate) fn then(self, value: &Value) -> Self {
-        Self(xxh3_64_with_seed(&xxh3_64(value).to_le_bytes(), self.0))
+        self.then_hashed(Self::hash(value))
+    }
+
+    /// All that a digest takes from one value.
+    #[inline]
+    pub fn hash(value: &Value) -> u64 {
+        xxh3_64(value)
+    }
+
+    /// With one more slot, whose value has this [`Self::hash`].
+    #[inline]
+    pub fn then_hashed(self, hash: u64) -> Self {
+        Self(xxh3_64_with_seed(&hash.to_le_bytes(), self.0))
     }
 }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Floor, Member, PartitionId, Slot};
+use edgeward_paxos::{Ballot, Digest, Floor, Member, PartitionId, Slot};
 use edgeward_prefetch::Step;
 use edgeward_store::{
     Body, Changes, Export, Found, Gap, Read, Rejection, RequestId, Version, Written,
@@ -125,6 +125,8 @@ pub enum Operation {
     Inquire,
     /// Like `Inspect`, after a replica that is damaged has given its state up for good.
     StopRetrying,
+    /// Like `Inspect`, with [`Inspection::hashes`].
+    InspectLog,
     /// The names in the keyspace that the node has records of, from this place in its table on. If the
     /// address is a registry's, only those that it should list. It is never passed on.
     Records { start: u32 },
@@ -238,6 +240,9 @@ pub struct Inspection {
     pub applied: Slot,
     /// The first and the last slot of which its log has the value, if it has any.
     pub logged: Option<(Slot, Slot)>,
+    /// The digest of the applied slots, and the hash of each value in its log. Only if they were asked
+    /// for, can be read and are not too many.
+    pub hashes: Option<(Digest, Vec<(Slot, u64)>)>,
 }
 
 /// All that one replica holds of a partition.

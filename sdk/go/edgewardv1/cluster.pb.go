@@ -3322,7 +3322,9 @@ type InspectPartitionsRequest struct {
 	// In place of either, an `End.encoded_floor` for each partition. The node keeps it as its own record,
 	// unless it has a later one, and drops what it has of the generations that have ended.
 	// An empty one says that an issued name has finished.
-	Ends          [][]byte `protobuf:"bytes,5,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends [][]byte `protobuf:"bytes,5,rep,name=ends,proto3" json:"ends,omitempty"`
+	// In place of all those, asks for `hashes`. Only one partition may then be named.
+	WithHashes    bool `protobuf:"varint,6,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3390,6 +3392,13 @@ func (x *InspectPartitionsRequest) GetEnds() [][]byte {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *InspectPartitionsRequest) GetWithHashes() bool {
+	if x != nil {
+		return x.WithHashes
+	}
+	return false
 }
 
 // One node's records.
@@ -4230,8 +4239,10 @@ type InspectPartitionsResponse_Record struct {
 	// The last slot that it has applied.
 	Applied uint64 `protobuf:"varint,11,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The first and the last slot of which its log has the value. Zero if it has none.
-	FirstLogged   uint64 `protobuf:"varint,12,opt,name=first_logged,json=firstLogged,proto3" json:"first_logged,omitempty"`
-	LastLogged    uint64 `protobuf:"varint,13,opt,name=last_logged,json=lastLogged,proto3" json:"last_logged,omitempty"`
+	FirstLogged uint64 `protobuf:"varint,12,opt,name=first_logged,json=firstLogged,proto3" json:"first_logged,omitempty"`
+	LastLogged  uint64 `protobuf:"varint,13,opt,name=last_logged,json=lastLogged,proto3" json:"last_logged,omitempty"`
+	// Only if they were asked for, and its log can be read and is not too long.
+	Hashes        *InspectPartitionsResponse_Hashes `protobuf:"bytes,14,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4357,6 +4368,77 @@ func (x *InspectPartitionsResponse_Record) GetLastLogged() uint64 {
 	return 0
 }
 
+func (x *InspectPartitionsResponse_Record) GetHashes() *InspectPartitionsResponse_Hashes {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+// What shows whether some replicas' logs have the values that another has applied.
+type InspectPartitionsResponse_Hashes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of all the values that it has applied.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The slots of which its log has the value, in order.
+	Slots []uint64 `protobuf:"varint,2,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	// A hash of each of those values.
+	Values        []uint64 `protobuf:"fixed64,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse_Hashes) Reset() {
+	*x = InspectPartitionsResponse_Hashes{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse_Hashes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 1}
+}
+
+func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Hashes) GetSlots() []uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Hashes) GetValues() []uint64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // All that one replica holds.
 type InspectPartitionsResponse_Remnant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4372,7 +4454,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4466,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4479,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 2}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -4431,7 +4513,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4525,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4538,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 3}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -4786,7 +4868,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
-	"\x05_next\"\xa9\x01\n" +
+	"\x05_next\"\xca\x01\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -4794,13 +4876,16 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x18\n" +
 	"\ainquire\x18\x03 \x01(\bR\ainquire\x12#\n" +
 	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\x12\x12\n" +
-	"\x04ends\x18\x05 \x03(\fR\x04ends\"\xfc\b\n" +
+	"\x04ends\x18\x05 \x03(\fR\x04ends\x12\x1f\n" +
+	"\vwith_hashes\x18\x06 \x01(\bR\n" +
+	"withHashes\"\x93\n" +
+	"\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
 	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12\x14\n" +
-	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\xc4\x04\n" +
+	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a\x8b\x05\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
@@ -4817,8 +4902,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aapplied\x18\v \x01(\x04R\aapplied\x12!\n" +
 	"\ffirst_logged\x18\f \x01(\x04R\vfirstLogged\x12\x1f\n" +
 	"\vlast_logged\x18\r \x01(\x04R\n" +
-	"lastLoggedB\a\n" +
-	"\x05_copy\x1al\n" +
+	"lastLogged\x12E\n" +
+	"\x06hashes\x18\x0e \x01(\v2-.edgeward.v1.InspectPartitionsResponse.HashesR\x06hashesB\a\n" +
+	"\x05_copy\x1aN\n" +
+	"\x06Hashes\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05slots\x18\x02 \x03(\x04R\x05slots\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\x06R\x06values\x1al\n" +
 	"\aRemnant\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -4903,7 +4993,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -4968,13 +5058,14 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	nil,                                       // 60: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
 	nil,                                       // 61: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	(*InspectPartitionsResponse_Record)(nil),  // 62: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Remnant)(nil), // 63: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 64: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 65: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 66: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 67: edgeward.v1.Item
-	(*Ballot)(nil), // 68: edgeward.v1.Ballot
-	(*Intent)(nil), // 69: edgeward.v1.Intent
+	(*InspectPartitionsResponse_Hashes)(nil),  // 63: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Remnant)(nil), // 64: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 65: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 66: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 67: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 68: edgeward.v1.Item
+	(*Ballot)(nil), // 69: edgeward.v1.Ballot
+	(*Intent)(nil), // 70: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	55, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
@@ -4996,79 +5087,80 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	37, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	3,  // 17: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	36, // 18: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	67, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	68, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
 	60, // 20: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	68, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	69, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
 	41, // 22: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
 	40, // 23: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
 	4,  // 24: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	36, // 25: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	67, // 26: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	68, // 26: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
 	61, // 27: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	43, // 28: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	5,  // 29: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	62, // 30: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	65, // 31: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	66, // 32: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	66, // 31: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	67, // 32: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
 	33, // 33: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
 	56, // 34: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
 	57, // 35: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	68, // 36: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	69, // 36: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
 	33, // 37: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	69, // 38: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	64, // 39: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	68, // 40: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	63, // 41: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	70, // 38: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	65, // 39: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	69, // 40: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	64, // 41: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
 	6,  // 42: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	68, // 43: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	33, // 44: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	7,  // 45: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	20, // 46: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	9,  // 47: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	11, // 48: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	31, // 49: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	15, // 50: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	14, // 51: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	17, // 52: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	18, // 53: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	26, // 54: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	27, // 55: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	28, // 56: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	29, // 57: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	34, // 58: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	38, // 59: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	42, // 60: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	45, // 61: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	47, // 62: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	49, // 63: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	51, // 64: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	53, // 65: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	8,  // 66: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	21, // 67: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	10, // 68: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	11, // 69: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	32, // 70: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	16, // 71: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	14, // 72: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	14, // 73: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	19, // 74: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	27, // 75: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 76: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 77: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	30, // 78: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	35, // 79: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	39, // 80: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	44, // 81: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	46, // 82: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	48, // 83: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	50, // 84: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	52, // 85: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	54, // 86: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	66, // [66:87] is the sub-list for method output_type
-	45, // [45:66] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	63, // 43: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	69, // 44: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	33, // 45: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	7,  // 46: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	20, // 47: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	9,  // 48: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	11, // 49: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	31, // 50: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	15, // 51: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	14, // 52: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	17, // 53: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	18, // 54: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	26, // 55: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	27, // 56: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	28, // 57: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	29, // 58: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	34, // 59: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	38, // 60: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	42, // 61: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	45, // 62: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	47, // 63: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	49, // 64: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	51, // 65: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	53, // 66: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	8,  // 67: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	21, // 68: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	10, // 69: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	11, // 70: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	32, // 71: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	16, // 72: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	14, // 73: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	14, // 74: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	19, // 75: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	27, // 76: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 77: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 78: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	30, // 79: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	35, // 80: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	39, // 81: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	44, // 82: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	46, // 83: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	48, // 84: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	50, // 85: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	52, // 86: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	54, // 87: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	67, // [67:88] is the sub-list for method output_type
+	46, // [46:67] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -5092,7 +5184,7 @@ func file_edgeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

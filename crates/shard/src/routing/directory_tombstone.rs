@@ -220,6 +220,7 @@ pub(super) fn answer(
         | Operation::Inspect
         | Operation::Inquire
         | Operation::StopRetrying
+        | Operation::InspectLog
         | Operation::ExportPieces { .. }
         | Operation::Adopt(_)
         | Operation::LearnEnd(_)

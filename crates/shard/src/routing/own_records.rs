@@ -1,7 +1,7 @@
 //! The requests that a node answers from its own records, whoever leads. A recovery asks these.
 
 use edgeward_cluster::View;
-use edgeward_partition::{DirectoryTask, Input, Partition};
+use edgeward_partition::{DirectoryTask, Input};
 use edgeward_schema::creation::is_spent;
 use edgeward_schema::issued::registry_zone;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
@@ -19,6 +19,7 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
         Operation::Inspect
             | Operation::Inquire
             | Operation::StopRetrying
+            | Operation::InspectLog
             | Operation::ExportPieces { .. }
             | Operation::Adopt(_)
             | Operation::LearnEnd(_)
@@ -59,7 +60,9 @@ pub(super) fn answer(
             if *operation == Operation::StopRetrying {
                 partitions.handle(index, Input::StopRetrying, traffic, view);
             }
-            let inspection = partitions.run(index, traffic, view, Partition::inspect)?;
+            let with_hashes = *operation == Operation::InspectLog;
+            let inspection =
+                partitions.run(index, traffic, view, |it, env| it.inspect(with_hashes, env))?;
             if *operation == Operation::Inquire {
                 partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
             }

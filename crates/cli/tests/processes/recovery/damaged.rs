@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use edgeward_client::{Partition, Reason};
+use edgeward_link::{Cut, Rules};
 use edgeward_topology::NodeId;
 use serde_json::{Value as Json, json};
 
@@ -121,4 +122,61 @@ async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_pl
     salvage(&cluster, &zone);
     check_is_as_the_backup_has_it(&cluster, &ada, &restore).await;
     assert_eq!(ada.locate().await.unwrap().zone, "z2");
+}
+
+/// Like `with_news`, but z2's first node led, was cut off and took writes that failed. The zone is left
+/// stopped, and the relic's page is damaged on the other two. `None` if it had yet to reach their engines.
+async fn with_a_deposed_leader(fillers: usize) -> Option<(TestCluster, Partition, String)> {
+    let cluster = TestCluster::running(3, &["--checkpoint-mb", "1"]);
+    let (zone, stranded) = (cluster.zone("z2"), cluster.client_at("z2-s0").await);
+    let ada = stranded.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let cuts = Cut::around_nodes(&zone[..1], cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    let put = async |number: u64| {
+        tokio::time::sleep(Duration::from_millis(2 * number)).await;
+        // It ends before the client would try another node.
+        ada.put("silver", "1").timeout(Duration::from_millis(20)).await
+    };
+    futures_util::future::join_all((5..100).map(put)).await;
+    cluster.kill(zone[0]).unwrap();
+    cluster.set_rules(&Rules::harmless()).unwrap();
+
+    let client = cluster.client_at("z2-s1").await;
+    let [ada, filler] = ["ada", "filler"].map(|name| client.partition("local", name));
+    ada.put("relic", MARK.repeat(1000)).await.unwrap();
+    ada.put("gold", "2").await.unwrap();
+    ada.get("gold").await.unwrap();
+    for _ in 0..fillers {
+        filler.put("key", vec![0; 256 << 10]).await.unwrap();
+    }
+    zone[1..].iter().for_each(|node| cluster.kill(*node).unwrap());
+    zone[1..].iter().all(|node| plant(&cluster, *node, |_| ())).then_some((cluster, ada, backup))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposed_leaders_log_does_not_hide_that_the_last_writes_are_only_in_damaged_states() {
+    let mut attempts = (1..=8).map(|attempt| with_a_deposed_leader(32 * attempt));
+    let (cluster, ada, backup) = loop {
+        let attempt = attempts.next().expect("the value never reached the engines");
+        if let Some(ready) = attempt.await {
+            break ready;
+        }
+    };
+    let zone = cluster.zone("z2");
+    cluster.start_and_wait();
+    let has_found =
+        |it: &NodeId| cluster.metric(*it, "edgeward_damaged_replicas_total").unwrap() > 0.0;
+    let deadline = Instant::now() + PATIENCE;
+    while !zone[1..].iter().all(has_found) {
+        assert!(Instant::now() < deadline, "some replica never met its damage");
+        assert!(ada.get("relic").timeout(Duration::from_secs(1)).await.is_err());
+    }
+    until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada"]);
+    until("the alarm", || !cluster.operator("status --check").output().unwrap().status.success());
+
+    let restore = format!("lost restore z2 --from {backup} --confirm z2");
+    cluster.run("lost salvage z2 --to backups");
+    check_is_as_the_backup_has_it(&cluster, &ada, &restore).await;
 }

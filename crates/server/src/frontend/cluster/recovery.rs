@@ -251,8 +251,9 @@ impl Recovery {
         let action = request.stop_retrying.then_some("give up damaged replicas for good");
         let action = request.ends.first().map(|_| "record that partitions have ended").or(action);
         self.admit_or_system(&request.keyspace, action).await?;
-        if request.partitions.len() > MAX_INSPECTED {
-            let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
+        let most = if request.with_hashes { 1 } else { MAX_INSPECTED };
+        if request.partitions.len() > most {
+            let message = format!("at most {most} partitions can be inspected at once");
             return Err(Error::new(Reason::RequestTooLarge, message));
         }
         let inspect = async |(at, name): (usize, &Bytes)| {
@@ -261,6 +262,7 @@ impl Recovery {
                 (Some(end), ..) => learn_end(&address, end)?,
                 (_, true, _) => Operation::StopRetrying,
                 (.., true) => Operation::Inquire,
+                _ if request.with_hashes => Operation::InspectLog,
                 _ => Operation::Inspect,
             };
             answer(self.call(address, operation, None).await)
@@ -321,6 +323,11 @@ impl Recovery {
             applied: seen.applied.0,
             first_logged: first_logged.0,
             last_logged: last_logged.0,
+            hashes: seen.hashes.map(|(digest, all)| api::inspect_partitions_response::Hashes {
+                digest: digest.0,
+                slots: all.iter().map(|(slot, _)| slot.0).collect(),
+                values: all.iter().map(|(_, hash)| *hash).collect(),
+            }),
         }
     }
 
