@@ -32,3 +32,11 @@ Two models explore a slot that was committed in the earlier ballot, and one that
 
 Every replica hashes each value that it applies. That was not timed. A replica takes 8 more bytes in memory and in its row, and so does a snapshot. There is one more kind of message.
 That changes wire format 9 and disk format 8, which are not released. Two different runs of values have one digest about once in 2^64 times.
+
+## A check that was changed
+
+The larger frames gave seed 140 a new meaning, and it failed because a node had not caught up 20 s after the healing. No digest was sent in it. Its plan allows snapshots 1 MiB a second and two pages at a time.
+A candidate fetched a large state for 6 s, and was then sending it to the members that were in debt, at that rate and without a pause, when the time ran out.
+
+Settling already excuses a low bandwidth, and catching up now has the same excuse. It is at most the extra time that the plan's rate needs, and ends 10 s after the last piece of a snapshot.
+With the usual bandwidth the limit is still 20 s. Nobody but its author has checked this yet.

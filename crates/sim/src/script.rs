@@ -53,7 +53,25 @@ impl Cluster {
     pub fn await_catching_up(&mut self) -> Result<(), Violation> {
         let has_caught_up = |it: &Self, node| it.node(node).is_some_and(Node::has_caught_up);
         let all_have = |it: &Self| it.all().iter().all(|node| has_caught_up(it, node));
-        self.demand(COMMIT_WITHIN, all_have, "a node that had restarted never caught up")
+        let chunks = |it: &Self| it.tally.get(Rare::ChunkedSnapshot);
+        let (mut seen, mut last_at) = (chunks(self), 0);
+        let (mut limit, mut latest) = (self.agenda.now() + COMMIT_WITHIN, None);
+        while self.agenda.now() < limit {
+            self.advance(limit - self.agenda.now(), |it| all_have(it) || chunks(it) > seen)?;
+            if all_have(self) {
+                return Ok(());
+            }
+            let now = self.agenda.now();
+            if chunks(self) > seen {
+                (seen, last_at) = (chunks(self), now);
+            }
+            // Only a snapshot may pay a debt, so a low bandwidth excuses it as it does in settling.
+            if now >= limit {
+                let latest = *latest.get_or_insert_with(|| now + self.time_lost_to_bandwidth());
+                limit = latest.min(last_at + SETTLE_AFTER_SNAPSHOTS);
+            }
+        }
+        Err(Violation::Stuck("a node that had restarted never caught up".into()))
     }
 
     /// The running node that leads the highest ballot of a partition.
