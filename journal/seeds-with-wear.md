@@ -15,9 +15,8 @@ Seeds 70007918 and 70004001 showed [a detour that was never agreed](probes-out-o
 
 - **Seed 70005619.** Zones were dark up to the tolerance, and a disk in another was replaced. Its two mates had long caught up, but did not vote in the configurations that named the new disk.
   Each needs both others of its group to be sound, or else the dark zones' reports, and a new disk that is in debt is not sound. `debts::known_issues` shows it with one dark zone.
-
-- **Seed 70004001.** A birth was abandoned, and two disks of its floor were replaced while it had no leader. It was taken up just as three more were lost, which left two groups without a majority. It had committed nothing,
-  and nobody had been told its name. But it stays listed, and a member that restarts stays in debt to it. The seeds wait for no repair of a partition that has committed nothing, so they may go beyond its tolerance.
+- **Seed 81000177,** on the code of that day. An idle leader was told that a member was behind, and its answer was lost. It never sent another. Nothing seems to start its reminders after a `Behind`.
+- **Seed 81000879,** likewise. A node came back on an old copy, which only shows its slots, and its two mates had both restarted. They never won an election. The cause has not been traced.
 
 ## A second reading of the excuse for lateness
 
