@@ -1,5 +1,6 @@
 //! One partition with all that its `Env` needs. Nothing happens to it unless the test says so.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use edgeward_cluster::{Cluster, Instant, Now, Past, Phase, Quota, Settings, first_floor, ms};
@@ -111,6 +112,16 @@ impl Host {
         key
     }
 
+    /// Takes a request out of the table, as when its time is up.
+    pub(crate) fn time_out(&mut self, key: RequestKey) {
+        self.requests.0.remove(key);
+    }
+
+    /// How often the partition has asked whether a parked request still waits.
+    pub(crate) fn looks_at_parked(&self) -> usize {
+        self.requests.2.get()
+    }
+
     pub(crate) fn answer(&self, key: RequestKey) -> Option<&Result<Answer, Failure>> {
         self.effects.iter().find_map(|effect| match effect {
             Effect::Answer(answered, result) if *answered == key => Some(result),
@@ -187,9 +198,9 @@ fn serving(me: Member) -> Cluster {
     cluster
 }
 
-/// A shard that has nothing but these requests.
+/// A shard that has nothing but these requests. It counts the looks at those that are parked.
 #[derive(Default)]
-struct Requests(SlotMap<RequestKey, Request>, Quota);
+struct Requests(SlotMap<RequestKey, Request>, Quota, Cell<usize>);
 
 impl ShardView for Requests {
     fn request(&self, key: RequestKey) -> Option<&Request> {
@@ -200,8 +211,9 @@ impl ShardView for Requests {
         Some(Instant(0) + ms(3_600_000))
     }
 
-    fn ballot_heard_of(&self, _: RequestKey) -> Option<Ballot> {
-        Some(Ballot::default())
+    fn ballot_heard_of(&self, key: RequestKey) -> Option<Ballot> {
+        self.2.update(|looks| looks + 1);
+        self.0.contains_key(key).then(Ballot::default)
     }
 
     fn is_untried(&self, _: RequestKey) -> bool {

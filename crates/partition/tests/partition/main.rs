@@ -4,5 +4,6 @@ mod disk;
 mod group;
 mod host;
 mod leading;
+mod parked;
 mod pre_vote;
 mod snapshots;

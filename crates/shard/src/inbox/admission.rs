@@ -4,7 +4,9 @@ use edgeward_cluster::{Phase, View, puts_repairs_first};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::Member;
 use edgeward_schema::issued::is_registry;
-use edgeward_schema::{Failure, Health, PeerMessage, Request, SYSTEM_KEYSPACE, SnapshotStep};
+use edgeward_schema::{
+    Failure, Health, Operation, PeerMessage, Request, SYSTEM_KEYSPACE, SnapshotStep,
+};
 
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
@@ -30,10 +32,19 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
 
 /// A node that must put repairs first still serves the directory and the registries, which repairs ask.
 #[inline]
-pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
+pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
     let address = &request.address;
-    let is_needed = || **address.keyspace() == *SYSTEM_KEYSPACE || is_registry(address.name());
-    (puts_repairs_first(view) && !is_needed()).then_some(Failure::Overloaded)
+    puts_repairs_first(view)
+        && **address.keyspace() != *SYSTEM_KEYSPACE
+        && !is_registry(address.name())
+}
+
+/// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is
+/// refused comes again several times a second. The router refuses it if it has no leader to go to.
+#[inline]
+pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
+    (gives_way_to_repairs(request, view) && !matches!(request.operation, Operation::Changes { .. }))
+        .then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

@@ -36,6 +36,7 @@ use hints::is_defunct;
 use locator::Locator;
 use recheck::Recheck;
 
+use crate::inbox::gives_way_to_repairs;
 use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::traffic::Traffic;
@@ -273,6 +274,12 @@ impl Router {
             |hint: &Hint| Some(hint.ballot) > own_ballot && hint.leader != Some(me.node);
         let elsewhere = cached.clone().filter(is_elsewhere);
         let is_behind = Some(pending.heard_of()) > own_ballot && !pending.has_waited();
+        if matches!(pending.operation(), Operation::Changes { .. })
+            && gives_way_to_repairs(pending.request(), view)
+            && (own.is_some() || cached.is_some())
+        {
+            return pass_to_known_leader(key, elsewhere.or(own), traffic, view);
+        }
         if let Some(index) = index.filter(|_| elsewhere.is_none())
             && partitions
                 .run(index, traffic, view, |partition, env| partition.park(key, is_behind, env))
@@ -417,6 +424,23 @@ impl Router {
                 }
             }
         }
+    }
+}
+
+/// Tries the hint's leader and no other node. An election, or a search at each retry, would take time
+/// from the repairs.
+fn pass_to_known_leader(key: RequestKey, hint: Option<Hint>, traffic: &mut Traffic, view: View) {
+    let pending = &mut traffic.requests_mut()[key];
+    let is_up = |node: NodeId| node != view.me().node && view.peers().is_node_up(node);
+    match hint {
+        Some(Hint { leader: Some(to), ballot, .. }) if is_up(to) && pending.misses() == 0 => {
+            if !pending.may_forward() {
+                return traffic.redirect(key, hint, view);
+            }
+            pending.set_heard_of(pending.heard_of().max(ballot));
+            forward(key, to, false, None, traffic, view);
+        }
+        _ => traffic.fail(key, Failure::Overloaded, view),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Nodes that get too little CPU are slow, and must not be taken for dead again and again.
 
-use edgeward_node::{Failure, Operation};
+use edgeward_node::{Answer, Failure, Operation};
 use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
 use edgeward_storage::simulated::Restore;
@@ -148,6 +148,14 @@ fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violati
     })
 }
 
+fn zone_of_five() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle().map(|()| cluster)
+}
+
 /// A zone of five that has been short of CPU for 12 s, with one node down and another's disk lost. The
 /// two share a group, whose repair cannot end.
 struct Stalled {
@@ -158,11 +166,7 @@ struct Stalled {
 }
 
 fn with_a_stalled_repair() -> Result<Stalled, Violation> {
-    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]);
-    plan.settings.placement.follow = false;
-    let mut cluster = Cluster::start(plan)?;
-    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
-    cluster.settle()?;
+    let mut cluster = zone_of_five()?;
     let all = cluster.all();
     limp(&mut cluster, all, 4)?;
     let idle = |away, wiped| {
@@ -330,4 +334,120 @@ fn nodes_that_are_late_for_every_turn_still_find_out_a_dead_leader() -> Result<(
     cluster.await_leader(0, cluster.all() - leader)?;
     cluster.heal();
     cluster.finish()
+}
+
+/// Keeps the nodes that run short of CPU while a story waits for an answer, and returns them.
+fn starve_for_good(cluster: &mut Cluster) -> Result<Nodes, Violation> {
+    let running = Nodes::from_iter(cluster.all().iter().filter(|it| cluster.node(*it).is_some()));
+    cluster.inflict(Harm::Starve(150).on(running));
+    cluster.wait(500).map(|()| running)
+}
+
+/// Two steps of a watch: the one that begins it, and one that has no changes to give.
+fn await_mark(cluster: &mut Cluster, node: NodeId, partition: usize) -> Result<(), Failure> {
+    let mut after = Operation::FROM_NOW;
+    for _ in 0..2 {
+        let step = Operation::Changes { after, prefix: Default::default() };
+        match cluster.ask(node, partition, step).expect("no check fails")? {
+            Answer::Changes(mark) if mark.changes.is_empty() => after = mark.through,
+            other => panic!("{other:?} is no progress mark"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_watch_gets_its_marks_while_repairs_come_first() -> Result<(), Violation> {
+    for is_member in [true, false] {
+        let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
+        let running = starve_for_good(&mut cluster)? - wiped;
+        let has_its_disks = |it: &usize| !cluster.members(*it).contains(wiped);
+        let sound =
+            (0..PARTITIONS).filter(has_its_disks).filter(|it| cluster.leader(*it).is_some());
+        let with_watcher = |it| {
+            let others = running - cluster.leader(it)?;
+            Some((it, others.iter().find(|node| cluster.members(it).contains(*node) == is_member)?))
+        };
+        let (sound, watcher) = sound.filter_map(with_watcher).next().expect("the groups differ");
+        for node in [cluster.leader(sound).expect("it has one"), watcher] {
+            assert_eq!(await_mark(&mut cluster, node, sound), Ok(()));
+            assert_eq!(cluster.try_put(node, sound)?, Err(Failure::Overloaded));
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_watch_starts_no_election_while_repairs_come_first() -> Result<(), Violation> {
+    let Stalled { mut cluster, idle, .. } = with_a_stalled_repair()?;
+    starve_for_good(&mut cluster)?;
+    let followers = cluster.holders(idle[0]);
+    assert_eq!(followers.len(), 2);
+    for node in followers.iter() {
+        assert_eq!(await_mark(&mut cluster, node, idle[0]), Err(Failure::Overloaded));
+    }
+    cluster.wait(1500)?;
+    assert_eq!(cluster.leader(idle[0]), None);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// The late nodes judge their peers although they hear little. Two of them are most of some groups.
+#[test]
+fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Result<(), Violation>
+{
+    for (gap_ms, count) in [(100, 1), (100, 2), (600, 2), (600, 3), (2500, 2)] {
+        let mut cluster = zone_of_five()?;
+        let late = Nodes::from_iter(cluster.all().iter().take(count));
+        let healthy = |cluster: &Cluster, it| (cluster.leader(it), cluster.members(it) - late);
+        let before = Vec::from_iter((0..PARTITIONS).map(|it| healthy(&cluster, it)));
+        for node in late.iter() {
+            cluster.inflict(Harm::Starve(gap_ms).on(node));
+            cluster.wait(37)?;
+        }
+        cluster.wait(60_000)?;
+        for (partition, (leader, members)) in before.into_iter().enumerate() {
+            let (now_leader, now_members) = healthy(&cluster, partition);
+            if leader.is_some_and(|it| !late.contains(it)) {
+                assert!(now_leader == leader && (members - now_members).is_empty());
+            }
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it has had no leader for 12 s")]
+    fn an_idle_partition_elects_within_ten_seconds_while_repairs_come_first() {
+        let Stalled { cluster, idle, .. } = with_a_stalled_repair().unwrap();
+        assert!(cluster.leader(idle[0]).is_some(), "it has had no leader for 12 s");
+    }
+
+    #[test]
+    #[should_panic(expected = "it got no mark: Overloaded")]
+    fn a_watch_gets_its_marks_while_repairs_come_first_and_its_leader_is_silent() {
+        let Stalled { mut cluster, idle, .. } = with_a_stalled_repair().unwrap();
+        starve_for_good(&mut cluster).unwrap();
+        let watcher = cluster.holders(idle[0]).iter().next().expect("two are up");
+        await_mark(&mut cluster, watcher, idle[0]).expect("it got no mark");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has had no leader for 10 s")]
+    fn an_idle_partition_elects_within_ten_seconds_on_nodes_that_are_late_for_every_turn() {
+        let (mut cluster, _) = one_zone(false).unwrap();
+        starve_for_good(&mut cluster).unwrap();
+        cluster.wait(10_000).unwrap();
+        cluster.inflict(Harm::PowerCut.on(cluster.leader(0).expect("it has one")));
+        cluster.wait(10_000).unwrap();
+        let is_led = |partition| cluster.leader(partition).is_some();
+        assert!((0..PARTITIONS).all(is_led), "it has had no leader for 10 s");
+    }
 }
