@@ -11,7 +11,7 @@ use edgeward_cluster::{
     AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
-use edgeward_paxos::Reach;
+use edgeward_paxos::{Member, Reach};
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
@@ -52,7 +52,7 @@ pub(crate) struct Sweeper {
     stats: Stats,
     /// Whether the last pass found a leader with a member that has been silent for too long.
     has_urgent_repairs: bool,
-    /// When the number of replicas with a disk to replace last changed.
+    /// When another lost disk was last found, or a repair was seen to have ended.
     repairs_changed_at: Instant,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
@@ -67,8 +67,11 @@ struct Findings {
     creditors: BTreeSet<NodeId>,
     /// The registries that this node leads.
     registries: Vec<Address>,
+    /// The disks that replicas have yet to replace.
+    lost_disks: BTreeSet<Member>,
 }
 
+#[derive(Default)]
 struct Pass {
     purpose: Purpose,
     /// When it began, if it is lazy.
@@ -113,7 +116,7 @@ impl Sweeper {
         counts.any(|stats| stats.at_risk.endangered > 0)
     }
 
-    /// Whether replicas have a disk to replace, and one has lately lost it or replaced it.
+    /// Whether replicas have a disk to replace, and lately one was lost or a replica has replaced one.
     pub(super) fn are_repairs_under_way(&self, now: Instant) -> bool {
         self.stats.at_risk.endangered > 0 && now - self.repairs_changed_at < REPAIRS_STALL
     }
@@ -204,6 +207,12 @@ impl Sweeper {
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
+        // A new partition may have to name a disk that was lost long ago, which is no news.
+        if pass.stats.at_risk.endangered < self.stats.at_risk.endangered
+            || !pass.findings.lost_disks.is_subset(&self.findings.lost_disks)
+        {
+            self.repairs_changed_at = view.now();
+        }
         self.findings = pass.findings;
         self.end(pass.stats, partitions, view);
         traffic.note_sweep_ended(view);
@@ -238,8 +247,7 @@ impl Sweeper {
         }
         let purpose = Purpose { tidy, inquire, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        let (has_urgent_repairs, findings) = Default::default();
-        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats, has_urgent_repairs, findings });
+        self.pass = Some(Pass { purpose, lazy_since, stats, ..Pass::default() });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
@@ -248,9 +256,6 @@ impl Sweeper {
             || stats.at_risk.endangered > 0
         {
             partitions.usage_mut().set_stats_stale(true);
-        }
-        if stats.at_risk.endangered != self.stats.at_risk.endangered {
-            self.repairs_changed_at = view.now();
         }
         self.stats = stats;
         self.ended_at = view.now();
@@ -265,7 +270,7 @@ impl Pass {
         {
             return;
         }
-        if count(&partitions.table()[index], &mut self.stats, view) {
+        if count(&partitions.table()[index], &mut self.stats, &mut self.findings.lost_disks, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
@@ -357,7 +362,12 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
 }
 
 /// Adds a partition to the statistics. Returns whether its count may change with no event to say so.
-fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
+fn count(
+    partition: &Partition,
+    stats: &mut Stats,
+    lost_disks: &mut BTreeSet<Member>,
+    view: View,
+) -> bool {
     let intents = partition.replica().acceptor().intents();
     if intents.live().any(|live| live.holds_data(view.me())) {
         stats.replicas += 1;
@@ -368,8 +378,9 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
         stats.at_risk.exposed += u64::from(!members().all(|member| view.is_up(*member)));
         if is_endangered(intents, view) {
             stats.at_risk.endangered += 1;
-            let lost = members().filter(|it| !partition.is_following() && is_disk_lost(**it, view));
-            for member in BTreeSet::from_iter(lost) {
+            let lost = || members().filter(|it| is_disk_lost(**it, view));
+            lost_disks.extend(lost());
+            for member in BTreeSet::from_iter(lost().filter(|_| !partition.is_following())) {
                 *stats.at_risk.mending.entry(*member).or_default() += 1;
             }
         }

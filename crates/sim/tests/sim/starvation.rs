@@ -284,6 +284,31 @@ fn a_repair_that_cannot_end_does_not_turn_clients_away_for_ever() -> Result<(), 
     cluster.finish()
 }
 
+/// In a zone of three, each new partition names the lost disk too.
+#[test]
+fn a_new_partition_does_not_put_such_a_repair_first_again() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 2]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let [starved, copied] = [0, 2].map(NodeId);
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    limp(&mut cluster, starved.into(), 5)?;
+    cluster.inflict(Harm::Kill.on(copied));
+    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    limp(&mut cluster, starved.into(), 55)?;
+    let count_later = |cluster: &mut Cluster| -> Result<u64, Violation> {
+        limp(cluster, starved.into(), 20)?;
+        cluster.try_put(starved, 0)?.expect("the repair is as stalled as it was");
+        Ok(cluster.node(starved).expect("it runs").status().stats.at_risk.endangered)
+    };
+    let before = count_later(&mut cluster)?;
+    cluster.put(1)?;
+    assert_eq!(count_later(&mut cluster)?, before + 1);
+    cluster.heal();
+    cluster.finish()
+}
+
 #[test]
 fn a_node_that_puts_repairs_first_still_hands_off_when_it_stops() -> Result<(), Violation> {
     let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
