@@ -184,6 +184,8 @@ Partitions that stopped serving although their disks were there.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
+- [Watches stood still while repairs came first](watches-during-repairs.md), and two promises that starved nodes still break.
+- [One new partition put a stalled repair first again](stalled-repair-begun-again.md), and the rest of a review of eight fixes for starved nodes.
 - [A node that was late for every turn never found a peer to be down](never-judging.md).
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).
 - [A review of the failure detector](review-of-the-detector.md) found those two.

@@ -16,7 +16,7 @@ The load had moved there from the node that was stopping. A [recovering](../docs
 One more of those 13 runs had a write time out after the leader's kill. In two later runs the logs show the two survivors finding each other silent, for 9 s at a stretch, and no write for over 20 s.
 In a profile of another run, one node spent half of its time for ten seconds looking through the requests that waited for the election. It looked at all of them whenever one arrived, and there were thousands.
 
-It now does so only when their number has doubled, or the last one has ended. Four runs of four then passed beside 16 loops. That changes only the time that a turn takes, so it has no test of its own, and we did not show that it was the whole cause of that timeout.
+It now does so only when their number has doubled, or the last one has ended. Four runs of four then passed beside 16 loops. The partition's `parked` scripts count the looks. We did not show that it was the whole cause of that timeout.
 
 ## What is left
 

@@ -20,7 +20,7 @@ It also covered [the work that gives way after a failure](returning-zone.md#the-
 - Peers cannot keep each other in the state. The flag that they act on follows only from its sender's own replicas.
 - Elections that were put off are taken up by a sweep when the state ends, and one that gives way to clients does so once. Publications are put off by a timer, and get at least 50 turns a second.
 - A partition is in the new queue at most once. A lost disk lifts every limit that gives way.
-- While repairs come first, a watch waits without progress marks, and an idle partition may wait 20 s for a leader and not 10. Both are the cost of that fix, and now have the same end as it has.
+- While repairs come first, a watch waits without progress marks, and an idle partition may wait 20 s for a leader and not 10. Both are the cost of that fix, and now have the same end as it has. [They break two promises](watches-during-repairs.md).
 
 **The tests that those fixes changed.** `a_starved_zone_replaces_a_disk_before_it_loses_the_next` and `a_burst_gets_its_half_second_wherever_in_a_period_it_begins` lost only their marks as expected failures.
 `a_busy_zone_fails_no_request_when_its_neighbour_returns` has the same load and seeds, and now counts the failures of every second. The two older stories in `giving_way`, and the unit tests of the backlog and the scheduler,

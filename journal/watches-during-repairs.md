@@ -1,0 +1,27 @@
+# Watches stood still while repairs came first
+
+**How it showed.** [A review](repairs-first-for-ever.md#the-rest-of-the-review) noted it as a cost, but it breaks P60. A node that [put repairs first](../docs/flow-control.md#repairs-first) refused the steps of watches.
+The SDKs retry those without a word, so a watch got no change, no progress mark and no error for as long as that lasted.
+
+**Cause.** A step was taken for work like any other. But it waits for five seconds and asks no follower, whereas one that is refused comes again four to eight times a second.
+
+**Fix.** Such a node lets steps in. It serves those that it leads, and passes the others to the leader that it knows of, if that is up. It searches only for a partition of which it knows nothing.
+It refuses the rest as before, so that no watch starts an election or has a search repeated.
+
+**Tests.** In the simulator's `starvation`, `a_watch_gets_its_marks_while_repairs_come_first`, and `a_watch_starts_no_election_while_repairs_come_first`, which fails if steps are routed as usual.
+
+**Cost.** Each watched partition commits one small command a minute to keep its changes, and a watcher that is behind is sent them. Both now also happen during repairs.
+
+## Runs
+
+RUNS
+
+## What is left
+
+Each has a story in `starvation::known_issues`.
+
+- **While repairs come first, an idle partition elects only once its leader has been silent for 20 s** (P45), and its watches get no marks until then (P60). Those elections [were over half of a starved core's](repairs-first.md#the-second-attempt),
+  and every partition of `chaos` is watched. To hold them on time would risk the partitions that have lost a disk, so we did not try.
+- **Nodes that are late for every turn** take [seconds to find a leader down](never-judging.md), and an idle partition's wait begins only then. With turns 100, 300 and 600 ms apart, the last of 30 had a leader after 12, 13 and 15 s (P45).
+
+By reading, a watch also waits until repairs no longer come first if its node is no member of the partition and knows only of a leader that is down.
