@@ -9,7 +9,7 @@ The first write to a new name then had it refuse every request for another 45 s,
 
 **Test.** `starvation::a_new_partition_does_not_put_such_a_repair_first_again`, in the simulator.
 
-**Cost.** None that we know of. [In `chaos`](watches-during-repairs.md#runs), STALLS.
+**Cost.** None that we know of. [In `chaos`](watches-during-repairs.md#runs), a build that logged it showed no node waiting even 20 s for progress, in the five minutes for which we looked.
 
 ## The rest of the review
 

@@ -14,7 +14,16 @@ It refuses the rest as before, so that no watch starts an election or has a sear
 
 ## Runs
 
-RUNS
+Each pair is `chaos` with seed 7005, side by side on one core each, with the disks in memory. They are **test builds**, which are much slower than a release, and we ran each once.
+
+| load | | without the fix | with it |
+|---|---|---|---|
+| three tenths of the partitions and rates, for 480 s | unavailable afterwards, and violations | 0 | 0 |
+| | time for which logs named the first 16 lost disks, added up | 325 s | 277 s |
+| all of it, for 420 s | unavailable afterwards | **26** | **46** |
+
+The first pair also had [the fix for new partitions](stalled-repair-begun-again.md). The second was far beyond what such a build can repair, and [such counts vary widely](repairs-first.md#runs), so it shows little either way.
+A release build on one core was not run with this fix.
 
 ## What is left
 
