@@ -1,16 +1,14 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
-use edgeward_cluster::{Phase, View, puts_repairs_first};
+use edgeward_cluster::{Phase, View};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::Member;
-use edgeward_schema::issued::is_registry;
-use edgeward_schema::{
-    Failure, Health, Operation, PeerMessage, Request, SYSTEM_KEYSPACE, SnapshotStep,
-};
+use edgeward_schema::{Failure, Health, Operation, PeerMessage, Request, SnapshotStep};
 
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
+use crate::routing::gives_way_to_repairs;
 use crate::traffic::Traffic;
 
 /// Whether requests may leave the admission queue.
@@ -28,15 +26,6 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
         return Some(Failure::NotServing);
     }
     (!requests.has_room(view.settings().memory.requests())).then_some(Failure::Overloaded)
-}
-
-/// A node that must put repairs first still serves the directory and the registries, which repairs ask.
-#[inline]
-pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
-    let address = &request.address;
-    puts_repairs_first(view)
-        && **address.keyspace() != *SYSTEM_KEYSPACE
-        && !is_registry(address.name())
 }
 
 /// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is

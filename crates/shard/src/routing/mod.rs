@@ -17,12 +17,15 @@ mod locator;
 mod own_records;
 mod recheck;
 
-use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
+use edgeward_cluster::{
+    Instant, TICK, View, first_successor, puts_repairs_first, successors, timeouts, unavailable,
+};
 use edgeward_partition::{Input, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::issued::IssuedName;
+use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{
-    Address, Answer, Failure, Fate, Hint, Operation, Outcome, PeerMessage, Reply, Response, Stage,
+    Address, Answer, Failure, Fate, Hint, Operation, Outcome, PeerMessage, Reply, Request,
+    Response, SYSTEM_KEYSPACE, Stage,
 };
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
@@ -36,7 +39,6 @@ use hints::is_defunct;
 use locator::Locator;
 use recheck::Recheck;
 
-use crate::inbox::gives_way_to_repairs;
 use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::traffic::Traffic;
@@ -425,6 +427,15 @@ impl Router {
             }
         }
     }
+}
+
+/// A node that must put repairs first still serves the directory and the registries, which repairs ask.
+#[inline]
+pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
+    let address = &request.address;
+    puts_repairs_first(view)
+        && **address.keyspace() != *SYSTEM_KEYSPACE
+        && !is_registry(address.name())
 }
 
 /// Tries the hint's leader and no other node. An election, or a search at each retry, would take time
