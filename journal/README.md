@@ -168,6 +168,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [An old disk that was alone in its zone outvoted another zone](old-disks-across-zones.md)
 - [A zone of old disks vouched for itself](old-zones.md), and outvoted the zone that still had the write.
 - [Reports that proved too much](reports-that-proved-too-much.md): five holes that a review found in that fix.
+- [News that did not arrive](news-that-did-not-arrive.md): four more, and walks that reach such histories.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.

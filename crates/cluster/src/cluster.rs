@@ -158,6 +158,9 @@ impl Cluster {
         if is_current {
             let is_near = self.view().is_neighbour(from);
             self.known.runs_mut().on_header(header, is_near, clock.instant, &mut self.outputs);
+            if !is_near && messages.iter().any(|it| matches!(it, PeerMessage::Reports(_))) {
+                self.known.runs_mut().on_far_report();
+            }
         }
         if self.known.watermarks_mut().see(header) {
             self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));

@@ -25,10 +25,12 @@ const RUNS_KEPT: usize = 8;
 pub struct Runs {
     own: u32,
     peers: BTreeMap<NodeId, Known>,
-    /// Changes whenever a run of a neighbour is heard of. It starts from the ID of this run.
+    /// Changes whenever a run is heard of that is to be passed on. It starts from the ID of this run.
     version: u32,
     /// Whether some keyspace has one member in each of several zones, so that every peer is a neighbour.
     spans_zones: bool,
+    /// Whether it has had a report from another zone, and so passes on every run that it knows of.
+    passes_on_all: bool,
 }
 
 #[derive(Default)]
@@ -69,13 +71,13 @@ impl Runs {
         if self.peers.get(&to).is_some_and(|known| known.told == Some(self.version)) {
             return None;
         }
-        let near = self.peers.iter().filter(|(_, known)| known.is_near);
+        let near = self.peers.iter().filter(|(_, known)| known.is_near || self.passes_on_all);
         let runs = near.flat_map(|(node, known)| known.possible.iter().map(|run| (*node, *run)));
         Some(PeerMessage::Runs { version: self.version, runs: runs.collect() })
     }
 
     pub(crate) fn new(own: u32) -> Self {
-        Self { own, peers: BTreeMap::new(), version: own, spans_zones: false }
+        Self { own, peers: BTreeMap::new(), version: own, spans_zones: false, passes_on_all: false }
     }
 
     pub(crate) fn spans_zones(&self) -> bool {
@@ -115,6 +117,14 @@ impl Runs {
         self.on_run((header.from.node, header.run_id), true, outputs);
     }
 
+    /// A node of another zone has reported. A debt to it is covered by no promise of its earlier runs, and
+    /// the runs that it tells of may be ones that this node's whole zone has forgotten.
+    pub(crate) fn on_far_report(&mut self) {
+        if !std::mem::replace(&mut self.passes_on_all, true) {
+            self.version = self.version.wrapping_add(1);
+        }
+    }
+
     /// Takes a version of the list of `from`, with whether each run in it is a neighbour's.
     pub(crate) fn on_list(
         &mut self,
@@ -136,12 +146,13 @@ impl Runs {
         if known.possible.contains(&run) || known.ended.contains(&run) {
             return;
         }
+        let is_passed_on = known.is_near || self.passes_on_all;
         let is_first = known.possible.is_empty();
         out.push(if is_first { Output::Run(node, run) } else { Output::Restarted(node) });
         keep(&mut known.possible, run);
         (known.question, known.ask_at) = (known.question + 1, Instant::default());
         known.told = None;
-        self.version = self.version.wrapping_add(is_near.into());
+        self.version = self.version.wrapping_add(is_passed_on.into());
     }
 
     /// The sender was alive after the question was put, so the other runs were earlier ones.

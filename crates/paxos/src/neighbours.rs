@@ -31,6 +31,8 @@ pub struct Neighbours {
     asks_everybody: bool,
     /// What each disk that has reported said of itself, in each of its runs. The latest is last.
     reporters: BTreeMap<Member, Vec<Statement>>,
+    /// When the last of those began.
+    moment: Moment,
     /// Where it is sound itself, once its debts are paid.
     gaps: Gaps,
     /// The same, going only by whom it has heard out of the whole cluster.
@@ -56,6 +58,10 @@ pub struct Neighbours {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Epoch(u32);
 
+/// How many runs of its peers have reported to a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Moment(pub u32);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Heard {
     Nothing,
@@ -71,21 +77,21 @@ struct Statement {
     testimony: Testimony,
     run: Option<u32>,
     /// When it first reported.
-    heard_at: Epoch,
-    /// When it was found to have ended, if it has.
-    ended_at: Option<Epoch>,
+    heard_at: Moment,
+    /// When the last question was put that it has answered. Nobody need be left to tell of its end.
+    alive_at: Moment,
 }
 
 impl Statement {
-    fn is_alive_at(&self, moment: Epoch) -> bool {
-        self.heard_at <= moment && self.ended_at.is_none_or(|end| end > moment)
+    fn is_alive_at(&self, moment: Moment) -> bool {
+        (self.heard_at..=self.alive_at).contains(&moment)
     }
 }
 
 impl Neighbours {
     pub(crate) fn new(me: Member) -> Self {
         let (asked, near, reporters, gaps, gaps_by_all, lost, withheld) = Default::default();
-        let (runs, epoch, restarted_at, ignored) = Default::default();
+        let (moment, runs, epoch, restarted_at, ignored) = Default::default();
         Self {
             me,
             run: 0,
@@ -94,6 +100,7 @@ impl Neighbours {
             near,
             asks_everybody: false,
             reporters,
+            moment,
             gaps,
             gaps_by_all,
             is_trusted: false,
@@ -137,7 +144,12 @@ impl Neighbours {
 
     /// Whether it has had to, or should now: its zone has reported, and cannot show it to be sound.
     pub fn must_ask_everybody(&self) -> bool {
-        let is_silent = |node| self.near.contains(&node) && !self.has_reported(node);
+        let unconfirmed = BTreeSet::from_iter(self.unconfirmed());
+        let is_silent = |node| {
+            self.near.contains(&node)
+                && (!self.has_reported(node)
+                    || self.has_large_zone() && unconfirmed.contains(&node))
+        };
         self.asks_everybody
             || !self.gaps.are_within(is_silent) && !self.gaps_by_zone().are_within(is_silent)
     }
@@ -152,16 +164,37 @@ impl Neighbours {
     /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
     /// heard of this run, and no later run of it is known.
     pub fn on_reported(&mut self, from: Member, Testimony { mut proven, gaps }: Testimony) {
+        let run = self.runs.get(&from.node).copied();
         let statements = self.reporters.entry(from).or_default();
-        if statements.last().is_none_or(|it| it.ended_at.is_some()) {
+        if statements.last().is_none_or(|it| it.run != run) {
+            self.moment.0 += 1;
             statements.drain(..statements.len().saturating_sub(STATEMENTS_KEPT - 1));
-            statements.push(Statement { heard_at: self.epoch, ..Statement::default() });
+            statements.push(Statement { run, heard_at: self.moment, ..Statement::default() });
         }
         let statement = statements.last_mut().expect("there is one for this run");
-        statement.run = self.runs.get(&from.node).copied();
         statement.testimony.proven.append(&mut proven);
         statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
         self.asked.insert(from.node, Heard::Enough);
+    }
+
+    /// The present moment, which is to go with a question for those that are [unconfirmed](Self::unconfirmed).
+    pub fn moment(&self) -> Moment {
+        self.moment
+    }
+
+    /// The nodes that have reported, and have yet to show that the same run is alive at this moment.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {
+        let is_due = |disk: &&Member| self.is_outdated(**disk) && !self.has_ended(**disk);
+        self.reporters.keys().filter(|it| !self.is_lost(**it)).filter(is_due).map(|it| it.node)
+    }
+
+    /// The present run of `from` has answered a question that was put at `moment`.
+    pub fn on_alive(&mut self, from: Member, moment: Moment) {
+        let run = self.runs.get(&from.node).copied();
+        let latest = self.reporters.get_mut(&from).and_then(|it| it.last_mut());
+        if let Some(statement) = latest.filter(|it| it.run == run && moment <= self.moment) {
+            statement.alive_at = statement.alive_at.max(moment);
+        }
     }
 
     /// Works out where the reports so far make it sound. The owner must have named every node that
@@ -188,13 +221,13 @@ impl Neighbours {
     pub fn may_say_more(&self, disk: Member, is_held_up: bool) -> bool {
         let is_gap = self.gaps.contains(disk.node);
         let is_needed = || match is_held_up {
-            true => self.unheard().any(|it| !self.near.contains(&it)),
+            true => self.unheard().chain(self.unconfirmed()).any(|it| !self.near.contains(&it)),
             false => is_gap && self.near.contains(&disk.node),
         };
         let has_gaps = self.statements(disk).last().is_some_and(|it| !it.testimony.gaps.is_empty());
         has_gaps && is_needed()
             || (is_held_up || self.asks_everybody && !self.gaps.is_empty())
-                && self.is_outdated(disk)
+                && (self.is_outdated(disk) && self.has_ended(disk))
     }
 
     /// A trusted disk does without the nodes that have not answered.
@@ -233,17 +266,10 @@ impl Neighbours {
     pub fn on_restart(&mut self, node: NodeId) {
         self.epoch.0 += 1;
         self.restarted_at.insert(node, self.epoch);
-        let disks = self.reporters.iter_mut().filter(|(disk, _)| disk.node == node);
-        for latest in disks.filter_map(|(_, it)| it.last_mut()) {
-            latest.ended_at.get_or_insert(self.epoch);
-        }
     }
 
-    /// This is the present run of `node`. Handoffs are to be meant for it, and if it has reported it did not end.
+    /// This is the present run of `node`. Handoffs are to be meant for it.
     pub fn on_run(&mut self, node: NodeId, run: u32) {
-        let disks = self.reporters.iter_mut().filter(|(disk, _)| disk.node == node);
-        let latest = disks.filter_map(|(_, it)| it.last_mut());
-        latest.filter(|it| it.run == Some(run)).for_each(|it| it.ended_at = None);
         self.runs.insert(node, run);
     }
 
@@ -257,7 +283,7 @@ impl Neighbours {
         self.unheard().filter(|node| self.near.contains(node))
     }
 
-    /// The nodes that restarted before some other had reported, and have not reported since.
+    /// The nodes whose reports do not count together with the last that came.
     pub fn outdated(&self) -> impl Iterator<Item = NodeId> {
         let present = self.reporters.keys().filter(|it| !self.is_lost(**it));
         present.filter(|it| self.is_outdated(**it)).map(|it| it.node)
@@ -266,15 +292,16 @@ impl Neighbours {
     /// The members of `intents` that have yet to report, in the groups that it cannot do without. A
     /// mate that is lost cannot be asked again, so with `debts_to_lost` those are all the groups.
     pub fn missing(&self, intents: &Intents, debts_to_lost: bool) -> BTreeSet<NodeId> {
-        let mut groups = Vec::new();
+        let (mut groups, now) = (Vec::new(), self.moment);
         for configuration in intents.live() {
             let Some(own) = configuration.mates_of(self.me) else { continue };
             groups.extend(Some(own).filter(|it| !self.has_heard_mates(it)));
             if (debts_to_lost || !self.is_vouched_for(own, configuration))
                 && !self.has_heard_other_groups(configuration)
             {
+                groups.extend(Some(own).filter(|it| !self.had_heard_mates(it, now)));
                 let others = configuration.groups().filter(|it| !it.contains(&self.me));
-                groups.extend(others.filter(|it| !self.has_heard_group(it, configuration)));
+                groups.extend(others.filter(|it| !self.has_heard_group(it, configuration, now)));
             }
         }
         let members = groups.into_iter().flat_map(|group| self.others(group));
@@ -315,19 +342,25 @@ impl Neighbours {
     /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
     /// and so will any f_z + 1 that are wholly sound. Most of each would not do: an old disk takes itself
     /// for sound if the mate that shared its vote is lost, which here may look like silence.
+    ///
+    /// They must all have been alive at a moment when its mates had reported. A group that restarts as
+    /// a whole forgets this run, and hears of it again only from those.
     pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
         let others = || of.groups().filter(|it| !it.contains(&self.me));
-        let is_wholly_sound = |group: &&[Member]| {
-            let is_sound = |it, at| self.report_at(it, at).is_some_and(|it| it.gaps.spare(of));
-            self.moments(group).any(|at| group.iter().all(|it| is_sound(*it, at)))
+        let is_enough = |at| {
+            let is_sound =
+                |it: &Member| self.report_at(*it, at).is_some_and(|it| it.gaps.spare(of));
+            let wholly_sound = others().filter(|group| group.iter().all(is_sound));
+            of.mates_of(self.me).is_some_and(|own| self.had_heard_mates(own, at))
+                && (others().all(|group| self.has_heard_group(group, of, at))
+                    || wholly_sound.count() > of.tolerance().f_z.into())
         };
         self.is_trusted
             || self.gaps_by_all.spare(of)
             || !of.members().contains(&self.me)
             || of.tolerance().f_d == 0
             || self.makes(Mistake::TrustingOwnZone)
-            || others().all(|group| self.has_heard_group(group, of))
-            || others().filter(is_wholly_sound).count() > of.tolerance().f_z.into()
+            || self.moments(of.members()).any(is_enough)
     }
 
     pub(crate) fn me(&self) -> Member {
@@ -380,12 +413,20 @@ impl Neighbours {
     /// remembers. So all the others will do, and so will any f_d + 1 that are known not to be old.
     fn has_heard_mates(&self, group: &[Member]) -> bool {
         // A mate that restarts must hear from this node, unless the group is larger.
-        let counts_at = |it, at| self.statements(it).is_empty() || self.report_at(it, at).is_some();
-        let are_together =
-            || self.moments(group).any(|at| self.others(group).all(|it| counts_at(it, at)));
         self.others(group).all(|it| self.has_reported(it.node))
-            && (group.len() <= 3 || self.is_trusted || are_together())
-            || self.has_majority(group, |it| it.proven.contains(group))
+            && (group.len() <= 3 || self.is_trusted)
+            || self.moments(group).any(|at| self.had_heard_mates(group, at))
+    }
+
+    /// The same, at a moment in this run.
+    fn had_heard_mates(&self, group: &[Member], at: Moment) -> bool {
+        let counts = |mate: Member| match self.statements(mate).first() {
+            Some(first) if group.len() <= 3 => first.heard_at <= at,
+            Some(_) => self.report_at(mate, at).is_some(),
+            None => self.has_reported(mate.node),
+        };
+        self.others(group).all(counts)
+            || self.has_majority(group, at, |it| it.proven.contains(group))
     }
 
     /// Whether its own group is enough, although all of a group's disks may have gone back together.
@@ -393,27 +434,34 @@ impl Neighbours {
         let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
         self.is_trusted
             || own.len() == of.members().len()
-            || if own.len() == 3 { is_majority(own, is_sound) } else { self.is_sound(own, of) }
+            || if own.len() == 3 {
+                is_majority(own, is_sound)
+            } else {
+                self.moments(own).any(|at| self.is_sound(own, of, at))
+            }
     }
 
     /// The same test as for its mates, of a group that it is not in.
-    fn has_heard_group(&self, group: &[Member], of: &Configuration) -> bool {
-        let has_reported = |it: Member, at| match self.reporters.contains_key(&it) {
+    fn has_heard_group(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
+        let has_reported = |it: Member| match self.reporters.contains_key(&it) {
             true => self.report_at(it, at).is_some(),
             // It has replaced a disk that reported, and so is younger than this run.
             false => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
         };
-        self.moments(group).any(|at| self.others(group).all(|it| has_reported(it, at)))
-            || self.is_sound(group, of)
+        self.others(group).all(has_reported) || self.is_sound(group, of, at)
     }
 
-    fn is_sound(&self, group: &[Member], of: &Configuration) -> bool {
-        self.has_majority(group, |it| it.gaps.spare(of))
+    fn is_sound(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
+        self.has_majority(group, at, |it| it.gaps.spare(of))
     }
 
-    fn has_majority(&self, group: &[Member], test: impl Fn(&Testimony) -> bool) -> bool {
-        self.moments(group)
-            .any(|at| is_majority(group, |it| self.report_at(it, at).is_some_and(&test)))
+    fn has_majority(
+        &self,
+        group: &[Member],
+        at: Moment,
+        test: impl Fn(&Testimony) -> bool,
+    ) -> bool {
+        is_majority(group, |it| self.report_at(it, at).is_some_and(&test))
     }
 
     fn statements(&self, disk: Member) -> &[Statement] {
@@ -421,23 +469,31 @@ impl Neighbours {
     }
 
     /// If some of the group's reporters were ever alive together, they were at one of these.
-    fn moments<'a>(&'a self, group: &'a [Member]) -> impl Iterator<Item = Epoch> {
+    fn moments<'a>(&'a self, group: &'a [Member]) -> impl Iterator<Item = Moment> {
         let statements = group.iter().flat_map(|it| self.statements(*it));
-        statements.map(|it| it.heard_at).chain([self.epoch])
+        [self.moment].into_iter().chain(statements.map(|it| it.heard_at))
     }
 
     /// Reports count together only if their runs were all alive at one moment. A reporter that restarted
     /// before its mates had heard of this run may vote with no news of it.
-    fn report_at(&self, disk: Member, moment: Epoch) -> Option<&Testimony> {
+    fn report_at(&self, disk: Member, moment: Moment) -> Option<&Testimony> {
         let counts =
             |it: &&Statement| it.is_alive_at(moment) || self.makes(Mistake::CountingEndedReporters);
         self.statements(disk).iter().find(counts).map(|it| &it.testimony)
     }
 
-    /// Whether the run that reported last ended before some other node had, so that the two do not count together.
+    /// Whether the run that reported last is not known to have been alive when the last report came.
     fn is_outdated(&self, disk: Member) -> bool {
-        let ended_at = self.statements(disk).last().and_then(|it| it.ended_at);
-        ended_at.is_some_and(|end| self.reporters.values().flatten().any(|it| it.heard_at >= end))
+        !self.is_trusted && self.statements(disk).last().is_some_and(|it| it.alive_at < self.moment)
+    }
+
+    fn has_ended(&self, disk: Member) -> bool {
+        self.statements(disk).last().is_some_and(|it| it.run != self.runs.get(&disk.node).copied())
+    }
+
+    /// Whether a group in its zone may have five members.
+    fn has_large_zone(&self) -> bool {
+        self.near.len() >= 4
     }
 
     /// It is sound wherever the rest of its group is. If that may have five members, they must count together.
@@ -448,7 +504,7 @@ impl Neighbours {
         let latest =
             mates.clone().flat_map(|(_, it)| it).map(|it| it.heard_at).max().unwrap_or_default();
         let vouches = |it: &&Statement| {
-            (self.near.len() < 4 || it.is_alive_at(latest))
+            (!self.has_large_zone() || it.is_alive_at(latest))
                 && !it.testimony.gaps.contains(self.me.node)
         };
         for (disk, statements) in mates {

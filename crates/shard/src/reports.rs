@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
-use edgeward_paxos::{Acceptor, Gaps, Intents, Member, Testimony};
+use edgeward_paxos::{Acceptor, Gaps, Intents, Member, Moment, Testimony};
 use edgeward_schema::{Descriptor, Header, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
@@ -20,6 +20,9 @@ use crate::traffic::Traffic;
 /// A page ends after so many reports, or after so many partitions have been looked at.
 const PAGE_REPORTS: usize = 512;
 const PAGE_PARTITIONS: usize = 4096;
+/// No table reaches this far, so a page from here on is empty, and shows only that its sender is alive.
+/// The rest of the number is the moment of the question.
+const BEYOND_TABLE: u32 = 1 << 31;
 /// The longest time between two questions to a neighbour that does not answer.
 const SLOWEST: Duration = Duration::from_secs(2);
 /// The same for one that has reported, and is asked again in case it has caught up since.
@@ -41,6 +44,8 @@ pub(crate) struct Reports {
     reporters_catalog: u64,
     /// Whether it has heard anything since it last worked out its gaps.
     has_news: bool,
+    /// Whether a reporter has shown that it is alive, since the last tick.
+    has_confirmation: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +62,8 @@ struct Progress {
     gaps: Gaps,
     ask_at: Instant,
     patience: Duration,
+    /// When it may next be asked whether it is alive, and how long the last wait for that was.
+    confirm_at: (Instant, Duration),
 }
 
 impl Reports {
@@ -84,6 +91,7 @@ impl Reports {
         view: View,
     ) -> bool {
         let mut has_changed = self.follow_cluster(partitions, view);
+        has_changed |= std::mem::take(&mut self.has_confirmation);
         self.has_news |= has_changed;
         self.take_stock(partitions, view);
         let neighbours = partitions.outbox_mut().neighbours_mut();
@@ -91,7 +99,7 @@ impl Reports {
         for node in neighbours.unheard().filter(|it| view.zone_of(*it).is_some()) {
             self.neighbours.entry(node).or_default();
         }
-        let has_silent = neighbours.unheard().next().is_some();
+        let has_silent = neighbours.unheard().chain(neighbours.unconfirmed()).next().is_some();
         if has_silent && neighbours.is_trusted() && view.now() - self.progress_at >= timeouts::START
         {
             neighbours.stop_waiting();
@@ -119,6 +127,11 @@ impl Reports {
                 progress.ask(*node, traffic, view);
             }
         }
+        for node in neighbours.unconfirmed() {
+            if let Some(progress) = self.neighbours.get_mut(&node) {
+                progress.confirm(node, neighbours.moment(), traffic, view);
+            }
+        }
         if has_changed || view.now() >= self.remind_at {
             self.remind(partitions, traffic, view);
         }
@@ -128,7 +141,9 @@ impl Reports {
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
     pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
         self.has_news = true;
-        if let Some(progress) = self.neighbours.get_mut(&node).filter(|it| it.wanted.is_some()) {
+        let Some(progress) = self.neighbours.get_mut(&node) else { return };
+        progress.confirm_at = Default::default();
+        if progress.wanted.is_some() {
             (progress.ask_at, progress.patience) = (now, Duration::ZERO);
         }
     }
@@ -143,6 +158,13 @@ impl Reports {
         view: View,
     ) -> bool {
         let from = header.from;
+        if page.start >= BEYOND_TABLE && page.run_id == view.runs().own() {
+            let moment = Moment(page.start - BEYOND_TABLE);
+            partitions.outbox_mut().neighbours_mut().on_alive(from, moment);
+            self.neighbours.entry(from.node).and_modify(|it| it.confirm_at = Default::default());
+            self.has_confirmation = true;
+            return false;
+        }
         let is_wanted =
             |it: &&mut Progress| it.wanted == Some(page.start) && page.run_id == view.runs().own();
         let Some(progress) = self.neighbours.get_mut(&from.node).filter(is_wanted) else {
@@ -233,6 +255,16 @@ impl Reports {
 impl Progress {
     fn begin(&mut self) {
         (self.wanted, self.groups, self.gaps) = (Some(0), BTreeMap::new(), Gaps::none());
+    }
+
+    /// Reports count together only if their senders have answered again after the last of them came.
+    fn confirm(&mut self, node: NodeId, moment: Moment, traffic: &mut Traffic, view: View) {
+        let (due, patience) = &mut self.confirm_at;
+        if view.now() >= *due {
+            *patience = (*patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
+            *due = view.now() + *patience;
+            traffic.send(node, PeerMessage::ReportWanted(BEYOND_TABLE + moment.0), view);
+        }
     }
 
     fn ask(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {

@@ -1,6 +1,7 @@
 //! Which run of a peer's process counts, and how the news of a restart gets ahead of any vote.
 
-use edgeward_schema::{Header, PeerMessage};
+use edgeward_cluster::Route;
+use edgeward_schema::{Header, PeerMessage, ReportPage};
 use edgeward_topology::NodeId;
 
 use crate::script::{RUN_ID, Script, position};
@@ -65,4 +66,50 @@ fn a_neighbours_restart_goes_with_every_vote_until_the_receiver_has_it() {
     script.hear(1, []);
     script.hear(4, []);
     assert!(news(&script).expect("there is news").1.contains(&(NodeId(1), 2)));
+}
+
+/// What node 0 would say with a vote for node 5, which has acknowledged all that it said before `change`.
+fn news_after(script: &mut Script, change: impl FnOnce(&mut Script)) -> Vec<(NodeId, u32)> {
+    let news = |script: &Script| match script.cluster.view().runs().news_for(NodeId(5)) {
+        Some(PeerMessage::Runs { version, runs }) => (version, runs),
+        _ => Default::default(),
+    };
+    script.headers[5].runs_taken = news(script).0;
+    script.hear(5, []);
+    change(script);
+    news(script).1
+}
+
+fn restart(script: &mut Script, node: usize) {
+    script.headers[node] = Header { run_id: 2, position: position(2, 20), ..script.headers[node] };
+    script.hear(node as u16, []);
+}
+
+/// Its zone has gone back, and a leader that cannot hear it may still hold its votes.
+#[test]
+fn the_restart_of_a_far_node_is_passed_on_although_its_earlier_run_had_asked_for_reports_too() {
+    let mut script = Script::serving();
+    script.hear(4, [PeerMessage::ReportWanted(0)]);
+    let news = news_after(&mut script, |script| {
+        restart(script, 4);
+        script.hear(4, [PeerMessage::ReportWanted(0)]);
+    });
+    assert!(news.contains(&(NodeId(4), 2)));
+}
+
+/// A candidate may hold a promise of the reporter's earlier run, which would pass for payment of a debt.
+#[test]
+fn a_node_that_has_a_report_from_another_zone_passes_on_its_run_and_those_that_it_told_of() {
+    let mut script = Script::serving();
+    restart(&mut script, 4);
+    script.hear(4, [PeerMessage::Runs { version: 9, runs: vec![(NodeId(6), 3)] }]);
+    let (reports, groups, gaps, forgotten) = Default::default();
+    let page =
+        ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+    let news = news_after(&mut script, |script| {
+        let header = Header { sequence: script.headers[4].sequence + 1, ..script.headers[4] };
+        script.cluster.on_frame(&header, &[PeerMessage::Reports(Box::new(page))], Route::Direct);
+    });
+    assert!(news.contains(&(NodeId(4), 2)) && news.contains(&(NodeId(6), 3)));
+    assert!(news_after(&mut script, |script| restart(script, 7)).contains(&(NodeId(7), 2)));
 }

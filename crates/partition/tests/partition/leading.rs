@@ -1,7 +1,7 @@
 //! What a leader answers, and when.
 
 use edgeward_partition::{Effect, Input, Priority};
-use edgeward_paxos::{Ballot, Slot};
+use edgeward_paxos::{Ballot, Message, Slot};
 use edgeward_schema::{Answer, Failure, Operation, PreVote};
 use edgeward_store::{Finding, Found};
 
@@ -121,4 +121,16 @@ fn a_partition_that_lacks_no_disk_gives_up_an_urgent_turn_and_waits_for_a_routin
     assert!(matches!(effects[..], [Effect::WantsPlacementTurn(Priority::Routine)]), "{effects:?}");
     let effects = effects_of_turn(Priority::Routine);
     assert!(effects.iter().any(|it| matches!(it, Effect::Placed(..))), "{effects:?}");
+}
+
+/// Otherwise it is told of no loss, and never sends the introduction again.
+#[test]
+fn an_idle_leader_awaits_the_answer_of_a_member_that_says_it_is_behind() {
+    let mut group = Group::new();
+    let leader = &mut group.hosts[0];
+    leader.effects.clear();
+    let behind = Message::Behind { stamp: Ballot::default(), matched: Slot(0) };
+    leader.handle(Input::Message(member(1), behind));
+    assert!(leader.partition.replica().is_waiting());
+    assert!(leader.effects.iter().any(|it| matches!(it, Effect::AwaitsAnswers)));
 }

@@ -9,5 +9,6 @@ mod models;
 mod old_disks;
 mod quorums;
 mod repeats;
+mod reporters;
 mod stories;
 mod walks;

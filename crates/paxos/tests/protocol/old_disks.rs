@@ -169,6 +169,47 @@ fn a_node_is_not_sound_on_reports_that_do_not_count_together() {
     ));
 }
 
+/// n1 and n2 report to n4 and restart, before n4's mates have heard of its run. So n1 votes for x with no
+/// news of it.
+#[test]
+fn other_zones_count_only_if_their_reporters_were_alive_after_the_mates_had_reported() {
+    needs_living_reporters(
+        "found 9 ABC; old-disks 3; campaign n3 ABC; run; each back-up n4,n5; propose n3 x; \
+         run n3,n4,n5; hold n3>n1; lose; roll-back n4; consult n4 n1,n2; each crash n1,n2; \
+         consult n1 n2,n3,n5,n6,n7,n8; release; run n1,n3; lose; roll-back n5; \
+         consult n4 n5,n6,n7,n8; campaign n4 ABC; run n4,n6,n7,n8",
+    );
+}
+
+/// n1 reports, restarts and votes for x. Then its mates restart too, so their reports do not say that it has.
+#[test]
+fn a_reporter_is_not_taken_to_be_alive_because_nobody_has_said_otherwise() {
+    needs_living_reporters(
+        "found 9 ABC; old-disks 3; campaign n6 ABC; run; each back-up n2,n4,n5; slow-disk n6; \
+         propose n6 x; run n4,n5,n6; hold n6>n1,n2; lose; each roll-back n4,n5; consult n4 n5; \
+         consult n5 n4; each consult n4,n5 n1; crash n1; consult n1 n2,n3; release; run n1,n2,n6; lose; \
+         roll-back n2; each crash n3,n6; each consult n4,n5 n2,n3,n6,n7,n8; campaign n4 ABC; \
+         run n4,n5,n7,n8",
+    );
+}
+
+/// n9 holds a promise that n1 has forgotten. n4 and n5 owe x to n1, and only they can tell n9 that it has restarted.
+#[test]
+fn a_promise_of_a_creditors_earlier_run_covers_no_debt() {
+    play(
+        "found 9 ABC; old-disks 3; campaign n2 ABC; run; each back-up n1,n4,n5; \
+         campaign n9 n7,n8,n9/n4,n5,n6/n1,n2,n3; run n1,n9; run n8,n9; lose; roll-back n1; \
+         consult n1 n2,n3; propose n2 x; run n1,n2,n4,n5; lose; each roll-back n4,n5; crash n6; \
+         each consult n4,n5 n4,n5,n6,n7,n8,n1,n3; resend n9; run n4,n5,n9",
+    );
+}
+
+fn needs_living_reporters(script: &str) {
+    play(script);
+    let mistaken = Story::new(&expand(script), Some(Mistake::CountingEndedReporters));
+    assert!(mistaken.world.ledger.violation.is_some());
+}
+
 /// n5 is dead. The new runs of n2 and n3 have yet to catch up, but their earlier ones had.
 #[test]
 fn a_later_report_does_not_take_back_what_an_earlier_one_proved() {

@@ -38,6 +38,7 @@ fn stories() {
     });
 }
 
+#[derive(Clone)]
 pub(crate) struct Story {
     pub(crate) world: World,
     pub(crate) network: Vec<Packet>,
@@ -125,7 +126,7 @@ impl Story {
         }
     }
 
-    fn command(&mut self, line: &str) {
+    pub(crate) fn command(&mut self, line: &str) {
         let (verb, rest) = line.split_once(' ').unwrap_or((line, ""));
         let is_meant = |packet: &Packet| is_match(rest, packet);
         match verb {

@@ -209,8 +209,12 @@ fn every_planted_mistake_breaks_a_safety_property() {
     assert_eq!(missed, []);
 }
 
+pub(crate) fn scale() -> u64 {
+    std::env::var("EDGEWARD_WALKS").map_or(1, |text| text.parse().unwrap())
+}
+
 fn check(search: Search) -> BTreeSet<Probe> {
-    let scale = std::env::var("EDGEWARD_WALKS").map_or(1, |text| text.parse().unwrap());
+    let scale = scale();
     let run = |seed| {
         let mut walk = Walk::new(search, seed, None);
         let outcome = catch_unwind(AssertUnwindSafe(|| walk.roam().and_then(|()| walk.recover())));

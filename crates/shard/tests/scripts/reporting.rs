@@ -28,6 +28,25 @@ fn a_node_votes_in_a_group_once_all_its_other_members_have_reported() {
     assert!(promises(&mut script, &floor, 1), "the other four are not in the group");
 }
 
+/// A mate may have restarted since it reported, and voted with no news of this run.
+#[test]
+fn a_node_votes_in_a_group_of_five_once_its_mates_have_answered_again_after_the_last_report() {
+    let mut script = Script::unreported();
+    let configuration = Configuration::new(vec![[1, 2, 3, 4, ME].map(member).to_vec()]);
+    let floor = Floor { configuration, ..floor([1, 2, ME]) };
+    let of_reporters = |it: &(u16, u32)| it.1 > 0;
+    (1..4).for_each(|node| script.hear_report(node, Forgotten::default()));
+    let early = Vec::from_iter(script.take_questions().into_iter().filter(of_reporters));
+    script.hear_report(4, Forgotten::default());
+    early.into_iter().for_each(|it| script.hear_empty_page(it));
+    let mut late = Vec::from_iter(script.take_questions().into_iter().filter(of_reporters));
+    let first = late.remove(0);
+    late.into_iter().for_each(|it| script.hear_empty_page(it));
+    assert!(!promises(&mut script, &floor, 1), "node 1 has answered only the earlier question");
+    script.hear_empty_page(first);
+    assert!(promises(&mut script, &floor, 1));
+}
+
 /// The neighbour may have seen it finish, with a vote that this disk has forgotten.
 #[test]
 fn a_name_that_a_neighbour_has_forgotten_gets_no_vote_before_the_registry_is_asked() {

@@ -90,6 +90,7 @@ impl Script {
     pub(crate) fn new() -> Self {
         let mut script = Self::unreported();
         (0..ME).for_each(|node| script.hear_report(node, Forgotten::default()));
+        script.take_questions().into_iter().for_each(|it| script.hear_empty_page(it));
         script
     }
 
@@ -122,6 +123,25 @@ impl Script {
         let (reports, groups, gaps) = Default::default();
         let page =
             ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+        self.shard.on_reports(&header(from), page, self.cluster.view());
+        self.turn();
+    }
+
+    /// Whom it asks for a page now, and for which.
+    pub(crate) fn take_questions(&mut self) -> Vec<(u16, u32)> {
+        self.shard.on_tick(Duration::ZERO, self.cluster.view());
+        self.turn();
+        let question = |(to, message)| match message {
+            PeerMessage::ReportWanted(start) => Some((to, start)),
+            _ => None,
+        };
+        self.sent().into_iter().filter_map(question).collect()
+    }
+
+    pub(crate) fn hear_empty_page(&mut self, (from, start): (u16, u32)) {
+        let (reports, groups, gaps, forgotten) = Default::default();
+        let page =
+            ReportPage { run_id: RUN_ID, start, next: None, reports, groups, gaps, forgotten };
         self.shard.on_reports(&header(from), page, self.cluster.view());
         self.turn();
     }

@@ -172,6 +172,9 @@ impl World {
             Action::Reinstall(other) => self.node(*other).snapshot(),
             _ => None,
         };
+        let hears =
+            matches!(action, Action::Hear(_) | Action::Consult(_) | Action::HearReplaced(_));
+        let living = Vec::from_iter(self.nodes().filter(|_| hears).map(|it| (it.me, it.run())));
         let node = Arc::make_mut(&mut self.nodes[at.node.index() - 1]);
         let mut events = Vec::new();
         snapshot.inspect(|it| node.reinstall(it));
@@ -184,6 +187,9 @@ impl World {
             node.hear(from, testimony);
         }
         node.act(action, &self.origin, &mut self.ledger);
+        if hears {
+            node.confirm(&living);
+        }
         node.settle(&mut self.ledger, &mut events);
         self.ledger.check(&self.nodes, self.origin.ballot.generation);
         events

@@ -1,6 +1,6 @@
 //! The least that an owner of a replica must do. Its state is the list of applied values.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use edgeward_paxos::Value;
 use edgeward_paxos::{
@@ -27,6 +27,8 @@ pub(crate) struct Node {
     zone: Vec<Member>,
     all: Vec<Member>,
     runs: Runs,
+    /// The nodes whose runs it passes on, by the rules of a real node.
+    passed_on: BTreeSet<Member>,
     backup: Option<Holding>,
     /// The disks that it lost by going back. They count for durability until it has caught up.
     forgotten: Vec<Option<Holding>>,
@@ -44,7 +46,7 @@ impl Node {
     pub(super) fn new(me: Member, mistake: Option<Mistake>) -> Self {
         let (memory, disk, unsynced, reads) = Default::default();
         let outbox = outbox(me, mistake);
-        let (zone, all, runs, backup, forgotten) = Default::default();
+        let (zone, all, runs, passed_on, backup, forgotten) = Default::default();
         let has_slow_disk = false;
         Self {
             me,
@@ -59,6 +61,7 @@ impl Node {
             zone,
             all,
             runs,
+            passed_on,
             backup,
             forgotten,
         }
@@ -90,6 +93,7 @@ impl Node {
 
     pub(super) fn testify(&mut self, to: Member, run: u32) -> Page {
         self.runs.merge(&Runs::only(to, run), self.outbox.neighbours_mut());
+        self.passed_on.insert(to);
         let (neighbours, acceptor) = (self.outbox.neighbours(), self.acceptor());
         let proven = acceptor.filter(|it| it.has_caught_up(neighbours));
         let proven = proven.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
@@ -97,7 +101,7 @@ impl Node {
         let may_vouch = acceptor.is_none_or(|it| it.may_vouch(neighbours));
         let gaps = if may_vouch { neighbours.gaps().clone() } else { Default::default() };
         Page {
-            runs: self.runs.clone(),
+            runs: self.runs.among(&self.passed_on),
             report: acceptor.and_then(|it| it.report_for(to, neighbours)),
             testimony: Testimony { proven, gaps },
         }
@@ -107,13 +111,24 @@ impl Node {
         if runs.of(self.me) != self.run() || runs.of(from) < self.runs.of(from) {
             return;
         }
-        self.runs.merge(&runs, self.outbox.neighbours_mut());
+        self.take_news(from, &runs);
+        if !self.zone.contains(&from) {
+            self.passed_on.extend(&self.all);
+        }
         if let Some(report) = report {
             self.open(report.intents().floor());
             self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
         }
         self.outbox.neighbours_mut().on_reported(from, testimony);
-        self.outbox.neighbours_mut().take_stock();
+    }
+
+    /// Every reporter that is still alive says so at once, and nothing else. No delay could let it vote sooner.
+    pub(super) fn confirm(&mut self, living: &[(Member, u32)]) {
+        let neighbours = self.outbox.neighbours_mut();
+        for (member, _) in living.iter().filter(|(it, run)| self.runs.of(*it) == *run) {
+            neighbours.on_alive(*member, neighbours.moment());
+        }
+        neighbours.take_stock();
     }
 
     pub(crate) fn replica(&self) -> Option<&Replica> {
@@ -176,7 +191,7 @@ impl Node {
     pub(super) fn act(&mut self, action: Action, origin: &Floor, ledger: &mut Ledger) {
         match action {
             Action::Receive(Packet { from, message, runs, .. }) => {
-                self.runs.merge(&runs, self.outbox.neighbours_mut());
+                self.take_news(from, &runs);
                 if !message.is_vote()
                     || runs.of(from) == self.runs.of(from)
                     || self.mistake == Some(Mistake::CountingEarlierRuns)
@@ -188,8 +203,9 @@ impl Node {
                 let neighbours = self.outbox.neighbours_mut();
                 let testimony = Testimony { gaps: Gaps::none(), ..Testimony::default() };
                 neighbours.set_lost([lost].into());
-                neighbours.on_reported(Member { incarnation: Incarnation(1), ..lost }, testimony);
-                neighbours.take_stock();
+                let new = Member { incarnation: Incarnation(1), ..lost };
+                neighbours.on_reported(new, testimony);
+                neighbours.on_alive(new, neighbours.moment());
             }
             Action::Doubt => self.shows_slots = true,
             Action::BackUp => self.backup.clone_from(&self.disk),
@@ -233,7 +249,7 @@ impl Node {
                 false => {
                     let (to, message) = (envelope.to, envelope.message);
                     let runs = match message.is_vote() || self.zone.is_empty() {
-                        true => self.runs.clone(),
+                        true => self.runs.among(&self.passed_on),
                         false => Runs::only(self.me, self.run()),
                     };
                     events.push(Event::Sent(Packet::new(self.me, to, message, runs)));
@@ -252,6 +268,13 @@ impl Node {
             if self.mistake.is_none() && !self.disk_matches_memory() {
                 ledger.violate(Violation::ReplayDiffers);
             }
+        }
+    }
+
+    fn take_news(&mut self, from: Member, runs: &Runs) {
+        self.runs.merge(runs, self.outbox.neighbours_mut());
+        if self.zone.contains(&from) {
+            self.passed_on.extend(runs.members());
         }
     }
 
@@ -398,6 +421,7 @@ impl Node {
         self.outbox = outbox(self.me, self.mistake);
         if !self.zone.is_empty() {
             self.runs = Runs::only(self.me, self.run() + 1);
+            self.passed_on = self.zone.iter().copied().collect();
             let (run, neighbours) = (self.run(), self.outbox.neighbours_mut());
             neighbours.start(run);
             self.zone.iter().for_each(|it| neighbours.expect(it.node));

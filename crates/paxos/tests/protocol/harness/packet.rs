@@ -15,7 +15,7 @@ pub(crate) struct Packet {
     pub(crate) from: Member,
     pub(crate) to: Member,
     pub(crate) message: Arc<Message>,
-    /// The sender's own run, and with a vote every run that it knows of.
+    /// The sender's own run, and with a vote those that it passes on.
     pub(super) runs: Runs,
     /// Stands for the whole packet when states are sorted, compared and hashed.
     pub(crate) digest: u64,

@@ -3,7 +3,7 @@
 //! Here runs are numbered in order, and every node asks every other. A real node puts two runs in order by
 //! asking the peer, and counts neither until it knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_paxos::{Member, Neighbours, Report, Testimony};
 
@@ -22,6 +22,20 @@ pub(super) struct Page {
 impl Runs {
     pub(super) fn only(member: Member, run: u32) -> Self {
         Self([(member, run)].into())
+    }
+
+    pub(super) fn among(&self, members: &BTreeSet<Member>) -> Self {
+        Self(
+            self.0
+                .iter()
+                .filter(|it| members.contains(it.0))
+                .map(|(it, run)| (*it, *run))
+                .collect(),
+        )
+    }
+
+    pub(super) fn members(&self) -> impl Iterator<Item = Member> {
+        self.0.keys().copied()
     }
 
     pub(super) fn of(&self, member: Member) -> u32 {
