@@ -13,8 +13,7 @@ Seeds 70007918 and 70004001 showed [a detour that was never agreed](probes-out-o
 
 ## What is left
 
-- **Seed 70005619.** Zones were dark up to the tolerance, and a disk in another was replaced. Its two mates had long caught up, but did not vote in the configurations that named the new disk.
-  Each needs both others of its group to be sound, or else the dark zones' reports, and a new disk that is in debt is not sound. `debts::known_issues` shows it with one dark zone.
+- **Seed 70005619** has been fixed. [A narrower case](new-disks-in-debt.md#what-is-left) is open.
 - **Seed 81000177,** on the code of that day. An idle leader was told that a member was behind, and its answer was lost. It never sent another. Nothing seems to start its reminders after a `Behind`.
 - **Seed 81000879,** likewise. A node came back on an old copy, which only shows its slots, and its two mates had both restarted. They never won an election. The cause has not been traced.
 

@@ -17,7 +17,8 @@ pub(crate) fn recover(
     seed: u64,
     now: Now,
 ) -> Result<(Cluster, Shard), Error> {
-    let Recovered { label, files_are_original, is_latest, reader, records, last, .. } = recovered;
+    let Recovered { label, files_are_original, is_new, is_adopted, reader, records, last, .. } =
+        recovered;
     let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
     let mut rng = SmallRng::seed_from_u64(seed);
     let run_id = rng.random();
@@ -47,8 +48,8 @@ pub(crate) fn recover(
     let found = Position { boot: past.boot(), synced: last };
     let mut cluster = Cluster::new(settings, me, topology, (past, last), run_id, now);
     let mut shard = replay.finish(found, replayed_bytes, run_id, cluster.view())?;
-    if is_latest {
-        shard.trust_disk();
+    if is_new || is_adopted {
+        shard.trust_disk(is_new);
     }
     cluster.start(shard.replicas(), !files_are_original);
     Ok((cluster, shard))

@@ -69,6 +69,10 @@ pub enum Mistake {
     CountingEndedReporters,
     /// A leader hands off although no other group would remember that it led.
     HandingOffWithinZone,
+    /// A disk that has replaced a reporter is taken to be younger than this run, without a report of its own.
+    TakingReplacementForNew,
+    /// A disk that was adopted says that it is sound while it is in debt, as a new one does.
+    TakingAdoptedForNew,
     /// A candidate adopts the best reports of committed slots, although they do not have the voter's digest.
     TrustingAnyDigest,
     /// A router tells a request that its partition is absent, although the request arrived after the
@@ -83,7 +87,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 14] = [
+    pub const WITH_OLD_DISKS: [Self; 16] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -98,6 +102,8 @@ impl Mistake {
         Self::TrustingIndebtedCreditor,
         Self::CountingEndedReporters,
         Self::HandingOffWithinZone,
+        Self::TakingReplacementForNew,
+        Self::TakingAdoptedForNew,
     ];
 
     /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.

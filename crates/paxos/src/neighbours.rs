@@ -39,6 +39,8 @@ pub struct Neighbours {
     gaps_by_all: Gaps,
     /// Whether the disk is new, or an operator has said that it is the latest.
     is_trusted: bool,
+    /// Whether this very run made the disk.
+    is_new: bool,
     /// Disks that their nodes no longer have.
     lost: BTreeSet<Member>,
     /// Partitions of which a neighbour may have forgotten all, so that its report says nothing of them.
@@ -104,6 +106,7 @@ impl Neighbours {
             gaps,
             gaps_by_all,
             is_trusted: false,
+            is_new: false,
             lost,
             withheld,
             runs,
@@ -128,6 +131,18 @@ impl Neighbours {
     /// Whether [`Self::trust`] has been called.
     pub fn is_trusted(&self) -> bool {
         self.is_trusted
+    }
+
+    /// This very run made the disk, as a member that has never voted before.
+    pub fn on_new_disk(&mut self) {
+        self.trust();
+        self.is_new = true;
+    }
+
+    /// Whether it is sound whatever it lacks, since it has had no earlier run whose votes it could forget.
+    /// An operator's word does not show that: the latest disk may have gone back before.
+    pub fn is_new(&self) -> bool {
+        self.is_new || self.is_trusted && self.makes(Mistake::TakingAdoptedForNew)
     }
 
     /// `node` may share a group with this one.
@@ -432,7 +447,12 @@ impl Neighbours {
     /// Whether its own group is enough, although all of a group's disks may have gone back together.
     fn is_vouched_for(&self, own: &[Member], of: &Configuration) -> bool {
         let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
+        let has_replaced = |it: &Member| {
+            let is_earlier = |old: &Member| old.node == it.node && self.is_lost(*old);
+            !self.is_lost(*it) && self.reporters.keys().any(is_earlier)
+        };
         self.is_trusted
+            || self.makes(Mistake::TakingReplacementForNew) && own.iter().any(has_replaced)
             || own.len() == of.members().len()
             || if own.len() == 3 {
                 is_majority(own, is_sound)

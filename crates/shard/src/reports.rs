@@ -290,7 +290,8 @@ pub(crate) fn send_page(
     // It has no record of those names yet, so it may have forgotten votes in them.
     let is_shared =
         |it: &Intents| it.span_zones() && it.live().any(|it| it.members().contains(&to));
-    if table.kept_reports().any(|it| is_shared(it.intents())) {
+    let may_forget = !neighbours.is_new();
+    if may_forget && table.kept_reports().any(|it| is_shared(it.intents())) {
         gaps = Gaps::default();
     }
     while at < table.len().min(start as usize + PAGE_PARTITIONS) && reports.len() < PAGE_REPORTS {
@@ -304,7 +305,9 @@ pub(crate) fn send_page(
         let report = acceptor.report_for(to, neighbours).filter(|_| is_concerned());
         let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
         let Some(report) = report.or_else(handed_on) else { continue };
-        if !acceptor.may_vouch(neighbours) || spans_zones && neighbours.is_withheld(replica.id()) {
+        if !acceptor.may_vouch(neighbours)
+            || may_forget && spans_zones && neighbours.is_withheld(replica.id())
+        {
             gaps = Gaps::default();
         }
         reports.push((replica.id(), report));

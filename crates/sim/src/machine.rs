@@ -277,8 +277,8 @@ impl Cluster {
             self.tally.note(if is_kept { Rare::UnheardAppend } else { Rare::TornAppend });
         }
         (machine.member, machine.runs) = (member, machine.runs + 1);
-        recovered.is_latest =
-            std::mem::take(&mut machine.is_adopted) || member.incarnation.0 == fresh;
+        recovered.is_new = member.incarnation.0 == fresh;
+        recovered.is_adopted = std::mem::take(&mut machine.is_adopted);
         self.checks.durability.reopened(member, recovered.last)?;
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());

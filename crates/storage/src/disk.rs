@@ -27,9 +27,11 @@ pub struct Recovered {
     /// False if the files may be a copy or a restored backup. It stays false, across restarts,
     /// until [`Log::adopt_files`] is called.
     pub files_are_original: bool,
-    /// Whether it is known not to be an old disk. Nothing on a disk can show that, so this is false
-    /// unless the caller sets it, having just made the disk or been given an operator's word.
-    pub is_latest: bool,
+    /// Whether the caller has just made it. Nothing on a disk can show that it is not an old one, so
+    /// this and the next are false unless the caller sets them.
+    pub is_new: bool,
+    /// Whether an operator has said that it is the latest.
+    pub is_adopted: bool,
     /// How much room it has, if the caller has measured that.
     pub free_bytes: Option<u64>,
     /// The saved state.
@@ -138,7 +140,8 @@ impl Verified {
         let recovered = Recovered {
             label,
             files_are_original,
-            is_latest: false,
+            is_new: false,
+            is_adopted: false,
             free_bytes: None,
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),

@@ -448,6 +448,18 @@ fn a_zone_of_old_disks_races_a_write_and_an_election() {
     a_zone_goes_back().catch(Mistake::TrustingIndebtedCreditor);
 }
 
+/// The same zone, but n6 is new, and vouches for the others even after their reports have put it in debt.
+#[test]
+fn a_new_disk_in_debt_vouches_while_its_mates_go_back() {
+    Scenario {
+        opening: "found 9 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n old-disks 3 \n be-new n6 \n \
+                  campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n4,n5 \n \
+                  propose n1 x \n run n1,n2,n4 \n consult n6 n4",
+        ..a_zone_goes_back()
+    }
+    .explore();
+}
+
 /// The same zone, but n5 only shows its slots, and n6 must withdraw a candidacy that n4 may have forgotten.
 #[test]
 fn a_zone_of_old_disks_races_slots_that_are_shown_and_a_withdrawal() {

@@ -117,6 +117,18 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
              run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
              run n1,n2,n7,n8,n10"
         }
+        // Of their zone only n4 and n5 have x. n4 forgets it, while n5's node runs on an empty disk for a time.
+        Mistake::TakingReplacementForNew => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; back-up n4; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n6; hear-replaced n4 n5; \
+             hear-returned n4 n5; campaign n6 ABC; run n4,n6,n7,n8"
+        }
+        // They go back in turn. In between n4 restarts in debt, on what is by then its latest disk.
+        Mistake::TakingAdoptedForNew => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; crash n4; adopt n4; \
+             consult n4 n5,n6; roll-back n5; consult n5 n4,n6; campaign n6 ABC; run n5,n6,n7,n8"
+        }
         other => unreachable!("{other:?} needs no old disk"),
     }
 }
@@ -277,6 +289,30 @@ fn a_zone_restarts_one_by_one_while_another_is_silent() {
          consult n5 n4,n6; crash n6; consult n6 n4,n5; propose n1 x; run n1,n2,n5,n6",
     );
     assert_eq!(Story::new(&script, None).world.ledger.committed(0).count(), 1);
+}
+
+/// n6 lacks the x that n4 has reported to it. If its run made its disk, it cannot have voted for x.
+#[test]
+fn a_disk_in_debt_vouches_for_a_mate_only_if_it_is_new() {
+    for (start, may_vote) in [("be-new n6", true), ("adopt n6", false), ("", false)] {
+        let script = format!(
+            "found 9 ABC; old-disks 3; {start}; campaign n1 ABC; run; propose n1 x; \
+             run n1,n2,n4,n5; lose; consult n6 n4; crash n5; consult n5 n4,n6"
+        );
+        let story = Story::new(&expand(&script), None);
+        let node = story.world.node(member(5));
+        assert_eq!(node.neighbours().may_vote(node.acceptor().unwrap().intents()), may_vote);
+    }
+}
+
+/// n6 is new, and vouches in debt. The other two have both forgotten x, so neither is sound on its word.
+#[test]
+fn a_new_disk_does_not_make_two_old_ones_sound() {
+    play(
+        "found 9 ABC; old-disks 3; be-new n6; campaign n1 ABC; run; each back-up n4,n5; \
+         propose n1 x; run n1,n2,n4,n5; lose; consult n6 n4,n5; each roll-back n4,n5; \
+         each consult n4,n5,n4,n5 n4,n5,n6,n7,n8,n9; campaign n6 ABC; run n4,n5,n6,n7,n8",
+    );
 }
 
 /// n3 withdraws the hop on n4's word, and leads. n4 forgets that, and only then does n1 hand off.

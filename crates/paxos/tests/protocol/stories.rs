@@ -9,6 +9,8 @@
 //! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
 //! | `ask n1 n3` | n1 learns n3's intents, as from a pre-vote |
 //! | `old-disks`, `back-up n1`, `roll-back n1` | from now on a disk may go back; one is copied, and put back |
+//! | `adopt n1`, `be-new n1` | an operator vouches for n1's disk; n1's first run knows that it made it |
+//! | `hear-replaced n1 n2`, `hear-returned n1 n2` | n1 hears from an empty disk of n2's; n2 has its first disk again |
 //! | `doubt n1` | n1 shows candidates its slots, as a disk in doubt does |
 //! | `consult n1 n2`, `ask-for-slots n1 n2` | n1 takes a report from n2; it tells the leader n2 of its debts |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
@@ -105,6 +107,9 @@ impl Story {
             ("roll-back", []) => Action::RollBack,
             ("consult", [others]) => Action::ConsultEach(members(others)),
             ("hear-replaced", [lost]) => Action::HearReplaced(members(lost)[0]),
+            ("hear-returned", [member]) => Action::HearReturned(members(member)[0]),
+            ("adopt", []) => Action::Adopt,
+            ("be-new", []) => Action::BeNew,
             ("ask-for-slots", [leader]) => Action::AskForSlots(members(leader)[0]),
             ("sync", []) => Action::Sync(usize::MAX),
             _ => panic!("unknown command `{line}`"),

@@ -32,6 +32,8 @@ struct Search {
     has_doubts: bool,
     /// If not 0, the nodes are in zones of this size, and in f_z of those any disks may go back too.
     zone_size: u16,
+    /// Whether each first run knows that it made its disk, and may be asked for reports or take them at any time.
+    has_new_disks: bool,
     /// Whether owners offload values, and have states that are damaged and reinstalled.
     has_worn_states: bool,
 }
@@ -53,6 +55,7 @@ const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Sea
         has_old_disks: false,
         has_doubts: false,
         zone_size: 0,
+        has_new_disks: false,
         has_worn_states: false,
     }
 }
@@ -136,6 +139,14 @@ fn zones_of_old_disks_do_no_harm() {
         (0..search.seeds).any(is_caught),
         "these very walks catch a zone that vouches for itself"
     );
+}
+
+#[test]
+fn new_disks_that_vouch_in_debt_do_no_harm() {
+    for (zone_size, search) in WITH_OLD_ZONES {
+        let search = Search { seeds: search.seeds / 2, zone_size, ..search };
+        check(Search { has_old_disks: true, has_new_disks: true, ..search });
+    }
 }
 
 #[test]
@@ -268,6 +279,7 @@ enum Urge {
     Damage,
     Reinstall,
     Report,
+    Consult,
 }
 
 struct Walk {
@@ -338,6 +350,10 @@ impl Walk {
                 (Urge::RollBackZone, 1),
                 (Urge::Report, 12),
             ]);
+        }
+        if search.has_new_disks {
+            all.iter().for_each(|node| drop(world.step(*node, Action::BeNew)));
+            mix.weights.push((Urge::Consult, 12));
         }
         if search.has_worn_states {
             mix.weights.extend([(Urge::Offload, 3), (Urge::Damage, 1), (Urge::Reinstall, 3)]);
@@ -430,6 +446,7 @@ impl Walk {
             Urge::Reinstall => (anyone, Action::Reinstall(transferee)),
             Urge::Discard => (anyone, Action::Discard),
             Urge::Ask => (anyone, Action::Ask(transferee)),
+            Urge::Consult => (transferee, Action::Consult(either)),
             Urge::Cut => {
                 self.cut(either);
                 return Ok(());

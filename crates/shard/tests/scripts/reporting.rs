@@ -71,6 +71,15 @@ fn a_name_that_a_neighbour_has_forgotten_gets_no_vote_before_the_registry_is_ask
 /// It keeps the report until the registry lists the name. Until then it lacks whatever it once voted for there.
 #[test]
 fn a_node_that_has_only_a_report_of_a_regional_name_is_not_sound_to_its_members() {
+    has_only_a_report_of_a_regional_name(false);
+}
+
+#[test]
+fn a_new_disk_that_has_only_a_report_of_a_regional_name_is_sound() {
+    has_only_a_report_of_a_regional_name(true);
+}
+
+fn has_only_a_report_of_a_regional_name(is_new: bool) {
     let id = RequestId::new(1000, 7);
     let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 5000, id };
     let address = Address::new("regional".into(), name.encode());
@@ -78,7 +87,7 @@ fn a_node_that_has_only_a_report_of_a_regional_name_is_not_sound_to_its_members(
     let issued = first_floor(&address, Configuration::new(groups.into()));
     let mut reporter = Script::new();
     promises(&mut reporter, &issued, 1);
-    let report = reporter.shard.replica(address.id()).unwrap().acceptor().report();
+    let report = reporter.shard.replica(address.id()).expect("it has promised").acceptor().report();
 
     let (mut script, mut forgotten) = (Script::unreported(), Forgotten::default());
     forgotten.insert(&name);
@@ -88,8 +97,8 @@ fn a_node_that_has_only_a_report_of_a_regional_name_is_not_sound_to_its_members(
         ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
     script.shard.on_reports(&header(1), page, script.cluster.view());
     // Its gaps are then none.
-    script.shard.trust_disk();
-    for (asker, is_sound) in [(2, false), (4, true)] {
+    script.shard.trust_disk(is_new);
+    for (asker, is_sound) in [(2, is_new), (4, true)] {
         script.shard.on_report_wanted(&header(asker), 0, script.cluster.view());
         script.turn();
         let says = script.sent().into_iter().find_map(|(_, it)| match it {

@@ -1,7 +1,7 @@
 //! A member that restarts owes its group's reporters their slots, even a reporter that never votes again.
 
 use edgeward_node::{Member, Phase};
-use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation, Way};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -141,8 +141,8 @@ fn disks_in_doubt_that_are_alone_in_their_zones_are_kept_while_only_a_witness_se
 }
 
 /// Two nodes of a zone restart in turn, and catch up. Later another zone goes dark, and their mate gets
-/// a new disk, whose first questions go unanswered until a campaign has named it.
-fn replace_a_disk_beside_a_dark_zone() -> Result<Cluster, Violation> {
+/// a new disk. Returns that node, and the zone.
+fn replace_a_disk_beside_a_dark_zone() -> Result<(Cluster, NodeId, Nodes), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
@@ -161,9 +161,17 @@ fn replace_a_disk_beside_a_dark_zone() -> Result<Cluster, Violation> {
     cluster.settle()?;
     cluster.inflict(Harm::PowerCut.on(home));
     cluster.wipe(wiped);
+    Ok((cluster, wiped, zone))
+}
+
+/// The new disk hears nothing from its mates until a campaign has named it, so it is in debt when they ask.
+#[test]
+fn a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting() -> Result<(), Violation> {
+    let (mut cluster, wiped, zone) = replace_a_disk_beside_a_dark_zone()?;
     cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
     cluster.wait(3000)?;
-    Ok(cluster)
+    cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
+    cluster.finish().map(drop)
 }
 
 mod known_issues {
@@ -171,8 +179,12 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "one dark zone and one lost disk")]
-    fn a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting() {
-        let mut cluster = replace_a_disk_beside_a_dark_zone().unwrap();
+    fn a_new_disk_that_dies_before_it_reports_does_not_keep_its_mates_from_voting() {
+        let (mut cluster, wiped, zone) = replace_a_disk_beside_a_dark_zone().unwrap();
+        cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
+        cluster.wait(2400).unwrap();
+        cluster.inflict(Harm::Kill.on(wiped));
+        cluster.wait(3000).unwrap();
         cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
         cluster.finish().unwrap();
     }

@@ -81,6 +81,12 @@ pub(crate) enum Action {
     ConsultEach(Vec<Member>),
     /// Hears that this member's disk is lost, from the empty one that its node now has.
     HearReplaced(Member),
+    /// Hears that the node has given that empty disk up, and has this one again.
+    HearReturned(Member),
+    /// An operator says that its disk is the latest.
+    Adopt,
+    /// Knows that this run made its disk. It must be the first.
+    BeNew,
     /// Tells this leader what it holds, if it is in debt.
     AskForSlots(Member),
 }

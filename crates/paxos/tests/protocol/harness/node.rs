@@ -207,6 +207,15 @@ impl Node {
                 neighbours.on_reported(new, testimony);
                 neighbours.on_alive(new, neighbours.moment());
             }
+            Action::HearReturned(member) => {
+                let empty = Member { incarnation: Incarnation(1), ..member };
+                self.outbox.neighbours_mut().set_lost([empty].into());
+            }
+            Action::Adopt => self.outbox.neighbours_mut().trust(),
+            Action::BeNew => {
+                assert_eq!(self.run(), 1, "only the first run makes a disk");
+                self.outbox.neighbours_mut().on_new_disk();
+            }
             Action::Doubt => self.shows_slots = true,
             Action::BackUp => self.backup.clone_from(&self.disk),
             Action::RollBack => {

@@ -1,0 +1,29 @@
+# A new disk kept its mates from voting
+
+**How it showed.** Seed 70005619. Zones were dark up to the tolerance, and a disk in another was replaced. Its two mates had long caught up, but did not vote in the configurations that named the new disk,
+and the partition refused until a dark zone returned.
+
+**Cause.** The [fix for old zones](old-zones.md). A node that has restarted needs both others of its group to be sound, or else the other zones' reports. The new disk was named before its mates had asked it,
+and their reports put it in debt. A node in debt said that it was not sound. Only a leader pays debts, and there could be none without those two votes.
+
+**Fix.** A disk that the present run made is sound whatever it lacks: it has had no earlier run, and so no vote to forget. It also says so while it holds a report of a name and no record, or keeps out of a forgotten name.
+Whoever reads a report goes by the same rule as before. The [argument](../docs/protocol.md#why-it-is-safe) has one more point.
+
+**What we did not take.** The first two are planted mistakes, and each loses a committed write in a story.
+
+- *Taking a disk for younger than this run because it has replaced one that reported* (`TakingReplacementForNew`). That needs no word from the new disk. But a node can be started on an empty folder, and then be given its own disk again.
+  A mate that had gone back would vote without the one disk that shared its last write. The records of disks cannot tell the two cases apart, since an old disk has forgotten them too.
+- *Treating an adopted disk as a new one* (`TakingAdoptedForNew`). It may have gone back, and have restarted in debt, before the operator called it the latest.
+- *Letting a node's own gaps stand for its group.* An old disk takes itself for sound if the mate that shared its vote is lost.
+
+**Tests.** In the simulator, `a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting`, which was expected to fail. In `paxos`, `a_disk_in_debt_vouches_for_a_mate_only_if_it_is_new`,
+`a_new_disk_does_not_make_two_old_ones_sound`, a model, and the walks of `new_disks_that_vouch_in_debt_do_no_harm`. In those the new disks are the first ones, since the walks replace no disk. The seed passes on the code where it failed, once that has this fix.
+
+**Cost.** None. Nothing changed on the wire or on disk.
+
+## What is left
+
+A new disk can be heard from, and then die, restart or stay cut off before it has answered its mates. They still name it, and then need the dark zone. `debts::known_issues` shows that.
+
+No rule for voting can end this wait on what they know. A run on an old disk, whose mate's node was briefly on an empty folder and now has its own disk again, has heard the same, and must not vote.
+So the cure is to name no new disk in a `regional` configuration until its mates have its report. A candidate or leader in another zone cannot tell that today, so it needs a new field in each node's load, and a test of it wherever members are chosen. That has not been tried.
