@@ -173,6 +173,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
+- [A node stops because its disk was full a while ago](full-a-while-ago.md): still open.
 
 ## Bugs: quorums
 
@@ -203,6 +204,8 @@ Partitions that stopped serving although their disks were there.
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)
 - [Revocations kept a drained node from being removed](removal-under-revocations.md)
 - [Removed zones took the places for a detour](removed-neighbours.md)
+- [An idle leader never resent its answer to a member that was behind](idle-leader-and-behind.md)
+- [A debt for what a copy in doubt has forgotten holds up every election](debt-to-a-forgetful-copy.md): still open.
 
 ## Bugs: answers
 

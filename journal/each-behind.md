@@ -39,4 +39,14 @@ The larger frames gave seed 140 a new meaning, and it failed because a node had 
 A candidate fetched a large state for 6 s, and was then sending it to the members that were in debt, at that rate and without a pause, when the time ran out.
 
 Settling already excuses a low bandwidth, and catching up now has the same excuse. It is at most the extra time that the plan's rate needs, and ends 10 s after the last piece of a snapshot.
-With the usual bandwidth the limit is still 20 s. Nobody but its author has checked this yet.
+With the usual bandwidth the limit is still 20 s.
+
+Somebody who did not write that change has checked it, by reading it and by replaying the failure.
+
+- **The old check was wrong.** Of its 20 s, the last 15 went on snapshots at the full rate that the plan allows, and members were still waiting for theirs. No system could have sent them sooner once it had begun.
+  The first 5 s went on a candidate that fetched from a disk which had just been replaced. That alone is well within the limit. No document promises catching up within 20 s at any bandwidth.
+- **It is as strict wherever the simulator does not itself impose the delay.** With the usual bandwidth the extra time is zero. With a low one, a cluster that has sent no piece of a snapshot in the last 10 s
+  still fails at 20 s, and one that sends for ever fails when the extra time is up. That time is worked out once. A node that never catches up still fails.
+- **It is looser in one way,** as settling is: a piece of any partition's snapshot excuses every node, within that same bound.
+
+Seed 140 has drawn differently since, so that review did not see it pass by this excuse.

@@ -31,6 +31,10 @@ which no real node did. It now follows the real rules, though it still has no ve
 The walks in `reporters.rs` keep one write waiting while reporters restart, and ask after each step whether its quorum still remembers. With `neighbours.rs` as it was before these fixes, seed 634 of three zones fails.
 With the file from before the last five, seed 267 of a group of five fails too. They take a few seconds. They have no lost disks, promises or changes of members, so the holes that need those still have only stories.
 
+Somebody who did not write these changes to the tests has checked them by reading, and found them as strict. No assertion, limit or seed changed. The harness now passes on fewer runs, so its leaders know less.
+It answers the second question at once, which is the earliest that a node could vote. So it does not try a lost or late answer, which is left to the shard's scripts and the simulator.
+The shard's `Script::new` only answers that same question, so that its scripts begin with a node that may vote, as they did before.
+
 ## Read without finding anything
 
 - Reads, collection, handoffs, withdrawals, partial promises and chains of debts, against the proof.

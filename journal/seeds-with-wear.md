@@ -10,12 +10,12 @@ The check now notes which record gave a disk each slot, and a drop takes only th
 Nothing changes for a disk that has not gone back. The tests are in `durability.rs`.
 
 Seeds 70007918 and 70004001 showed [a detour that was never agreed](probes-out-of-phase.md) and [a birth that nobody repaired](abandoned-births.md).
+Seed 81000177 showed [an idle leader that never resent](idle-leader-and-behind.md).
 
 ## What is left
 
 - **Seed 70005619** has been fixed. [A narrower case](new-disks-in-debt.md#what-is-left) is open.
-- **Seed 81000177,** on the code of that day. An idle leader was told that a member was behind, and its answer was lost. It never sent another. Nothing seems to start its reminders after a `Behind`.
-- **Seed 81000879,** likewise. A node came back on an old copy, which only shows its slots, and its two mates had both restarted. They never won an election. The cause has not been traced.
+- **Seed 81000879,** on the code of that day, showed [a debt for what a copy has forgotten](debt-to-a-forgetful-copy.md).
 
 ## A second reading of the excuse for lateness
 

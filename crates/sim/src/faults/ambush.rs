@@ -36,6 +36,8 @@ pub enum Step {
     Forward,
     /// A leader's question whether it still leads, on which reads wait.
     Confirm,
+    /// A member's word that it holds less than its leader may believe.
+    Behind,
 }
 
 /// What an ambush does.
@@ -86,6 +88,7 @@ impl Step {
             Message::Prepare { .. } => Self::Prepare,
             Message::Promise(_) => Self::Promise,
             Message::Confirm { .. } => Self::Confirm,
+            Message::Behind { .. } => Self::Behind,
             _ => return None,
         })
     }
@@ -96,7 +99,7 @@ impl Step {
             Self::Declare | Self::Declared => Rare::AmbushedDeclaration,
             Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
-            Self::PreVote | Self::Prepare | Self::Promise => Rare::AmbushedElection,
+            Self::PreVote | Self::Prepare | Self::Promise | Self::Behind => Rare::AmbushedElection,
             Self::Forward => Rare::AmbushedForward,
             Self::Confirm => Rare::AmbushedRead,
         }

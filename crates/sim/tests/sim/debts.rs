@@ -174,8 +174,49 @@ fn a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting() -> Result
     cluster.finish().map(drop)
 }
 
+/// Only the leader has the last slot, and has not synced it. Its followers restart, and are in debt for it.
+/// The leader then comes back on a copy without the slot, which nobody can prove to be old. Returns the leader.
+fn in_debt_for_what_a_copy_has_forgotten() -> Result<(Cluster, NodeId), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    let leader = cluster.leader(0).expect("it has one");
+    let followers = cluster.all() - leader;
+    let debtor = followers.iter().next().expect("it has two");
+    cluster.back_up(leader);
+    cluster.inflict(Harm::StalledLog.on(leader));
+    cluster.inflict_for(Harm::Kill.on(followers), 10);
+    let put = cluster.draw_put(0);
+    cluster.start_asking(leader, 0, put);
+    cluster.wait_until(|it| it.node(debtor).is_some_and(|it| *it.phase() == Phase::Serving))?;
+    cluster.put_back(Restore::CopiedFolder);
+    cluster.heal();
+    cluster.wait(60_000)?;
+    Ok((cluster, leader))
+}
+
+#[test]
+fn a_debt_for_what_a_copy_has_forgotten_ends_when_the_copy_is_emptied() -> Result<(), Violation> {
+    let (mut cluster, copy) = in_debt_for_what_a_copy_has_forgotten()?;
+    cluster.wipe(copy);
+    cluster.wait(5000)?;
+    cluster.put(0)?;
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "one old disk is within the tolerance")]
+    fn a_debt_for_what_a_copy_has_forgotten_holds_up_no_election() {
+        let (mut cluster, _) = in_debt_for_what_a_copy_has_forgotten().unwrap();
+        cluster.put(0).expect("one old disk is within the tolerance");
+        cluster.finish().unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "one dark zone and one lost disk")]
