@@ -351,3 +351,112 @@ fn expand(script: &str) -> String {
         .replace("FIVE", "n1,n2,n3,n4,n5")
         .replace("DEC", "n10,n11,n12/n13,n14,n15/n7,n8,n9")
 }
+
+mod known_issues {
+    use super::*;
+
+    /// n1 and n3 stand for their zone, and only n1 has x. Then its disk is lost, and n2 has yet to report.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported() {
+        waits_for_last_holder(
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; \
+             each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8",
+            "each consult n4,n5 n2; campaign n4 ABC; run n2,n4,n5,n7,n8",
+        );
+    }
+
+    /// The same within a group of five, where n5 has yet to report.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported() {
+        waits_for_last_holder(
+            "found 5 FIVE; old-disks; campaign n2 FIVE; run; back-up n4; propose n2 x; run n2,n4,n5; \
+             lose; roll-back n4; consult n4 n1,n2,n3; hear-replaced n4 n2; campaign n4 FIVE; run n1,n3,n4",
+            "consult n4 n5; campaign n4 FIVE; run n1,n4,n5",
+        );
+    }
+
+    /// n3 is away while it is replaced, and so is n1 once its disk is lost. Then n2 goes back to before both.
+    #[test]
+    #[should_panic(expected = "TwoValuesInOneSlot")]
+    fn an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk() {
+        for reporters in ["n3", "n3,n4,n5"] {
+            play(&format!(
+                "found 5 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; back-up n2; \
+                 campaign n1 n1,n2,n4; run n1,n2,n4; campaign n4 n2,n4,n5; run n2,n4,n5; propose n4 x; \
+                 run n2,n4,n5; lose; roll-back n2; consult n2 {reporters}; hear-replaced n2 n1; \
+                 campaign n3 n1,n2,n3; run n2,n3; propose n3 y; run n2,n3"
+            ));
+        }
+    }
+
+    /// n4 does not lead after `script`, and does after `rest`.
+    fn waits_for_last_holder(script: &str, rest: &str) {
+        for (rest, leads) in [("", false), (rest, true)] {
+            let story = Story::new(&expand(&format!("{script}; {rest}")), None);
+            assert_eq!(story.world.node(member(4)).leader().is_some(), leads);
+        }
+    }
+
+    /// n3 is away while the partition moves to another zone. Then n1's disk is lost, and n2 goes back.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether() {
+        play(
+            "found 6 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
+             campaign n4 n4,n5,n6; run n1,n2,n4,n5,n6; propose n4 x; run n4,n5,n6; lose; \
+             roll-back n2; consult n2 n3,n4,n5,n6; hear-replaced n2 n1; campaign n3 n1,n2,n3; \
+             run n2,n3",
+        );
+    }
+
+    /// n2 reports while it is old, and catches up. Only then does n1 go back, and report.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn disks_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write() {
+        play(&format!(
+            "{REPORTED_WHILE_OLD}; roll-back n1; each consult n4,n5 n1; campaign n4 ABC; \
+             run n4,n5,n7,n8"
+        ));
+    }
+
+    /// The same, but n1's disk is lost.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn a_report_from_before_a_loss_does_not_stand_for_the_lost_disk() {
+        play(&format!(
+            "{REPORTED_WHILE_OLD}; each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8"
+        ));
+    }
+
+    const REPORTED_WHILE_OLD: &str = "found 9 ABC; old-disks 3; campaign n1 ABC; run; \
+        each back-up n1,n2,n4,n5; propose n1 x; run n1,n2,n4,n5; lose; each roll-back n2,n4,n5; \
+        each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; consult n2 n1,n3; ask-for-slots n2 n1; run n1,n2; lose";
+
+    /// n7 holds a promise that n2 has forgotten, and n4 one of its next run. Then n2 is removed, and its
+    /// mates restart, so neither candidate is told of that run or of the other.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn news_of_a_restart_is_not_lost_with_the_disk() {
+        play(
+            "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each ask n4,n7 n1; back-up n2; \
+             campaign n7 n7,n8,n9; run n2,n7; hold n7>n3; roll-back n2; consult n2 n1,n3; \
+             campaign n4 n4,n5,n6; run n2,n4; each crash n1,n3; each hear-removed n1,n3 n2; \
+             each consult n1,n3 n1,n3; run n1,n4,n5; propose n4 x; run n4,n5 -collect; release; \
+             run n3,n7",
+        );
+    }
+
+    /// n4 holds a promise that n2 has forgotten. n3 is adopted, and promises without having heard its mates.
+    #[test]
+    #[should_panic(expected = "LeaderLacksCommittedValue")]
+    fn an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise() {
+        play(
+            "found 4 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
+             campaign n4 n1,n3,n4 n1; run n2,n4; roll-back n2; consult n2 n1,n3; propose n1 x; \
+             run n1,n2; crash n3; adopt n3; stop-waiting n3; run n3,n4",
+        );
+    }
+}

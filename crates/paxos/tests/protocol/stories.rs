@@ -11,6 +11,7 @@
 //! | `old-disks`, `back-up n1`, `roll-back n1` | from now on a disk may go back; one is copied, and put back |
 //! | `adopt n1`, `be-new n1` | an operator vouches for n1's disk; n1's first run knows that it made it |
 //! | `hear-replaced n1 n2`, `hear-returned n1 n2` | n1 hears from an empty disk of n2's; n2 has its first disk again |
+//! | `hear-removed n1 n2`, `stop-waiting n1` | n1 hears that n2 was removed; an adopted n1 does without the silent |
 //! | `doubt n1` | n1 shows candidates its slots, as a disk in doubt does |
 //! | `consult n1 n2`, `ask-for-slots n1 n2` | n1 takes a report from n2; it tells the leader n2 of its debts |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
@@ -108,6 +109,8 @@ impl Story {
             ("consult", [others]) => Action::ConsultEach(members(others)),
             ("hear-replaced", [lost]) => Action::HearReplaced(members(lost)[0]),
             ("hear-returned", [member]) => Action::HearReturned(members(member)[0]),
+            ("hear-removed", [member]) => Action::HearRemoved(members(member)[0]),
+            ("stop-waiting", []) => Action::StopWaiting,
             ("adopt", []) => Action::Adopt,
             ("be-new", []) => Action::BeNew,
             ("ask-for-slots", [leader]) => Action::AskForSlots(members(leader)[0]),

@@ -83,8 +83,12 @@ pub(crate) enum Action {
     HearReplaced(Member),
     /// Hears that the node has given that empty disk up, and has this one again.
     HearReturned(Member),
+    /// Hears that this member's node has been removed from the cluster.
+    HearRemoved(Member),
     /// An operator says that its disk is the latest.
     Adopt,
+    /// Does without those that have not reported, as such a disk does after a time.
+    StopWaiting,
     /// Knows that this run made its disk. It must be the first.
     BeNew,
     /// Tells this leader what it holds, if it is in debt.

@@ -211,6 +211,8 @@ impl Node {
                 let empty = Member { incarnation: Incarnation(1), ..member };
                 self.outbox.neighbours_mut().set_lost([empty].into());
             }
+            Action::HearRemoved(member) => self.outbox.neighbours_mut().on_removed(member.node),
+            Action::StopWaiting => self.outbox.neighbours_mut().stop_waiting(),
             Action::Adopt => self.outbox.neighbours_mut().trust(),
             Action::BeNew => {
                 assert_eq!(self.run(), 1, "only the first run makes a disk");

@@ -1,0 +1,167 @@
+# Disks that were lost between reports
+
+**How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Eight stories of `paxos` lose a committed write, for five causes.
+**All are open**, as `old_disks::known_issues`.
+
+## Two whose fix is written
+
+| hole | fix | test in `old_disks` |
+|---|---|---|
+| Two members of a `local` group are replaced in turn, the first while it is away. The third disk then goes back to before that. It hears the one that was away, does not wait for the one that is lost, and the two elect in a group that ended long ago. Whole nodes did so in the simulator. | In a group within one zone that has a lost disk which never reported, a node waits for every other node of the zone, or for f_d + 1 mates that have caught up. | `an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk`, and the simulator's `an_old_disk_does_not_revive_a_former_group_with_a_lost_disk` |
+| A sound majority stood for its group, and only one of it had the write. When that disk was lost, the debt to it ended at once, on the strength of its own report. That needs an old zone and one lost disk elsewhere, or one old and one lost disk in a group of five. | The debt stands until the rest of that group have reported, or a sound majority of it that is not lost. | `a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported`, `a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported` |
+
+With the patch below those tests pass, and so did all of `--test protocol`. It was left out because the simulator could not be run again in time on the code around it.
+
+```diff
+diff --git a/crates/paxos/src/acceptor.rs b/crates/paxos/src/acceptor.rs
+index 8fb8ecfc..96ed3406 100644
+--- a/crates/paxos/src/acceptor.rs
++++ b/crates/paxos/src/acceptor.rs
+@@ -90,12 +90,12 @@ impl Acceptor {
+         self.debts.iter().any(|debt| neighbours.is_lost(debt.creditor))
+     }
+ 
+-    /// What a disk that is gone held can never be had from it, so nothing is owed to one once the other
+-    /// groups have said what they have.
++    /// What a disk that is gone held can never be had from it, so nothing is owed to one once its mates
++    /// and the other groups have said what they have.
+     pub(crate) fn debts(&self, neighbours: &Neighbours) -> impl Iterator<Item = Debt> {
+         self.debts.iter().copied().filter(|debt| {
+             !neighbours.is_lost(debt.creditor)
+-                || !self.intents.live().all(|it| neighbours.has_heard_other_groups(it))
++                || !self.intents.live().all(|it| neighbours.can_do_without(debt.creditor, it))
+         })
+     }
+ 
+diff --git a/crates/paxos/src/neighbours.rs b/crates/paxos/src/neighbours.rs
+index 1d1df607..232ccf7a 100644
+--- a/crates/paxos/src/neighbours.rs
++++ b/crates/paxos/src/neighbours.rs
+@@ -318,10 +318,15 @@ impl Neighbours {
+                 let others = configuration.groups().filter(|it| !it.contains(&self.me));
+                 groups.extend(others.filter(|it| !self.has_heard_group(it, configuration, now)));
+             }
++            let lost =
++                configuration.members().iter().filter(|it| debts_to_lost && self.is_lost(**it));
++            let awaited = lost.filter(|it| !self.has_heard_survivors(**it, configuration));
++            groups.extend(awaited.filter_map(|it| configuration.mates_of(*it)));
+         }
+         let members = groups.into_iter().flat_map(|group| self.others(group));
+         let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
+-        members.filter(is_missing).map(|it| it.node).collect()
++        let successors = intents.live().flat_map(|it| self.unheard_successors(it));
++        members.filter(is_missing).map(|it| it.node).chain(successors).collect()
+     }
+ 
+     /// The nodes whose requests for votes have gone unanswered since the last call.
+@@ -335,6 +340,7 @@ impl Neighbours {
+             it.mates_of(self.me).is_none_or(|own| {
+                 self.has_heard_mates(own)
+                     && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
++                    && self.unheard_successors(it).next().is_none()
+             })
+         };
+         !self.may_be_old || intents.live().all(has_heard)
+@@ -354,13 +360,33 @@ impl Neighbours {
+         self.lost.contains(&member) || self.asked.get(&member.node) == Some(&Heard::Removed)
+     }
+ 
++    /// Whether other reports show all that it may have forgotten of what the `lost` disk reported.
++    pub(crate) fn can_do_without(&self, lost: Member, of: &Configuration) -> bool {
++        self.has_heard_other_groups(of) && self.has_heard_survivors(lost, of)
++    }
++
++    /// Whether enough of the group of `lost` have reported, not counting the disks that are gone. It may
++    /// have been the only one of a sound majority to hold a write.
++    fn has_heard_survivors(&self, lost: Member, of: &Configuration) -> bool {
++        let Some(group) = of.mates_of(lost) else { return true };
++        let suffices = |it: &Testimony| match group.contains(&self.me) {
++            true => it.proven.contains(group),
++            false => it.gaps.spare(of),
++        };
++        let counts = |it, at| !self.is_lost(it) && self.report_at(it, at).is_some_and(suffices);
++        self.is_trusted
++            || !of.members().contains(&self.me)
++            || self.others(group).all(|it| self.has_reported(it.node))
++            || self.moments(group).any(|at| is_majority(group, |it| counts(it, at)))
++    }
++
+     /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
+     /// and so will any f_z + 1 that are wholly sound. Most of each would not do: an old disk takes itself
+     /// for sound if the mate that shared its vote is lost, which here may look like silence.
+     ///
+     /// They must all have been alive at a moment when its mates had reported. A group that restarts as
+     /// a whole forgets this run, and hears of it again only from those.
+-    pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
++    fn has_heard_other_groups(&self, of: &Configuration) -> bool {
+         let others = || of.groups().filter(|it| !it.contains(&self.me));
+         let is_enough = |at| {
+             let is_sound =
+@@ -444,6 +470,21 @@ impl Neighbours {
+             || self.has_majority(group, at, |it| it.proven.contains(group))
+     }
+ 
++    /// The silent nodes of its zone that may have taken over from a group with a lost disk. That disk may
++    /// have been the only other member to know that the group was left long ago.
++    fn unheard_successors(&self, of: &Configuration) -> impl Iterator<Item = NodeId> {
++        let group = of.members();
++        let is_unheard = |it: &Member| self.is_lost(*it) && !self.reporters.contains_key(it);
++        let is_proven = |at| self.has_majority(group, at, |it| it.proven.contains(group));
++        let may_be_former = !self.is_trusted
++            && of.tolerance().f_z == 0
++            && group.iter().any(is_unheard)
++            && group.contains(&self.me)
++            && !self.moments(group).any(is_proven);
++        let silent = may_be_former.then(|| self.awaited()).into_iter().flatten();
++        silent.filter(|node| group.iter().all(|it| it.node != *node))
++    }
++
+     /// Whether its own group is enough, although all of a group's disks may have gone back together.
+     fn is_vouched_for(&self, own: &[Member], of: &Configuration) -> bool {
+         let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
+```
+
+**What it would cost.** In a zone with spare nodes, a node that restarts before a mate's lost disk has been replaced waits for any silent node of the zone, and `status` names it. So does one whose new mate loses its disk before it has reported.
+A debt to a lost disk waits for that disk's silent mate, as it did while the disk was only silent. No format changes.
+
+**What we did not take.** Striking out a lost disk's report altogether. A node with no debts would then stop voting, in a group of five with one dead member and one lost disk.
+
+## What is left
+
+None of these fixes has been tried. Each changes what goes on the wire, or when.
+
+### A group that the partition has left altogether
+
+`an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether`. As in the first row, but the partition has moved to nodes that never shared a configuration with the old disk. They report nothing, even if they are asked.
+The former group has one old and one lost disk, which is more than the argument allows. But the disks that have the write are all sound, and the guarantees promise to keep it. Watermarks catch most such disks.
+
+**Proposed fix.** Wherever `Neighbours::unheard_successors` finds `may_be_former`, also withhold the partition until the directory or registry has answered, as for a forgotten name, and learn the floor that it lists.
+A `local` partition with a lost disk and a restarted mate then needs the directory. And the old members must not be told of a floor, nor be replaced by a move, until the directory has it: otherwise the hole is only narrower.
+
+### Reports from different times
+
+`disks_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write` and `a_report_from_before_a_loss_does_not_stand_for_the_lost_disk`. A whole group's reports are enough, because at most f_d of it are old *at one time*.
+But one holder can report while it is old, and catch up, and then the other goes back or is lost. The second question shows only that the first is alive, and not what it has since recovered. The asker must be an old zone, or an old disk in a group of five.
+
+**Proposed fix.** A reporter that was not sound answers the second question with its whole report.
+
+1. `Statement` gets `reported_at`, the moment at which the question for its latest whole report was put. `ReportWanted` and `ReportPage` carry that moment, so that a late page cannot pass for a new one.
+2. `set_lost` and `on_removed` begin a new moment for each disk that is newly gone, and keep it.
+3. The tests of *all* members (in `has_heard_group`, `had_heard_mates` above three, `has_heard_survivors` and `gaps_by_all`) count a statement at a moment only if it is sound there, or has `reported_at` no earlier. A lost member is left out only from its own moment on.
+4. `Reports::on_tick` calls `begin` instead of `confirm` for such a reporter. It should wait until no first report is arriving, or a cold start would repeat every report many times.
+
+### News that nobody is left to bring
+
+`news_of_a_restart_is_not_lost_with_the_disk` and `an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise`. The argument needs a mate that restarts to hear of the old disk's new run before it votes.
+It does not if that disk has since been lost and the other mate has restarted too, or if the mate is adopted and hears neither. A candidate outside the group, which has lived through all that, then counts a forgotten promise.
+
+**Proposed fix.** Once a candidate has its quorums, it asks each voter once more, and leads only if the same runs answer. A run that has gone back cannot, so no news is needed. That adds a round trip to each election, and one question for each node serves a whole cohort.
+A declaration needs the same. So does a leader's undecided vote from another zone, where it is enough to take back a disk's votes when it is lost, and to count no vote from a peer that knows of more lost disks. That last case has no story yet.
+
+## Read without finding anything
+
+- A new disk that vouches in debt: with a mate that is lost, in chains of debts, and as a run that has heard no news.
+- The second question and the lists of runs as real nodes send them: versions, lists out of order, votes that are held, and tables that change between pages.
+- A forgotten match, but only as far as reports and withheld names go. The directory's own rules were not examined.
+
+The harness still differs from real nodes. Every node in it asks every other, learns of a loss only when a story says so, and never runs on a replacement disk.
