@@ -153,6 +153,8 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [A review of the disk's redundancy](review-of-the-redundancy.md), with three small bugs.
 - [A save that was larger than the free room](saves-that-do-not-fit.md) kept a node full for good.
 - [A review of the room and the mending](review-of-the-room.md), with two ways to lose a disk over its parity.
+- [A snapshot kept the old pages of every save](pages-kept-for-a-snapshot.md), so saving in steps freed nothing.
+- [A review of the saving in steps, the digests, the births and the ends](review-of-steps-and-digests.md).
 - [A dead member kept sound replicas damaged](retry-beside-the-dead.md).
 - [Looking for pages that go missing](missing-pages.md) on a sound disk.
 - [Failing reads of the rows still cost sound disks](unreadable-rows.md): both copies failed alike.

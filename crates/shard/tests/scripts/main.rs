@@ -2,6 +2,7 @@
 
 mod admission;
 mod forwarding;
+mod little_room;
 mod replaying;
 mod reporting;
 mod script;
