@@ -1,6 +1,6 @@
 //! On links of 10 Mbit/s a large write takes seconds, and nothing else comes of it.
 
-use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation, Way};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Rare, Step, Violation, Way};
 use edgeward_store::{Action, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -65,5 +65,25 @@ fn one_election_is_enough_although_its_promise_takes_ten_seconds() -> Result<(),
     assert!(others.iter().all(|node| state(&cluster, node).0 == round + 1));
     let leader = cluster.leader(0).expect("it was elected");
     cluster.try_put(leader, 0)?.expect("the links are free again");
+    Ok(())
+}
+
+/// The write needs 800 ms on the link, and as long again in the handoff that is lost.
+#[test]
+fn a_repeated_handoff_does_not_send_a_large_write_again() -> Result<(), Violation> {
+    let (mut cluster, transferee) = (three_nodes()?, NodeId(1));
+    let elections = cluster.tally().get(Rare::Reelected);
+    cluster.limit_links(TEN_MBIT);
+    let put = Action::Put { key: "k00".into(), value: vec![b'.'; 1_000_000].into(), ttl_ms: None };
+    let transaction = Transaction { conditions: vec![], actions: vec![put] };
+    let write = cluster.identify(&Write::Transaction(transaction));
+    cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
+    cluster.start_move(0, transferee);
+    cluster.start_asking(LEADER, 0, write);
+    let began = cluster.now_ms();
+    cluster.wait_until(|it| it.leader(0) == Some(transferee))?;
+    assert!(!cluster.is_ambush_waiting());
+    assert_eq!(cluster.tally().get(Rare::Reelected), elections);
+    assert!(cluster.now_ms() - began < 2000, "it was sent a third time");
     Ok(())
 }

@@ -436,7 +436,10 @@ fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Re
         for (partition, (leader, members)) in before.into_iter().enumerate() {
             let (now_leader, now_members) = healthy(&cluster, partition);
             if leader.is_some_and(|it| !late.contains(it)) {
-                assert!(now_leader == leader && (members - now_members).is_empty());
+                assert!((members - now_members).is_empty());
+                // A leader that hears from no follower for a second resigns. See the known issues.
+                let has_resigned = gap_ms > 1000 && members.len() == 1;
+                assert!(now_leader == leader || has_resigned);
             }
         }
         cluster.heal();
@@ -447,6 +450,25 @@ fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Re
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "a late node has taken over from a healthy one")]
+    fn late_nodes_leave_the_lead_to_the_healthy_member_of_their_group() {
+        let mut cluster = zone_of_five().unwrap();
+        let late = Nodes::from_iter(cluster.all().iter().take(2));
+        let is_led_late =
+            |cluster: &Cluster, it| cluster.leader(it).is_some_and(|it| late.contains(it));
+        let others = Vec::from_iter((0..PARTITIONS).filter(|it| !is_led_late(&cluster, *it)));
+        for node in late.iter() {
+            cluster.inflict(Harm::Starve(2500).on(node));
+            cluster.wait(37).unwrap();
+        }
+        for _ in 0..60 {
+            cluster.wait(1000).unwrap();
+            let is_taken = others.iter().any(|it| is_led_late(&cluster, *it));
+            assert!(!is_taken, "a late node has taken over from a healthy one");
+        }
+    }
 
     #[test]
     #[should_panic(expected = "it has had no leader for 12 s")]
