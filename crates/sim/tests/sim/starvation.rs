@@ -140,6 +140,37 @@ fn a_starved_zone_replaces_a_disk_before_it_loses_the_next() -> Result<(), Viola
     (0..MANY).try_for_each(|partition| cluster.put(partition))
 }
 
+/// As in `chaos`, the first disk's two mates restart in the minute before one of them loses its own, and
+/// each is away for 12 s. Returns how many partitions are then without a leader, once all is well again.
+fn lose_two_disks_around_restarts(turn_gap_ms: u64) -> Result<usize, Violation> {
+    const MANY: usize = 1500;
+    let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL; MANY]))?;
+    (0..MANY).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Starve(turn_gap_ms).on(node));
+        cluster.wait(37)?;
+    }
+    cluster.wait(20_000)?;
+    let first = cluster.leader(0).expect("it has one");
+    let mates = cluster.members(0) - first;
+    cluster.wipe(first);
+    for mate in mates.iter() {
+        cluster.inflict_for(Harm::PowerCut.on(mate), 12_000);
+        cluster.wait(30_000)?;
+    }
+    cluster.wipe(mates.iter().next().expect("there are two"));
+    cluster.heal();
+    cluster.wait(30_000)?;
+    Ok((0..MANY).filter(|partition| cluster.leader(*partition).is_none()).count())
+}
+
+#[test]
+fn a_starved_zone_replaces_a_disk_in_time_although_its_mates_restart() -> Result<(), Violation> {
+    assert_eq!(lose_two_disks_around_restarts(600)?, 0);
+    Ok(())
+}
+
 /// Has `nodes` stand still for a third of the time, for so many seconds.
 fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violation> {
     (0..2 * seconds).try_for_each(|_| {
@@ -468,6 +499,13 @@ mod known_issues {
             let is_taken = others.iter().any(|it| is_led_late(&cluster, *it));
             assert!(!is_taken, "a late node has taken over from a healthy one");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "partitions have lost two disks")]
+    fn a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart() {
+        let lost = lose_two_disks_around_restarts(1000).unwrap();
+        assert!(lost == 0, "{lost} partitions have lost two disks");
     }
 
     #[test]
