@@ -1,6 +1,7 @@
 # On one core, repairs lose the race against the next lost disk
 
-This took two attempts. After the first, three of five full runs still lost partitions. [The second](#the-second-attempt) has the runs that passed.
+**This is still open.** After the first attempt, three of five full runs still lost partitions. No full run of [the second](#the-second-attempt) was recorded, although this page once said that some had passed.
+[The later runs](repairs-and-slow-starts.md) lost partitions too.
 
 **How it showed.** `chaos` on one core [sometimes lost partitions](one-core-with-matches.md), and more readily beside a loop that took a sixth of that core: 20 were stuck after 680 s.
 In each, a zone had lost two disks about 60 s apart, and the floor still named the first.

@@ -1,0 +1,44 @@
+# Repairs still lose the race on one core
+
+**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. No committed code has done that,
+and it failed every full run below. [Two earlier attempts](repairs-first.md) made repairs come first.
+
+## Runs
+
+All are release builds with seed 7005, on one core each. The machine's other 25 cores had a load of 130 to 400 throughout, and we have no run on an idle machine to compare with.
+The count is of the 2,000 partitions that took no write in the 30 s after the faults.
+
+| code | load for | data | unavailable afterwards |
+|---|---|---|---|
+| `77720d93` | 900 s | seven runs on one disk | **908, 1,007, 964, 1,245, 1,408** |
+| the same, beside a loop that took a sixth of the core | 900 s | among those seven | **1,499, 561** |
+| `77720d93` | 300 s | three to seven runs on one disk | **439** |
+| `8a943c55`, the second attempt | 300 s | among those | **916, 652** |
+| `77720d93` | 900 s | in memory | **30** |
+
+We stopped other runs early. Those with extra logging counted the replicas whose floor had no quorum of disks left.
+
+| code | data | stopped at | replicas without a quorum |
+|---|---|---|---|
+| `02840303` | three to seven runs on one disk | 470 s | about 3,000 |
+| `02840303` | alone on the disk | 440 s | 32 from 180 s on, and 57 at the end |
+| `02840303`, twice | in memory | 410 s | 29; 1,270 |
+
+Runs of `607112e0` and `d9b77cb`, and three more of `02840303`, all on the shared disk, were stopped before they gave a count.
+
+## What they show
+
+- **The detector's and the Restart rule's changes up to `77720d93` are not the cause.** Side by side, the code from before them did no better.
+- **A shared disk makes it many times worse.** The threads of the log, of saves and of starts waited in the kernel's throttle of writes. One start took 44 s, although replays had only 2.5% of the core.
+  Nodes that wait for their disk are not late for their turns, so repairs came first for only a sixth of that time.
+- **The partitions really lack their disks.** After the faults, every `local` or `regional` partition of the 2,000 that had a lost disk and no leader, but for a handful of replicas on nodes in doubt, lacked a quorum of disks that were neither gone nor in doubt.
+  Some hundreds of matches had their quorums and still did not elect. They seem to have waited for a registry that was itself lost, which we did not confirm.
+- **Repairs wait for starts.** `chaos` starts a node every 2.5 s. A start needs little CPU, but gets only one thread's share of a core that twenty nodes keep full. In memory, half of the starts took over 7 s until the node served, and a tenth over 13 s.
+  A group that has lost a disk can do nothing while either of its other members is away, and each start brings new elections.
+- **Once behind, the nodes make work for themselves.** In one such stretch they sent 4,100 pre-votes and 4,400 questions to the directory and the registries a second, and won 46 elections.
+  A run that kept up sent 1,100 and 340, and won 137. A pre-vote that times out forgets its answers, and every sweep has each overdue or withheld name ask again.
+
+## Test
+
+`starvation::known_issues::a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart` is expected to fail. A zone loses a disk, its two mates are each away for 12 s, and one of them loses its disk after a minute.
+Some hundreds of 1,500 partitions are lost. With a turn every 600 ms none is, which is a test too. The story has no matches and no clients, so it shows the outcome and only the first cause.
