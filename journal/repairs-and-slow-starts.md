@@ -31,12 +31,25 @@ Runs of `607112e0` and `d9b77cb`, and three more of `02840303`, all on the share
 - **The detector's and the Restart rule's changes up to `77720d93` are not the cause.** Side by side, the code from before them did no better.
 - **A shared disk makes it many times worse.** The threads of the log, of saves and of starts waited in the kernel's throttle of writes. One start took 44 s, although replays had only 2.5% of the core.
   Nodes that wait for their disk are not late for their turns, so repairs came first for only a sixth of that time.
-- **The partitions really lack their disks.** After the faults, every `local` or `regional` partition of the 2,000 that had a lost disk and no leader, but for a handful of replicas on nodes in doubt, lacked a quorum of disks that were neither gone nor in doubt.
+- **The partitions really lack their disks.** We looked at one run, a minute after its faults. Of the 2,000, those that a serving node found with a lost disk and no leader had no quorum, with three disks in doubt. No node awaited a report.
   Some hundreds of matches had their quorums and still did not elect. They seem to have waited for a registry that was itself lost, which we did not confirm.
 - **Repairs wait for starts.** `chaos` starts a node every 2.5 s. A start needs little CPU, but gets only one thread's share of a core that twenty nodes keep full. In memory, half of the starts took over 7 s until the node served, and a tenth over 13 s.
   A group that has lost a disk can do nothing while either of its other members is away, and each start brings new elections.
 - **Once behind, the nodes make work for themselves.** In one such stretch they sent 4,100 pre-votes and 4,400 questions to the directory and the registries a second, and won 46 elections.
   A run that kept up sent 1,100 and 340, and won 137. A pre-vote that times out forgets its answers, and every sweep has each overdue or withheld name ask again.
+
+## Experiments
+
+These builds had switches and extra logging, and none of their changes is committed here. Their data was in memory, unless the table says otherwise.
+
+| base | change | result |
+|---|---|---|
+| `02840303` | A starved node's window of log is 4 MiB, and its saves keep their priority. That halves the time until it has replayed. | passed, 900 s |
+| `02840303` | Repairs come first whether or not the node is late. | passed, 900 s |
+| `02840303` | Three mixtures of those with longer timeouts | nothing lost when stopped at 440 s |
+| `891f52fb` | The short window, in two forms. Four runs, one of them alone on the disk. | 129 to 1,732 replicas without a quorum when stopped at 550 s |
+
+One pass each proves little. The last row suggests that a commit after `02840303` made things worse.
 
 ## Test
 
