@@ -44,12 +44,16 @@ These builds had switches and extra logging, and none of their changes is commit
 
 | base | change | result |
 |---|---|---|
-| `02840303` | A starved node's window of log is 4 MiB, and its saves keep their priority. That halves the time until it has replayed. | passed, 900 s |
+| `02840303` | A starved node's window of log is 4 MiB, and its saves keep their priority. That halves the time until it has replayed. | passed, 900 s; and 89 replicas without a quorum by 760 s |
 | `02840303` | Repairs come first whether or not the node is late. | passed, 900 s |
 | `02840303` | Three mixtures of those with longer timeouts | nothing lost when stopped at 440 s |
 | `891f52fb` | The short window, in two forms. Four runs, one of them alone on the disk. | 129 to 1,732 replicas without a quorum when stopped at 550 s |
+| `891f52fb` | The short window; refusing watches again; both; and the short window with fewer pre-votes and inquiries | 1,939; 655; 2,011; 777, stopped at 470 to 550 s |
+| `891f52fb` | Two mixtures of those, with repairs first whether or not the node is late | 4 and 14, stopped at 550 and 470 s |
 
-One pass each proves little. The last row suggests that a commit after `02840303` made things worse.
+One pass each proves little. But **`891f52fb` is clearly worse than `02840303`**: all eight of its runs that put repairs first as usual fell far behind, and no changed build of the older code did.
+Serving watches is not the reason. We suspect [the second question to reporters](news-that-did-not-arrive.md), since nodes that had every report still abstained for 10 s or more.
+Pages of reports stood out in the profile then, so those questions probably wait behind repeated pages.
 
 ## Test
 
