@@ -76,3 +76,5 @@ largely chance, and we found nothing that points to the earlier fixes. That mach
 
 A real spike that meets a recovery is refused at its calls' cutoff, or after twelve seconds, and not within one. A zone that has too little to spare still fails the calls that wait until their cutoff:
 with an outage of 3 s in the same story, one seed of five failed 5.
+
+**It still happens in the city.** [Three later runs](what-the-fixes-cost.md), with this fix, failed 0, 0 and 25,079 requests after the return. We have not traced the third.

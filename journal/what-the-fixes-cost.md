@@ -1,7 +1,7 @@
 # What the fixes cost
 
-The fixes under "Bugs" in [the index](README.md) were made for correctness, and nothing was tuned afterwards. We measured the code before them, `d9b77cb`, against **`c82b5e1`**, which has most of them.
-The fixes that came later were not measured. They include changes to elections, to moves, and to how a disk stores its rows.
+The fixes under "Bugs" in [the index](README.md) were made for correctness, and nothing was tuned afterwards. We measured the code before them, `d9b77cb`, against **`891f52fb`**, which has nearly all of them.
+A few fixes came later, and were not measured.
 
 Each commit ran three times, in turn with the other, on one AMD EPYC machine of 32 virtual cores that did nothing else. Each ran under its own lab, with fresh seeds.
 
@@ -12,39 +12,57 @@ edgeward lab run scenarios/node-loss.toml --duration 20s --out DIR
 edgeward lab run scenarios/zone-loss.toml --duration 45s --out DIR
 ```
 
-**All 18 runs passed their checks, with no violation.** The hypervisor took 2.8% of the cores' time in the old code's first `node-loss`, and under 0.2% in every other run.
-The table gives the median, and the worst run in brackets. Times are in ms, and a failed request counts as infinitely slow.
+**All 18 runs passed their checks, with no violation.** The hypervisor took 5.0% of the cores' time in the old code's first `zone-loss`, 2.4% and 1.2% in the new code's first `peak` and `node-loss`, and under 0.7% in every other run.
+That is measured only before a fault. The table gives the median, and the worst run in brackets. Times are in ms, and a failed request counts as infinitely slow.
 
-| | target | `d9b77cb` | `c82b5e1` |
+| | target | `d9b77cb` | `891f52fb` |
 |---|---|---|---|
-| `peak`: write p50 | < 7.5 | 8.64 (8.77) | 8.57 (8.57) |
-| write p99 | < 15 | 11.78 (11.97) | 11.65 (11.71) |
-| read p99 | < 8 | 9.86 (9.92) | 9.60 (9.73) |
-| `regional` write p99, over the round trip | < 12 | 11.26 (11.39) | 11.07 (11.14) |
-| CPU µs a write | ≤ 250 | 328 (335) | 334 (335) |
+| `peak`: write p50 | < 7.5 | 8.77 (9.02) | **9.92 (11.52)** |
+| write p99 | < 15 | 12.35 (12.80) | **14.91 (22.14)** |
+| read p99 | < 8 | 9.92 (10.43) | **11.01 (16.77)** |
+| `regional` write p99, over the round trip | < 12 | 11.65 (12.16) | **14.21 (20.99)** |
+| CPU µs a write | ≤ 250 | 333 (341) | **348 (354)** |
 | failed requests | | 0 (0) | 0 (0) |
-| `node-loss`: recovery p99 | < 200 | 375 (399) | 379 (385) |
-| slowest recovery | | 496 (553) | 395 (422) |
+| `node-loss`: recovery p99 | < 200 | 375 (377) | 381 (434) |
+| slowest recovery | | 385 (442) | 455 (459) |
+| CPU µs a write, before the loss | | 326 (330) | **352 (354)** |
 | failed requests | 0 | 0 (0) | 0 (0) |
-| `zone-loss`: recovery p99 | < 500 | 844 (909) | 852 (860) |
-| slowest recovery | < 1,000 | 913 (1,319) | 1,303 (1,303) |
-| recovery p99 for other zones' clients, over the round trip | < 500 | 705 (946) | **1,024 (1,139)** |
-| bystanders' p99 | < 15 | 311 (436) | **516 (infinite)** |
-| CPU µs a write, before the loss | | 342 (348) | 352 (359) |
-| failed requests, of about 4.8 million operations | | 328 (426) | **1,463 (23,831)** |
-| those after the zone came back | | 0 (0) | **1,097 (23,468)** |
+| `zone-loss`: recovery p99 | < 500 | 852 (860) | **922 (942)** |
+| slowest recovery | < 1,000 | 1,204 (1,311) | 1,130 (1,294) |
+| recovery p99 for other zones' clients, over the round trip | < 500 | 729 (1,614) | 1,098 (1,147) |
+| bystanders' p99 | < 15 | 1,524 (2,638) | 942 (**infinite**) |
+| CPU µs a write, before the loss | | 347 (353) | **369 (369)** |
+| failed requests, of about 4.8 million operations | | 3,754 (3,934) | 474 (**25,484**) |
+| those after the zone came back | | 3,396 (3,584) | 0 (**25,079**) |
+
+| seeds, in order | `d9b77cb` | `891f52fb` |
+|---|---|---|
+| `peak` | 1939436438, 4175193128, 956078518 | 1874318747, 2607400650, 3923280866 |
+| `node-loss` | 927015905, 72607925, 3443191945 | 3710971221, 347074162, 2447628477 |
+| `zone-loss` | 2903563434, 2281196389, 1644336740 | 1320929637, 615826564, 1977918449 |
 
 ## What they cost
 
-**At peak, and when a node is lost, no cost shows in latency or recovery.** The new medians lie within the old code's range, or below it. CPU for a write is 2 to 3% higher at the median in each scenario. In `peak` that is within the old code's range, and in the other two it is just above.
+**Peak is slower.** A write takes 1.2 ms longer at p50 and 2.6 ms at p99, and a read 1.1 ms at p99. Every new run was slower than every old one. The worst is the run on a busy host, but the other two had a quiet one.
+`regional` writes now miss their target in every run, where the old code missed it once. `local` writes barely meet theirs at p99, and missed it in that worst run. We have not traced which fixes cost this.
 
-**Losing a zone looks worse.** After the zone's return the new code failed 1,097, 0 and 23,468 requests (seeds 2745858319, 633004202 and 158023225), and the old code none (1786506992, 241706694 and 1875760621).
-Bystanders, and clients in other zones, waited longer too. We did not keep the errors, and have not traced the cause. Code older than `d9b77cb` [failed thousands](the-city-after-the-rewrite.md) at the same point,
-so three runs do not prove that the fixes are to blame. But they give no sign that [the fix for a returning zone](returning-zone.md) helps in the city. It was [traced and fixed later](returning-zone.md#the-second-attempt).
+**A write costs 4 to 8% more CPU** at the median. In each scenario, every new run is above every old one.
+
+**Recovery is slower.** After a zone's loss the p99 is 8% longer, again with no overlap. Clients in other zones waited half as long again at the median, though the old code had the worst run.
+After a node's loss the medians are just above the old code's range, and the runs overlap.
+
+**A zone's return can still fail thousands of requests.** The new code failed 0, 0 and 25,079 after the return, and the old code 3,584, 0 and 3,396. In those three bad runs the commonest error was `overloaded`.
+So [the second attempt at a fix](returning-zone.md#the-second-attempt) has not ended this in the city, and three runs do not show that it made it rarer. We have not traced the run that failed.
 
 In all six runs the zone was back, after 29 s, before the repair had finished. So the return fell among the repairs, and the target for repair was not shown.
 
 These scenarios do not show the cost in availability: [a restart beside a silent node](old-disks.md) now waits for that node. Each bug's entry has its own cost.
+
+## An earlier measurement
+
+We had compared `c82b5e1`, which has fewer of the fixes, with `d9b77cb` in the same way. All 18 runs passed. A write cost 2 to 3% more CPU, and no time showed at peak (a write p99 of 11.65 ms against 11.78) or when a node was lost.
+So the cost at peak seems to have come after `c82b5e1`. After the zone's return it failed 1,097, 0 and 23,468 requests (seeds 2745858319, 633004202 and 158023225), which led to the second attempt.
+`d9b77cb` failed none then, and its bystanders' p99 was 311 ms. Those two figures vary widely on the same code.
 
 ## What was not run
 
