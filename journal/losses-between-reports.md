@@ -1,128 +1,17 @@
 # Disks that were lost between reports
 
-**How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Eight stories of `paxos` lose a committed write, for five causes.
-**All are open**, as `old_disks::known_issues`.
+**How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Seven stories of `paxos` lost a committed write.
+Two causes are fixed. **Five stories still fail**, as `old_disks::known_issues`.
 
-## Two whose fix is written
+## Fixed
 
 | hole | fix | test in `old_disks` |
 |---|---|---|
 | Two members of a `local` group are replaced in turn, the first while it is away. The third disk then goes back to before that. It hears the one that was away, does not wait for the one that is lost, and the two elect in a group that ended long ago. Whole nodes did so in the simulator. | In a group within one zone that has a lost disk which never reported, a node waits for every other node of the zone, or for f_d + 1 mates that have caught up. | `an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk`, and the simulator's `an_old_disk_does_not_revive_a_former_group_with_a_lost_disk` |
 | A sound majority stood for its group, and only one of it had the write. When that disk was lost, the debt to it ended at once, on the strength of its own report. That needs an old zone and one lost disk elsewhere, or one old and one lost disk in a group of five. | The debt stands until the rest of that group have reported, or a sound majority of it that is not lost. | `a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported`, `a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported` |
 
-With the patch below those tests pass, and so did all of `--test protocol`. It was left out because the simulator could not be run again in time on the code around it.
-
-```diff
-diff --git a/crates/paxos/src/acceptor.rs b/crates/paxos/src/acceptor.rs
-index 8fb8ecfc..96ed3406 100644
---- a/crates/paxos/src/acceptor.rs
-+++ b/crates/paxos/src/acceptor.rs
-@@ -90,12 +90,12 @@ impl Acceptor {
-         self.debts.iter().any(|debt| neighbours.is_lost(debt.creditor))
-     }
- 
--    /// What a disk that is gone held can never be had from it, so nothing is owed to one once the other
--    /// groups have said what they have.
-+    /// What a disk that is gone held can never be had from it, so nothing is owed to one once its mates
-+    /// and the other groups have said what they have.
-     pub(crate) fn debts(&self, neighbours: &Neighbours) -> impl Iterator<Item = Debt> {
-         self.debts.iter().copied().filter(|debt| {
-             !neighbours.is_lost(debt.creditor)
--                || !self.intents.live().all(|it| neighbours.has_heard_other_groups(it))
-+                || !self.intents.live().all(|it| neighbours.can_do_without(debt.creditor, it))
-         })
-     }
- 
-diff --git a/crates/paxos/src/neighbours.rs b/crates/paxos/src/neighbours.rs
-index 1d1df607..232ccf7a 100644
---- a/crates/paxos/src/neighbours.rs
-+++ b/crates/paxos/src/neighbours.rs
-@@ -318,10 +318,15 @@ impl Neighbours {
-                 let others = configuration.groups().filter(|it| !it.contains(&self.me));
-                 groups.extend(others.filter(|it| !self.has_heard_group(it, configuration, now)));
-             }
-+            let lost =
-+                configuration.members().iter().filter(|it| debts_to_lost && self.is_lost(**it));
-+            let awaited = lost.filter(|it| !self.has_heard_survivors(**it, configuration));
-+            groups.extend(awaited.filter_map(|it| configuration.mates_of(*it)));
-         }
-         let members = groups.into_iter().flat_map(|group| self.others(group));
-         let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
--        members.filter(is_missing).map(|it| it.node).collect()
-+        let successors = intents.live().flat_map(|it| self.unheard_successors(it));
-+        members.filter(is_missing).map(|it| it.node).chain(successors).collect()
-     }
- 
-     /// The nodes whose requests for votes have gone unanswered since the last call.
-@@ -335,6 +340,7 @@ impl Neighbours {
-             it.mates_of(self.me).is_none_or(|own| {
-                 self.has_heard_mates(own)
-                     && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
-+                    && self.unheard_successors(it).next().is_none()
-             })
-         };
-         !self.may_be_old || intents.live().all(has_heard)
-@@ -354,13 +360,33 @@ impl Neighbours {
-         self.lost.contains(&member) || self.asked.get(&member.node) == Some(&Heard::Removed)
-     }
- 
-+    /// Whether other reports show all that it may have forgotten of what the `lost` disk reported.
-+    pub(crate) fn can_do_without(&self, lost: Member, of: &Configuration) -> bool {
-+        self.has_heard_other_groups(of) && self.has_heard_survivors(lost, of)
-+    }
-+
-+    /// Whether enough of the group of `lost` have reported, not counting the disks that are gone. It may
-+    /// have been the only one of a sound majority to hold a write.
-+    fn has_heard_survivors(&self, lost: Member, of: &Configuration) -> bool {
-+        let Some(group) = of.mates_of(lost) else { return true };
-+        let suffices = |it: &Testimony| match group.contains(&self.me) {
-+            true => it.proven.contains(group),
-+            false => it.gaps.spare(of),
-+        };
-+        let counts = |it, at| !self.is_lost(it) && self.report_at(it, at).is_some_and(suffices);
-+        self.is_trusted
-+            || !of.members().contains(&self.me)
-+            || self.others(group).all(|it| self.has_reported(it.node))
-+            || self.moments(group).any(|at| is_majority(group, |it| counts(it, at)))
-+    }
-+
-     /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
-     /// and so will any f_z + 1 that are wholly sound. Most of each would not do: an old disk takes itself
-     /// for sound if the mate that shared its vote is lost, which here may look like silence.
-     ///
-     /// They must all have been alive at a moment when its mates had reported. A group that restarts as
-     /// a whole forgets this run, and hears of it again only from those.
--    pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
-+    fn has_heard_other_groups(&self, of: &Configuration) -> bool {
-         let others = || of.groups().filter(|it| !it.contains(&self.me));
-         let is_enough = |at| {
-             let is_sound =
-@@ -444,6 +470,21 @@ impl Neighbours {
-             || self.has_majority(group, at, |it| it.proven.contains(group))
-     }
- 
-+    /// The silent nodes of its zone that may have taken over from a group with a lost disk. That disk may
-+    /// have been the only other member to know that the group was left long ago.
-+    fn unheard_successors(&self, of: &Configuration) -> impl Iterator<Item = NodeId> {
-+        let group = of.members();
-+        let is_unheard = |it: &Member| self.is_lost(*it) && !self.reporters.contains_key(it);
-+        let is_proven = |at| self.has_majority(group, at, |it| it.proven.contains(group));
-+        let may_be_former = !self.is_trusted
-+            && of.tolerance().f_z == 0
-+            && group.iter().any(is_unheard)
-+            && group.contains(&self.me)
-+            && !self.moments(group).any(is_proven);
-+        let silent = may_be_former.then(|| self.awaited()).into_iter().flatten();
-+        silent.filter(|node| group.iter().all(|it| it.node != *node))
-+    }
-+
-     /// Whether its own group is enough, although all of a group's disks may have gone back together.
-     fn is_vouched_for(&self, own: &[Member], of: &Configuration) -> bool {
-         let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
-```
-
-**What it would cost.** In a zone with spare nodes, a node that restarts before a mate's lost disk has been replaced waits for any silent node of the zone, and `status` names it. So does one whose new mate loses its disk before it has reported.
-A debt to a lost disk waits for that disk's silent mate, as it did while the disk was only silent. No format changes.
+**Cost.** In a zone with spare nodes, a node that restarts before a mate's lost disk has been replaced now waits for any silent node of the zone, and `status` names it. So does one whose new mate loses its disk before it has reported.
+A debt to a lost disk waits for that disk's silent mate, as it did while the disk was only silent. No format changed.
 
 **What we did not take.** Striking out a lost disk's report altogether. A node with no debts would then stop voting, in a group of five with one dead member and one lost disk.
 

@@ -318,10 +318,15 @@ impl Neighbours {
                 let others = configuration.groups().filter(|it| !it.contains(&self.me));
                 groups.extend(others.filter(|it| !self.has_heard_group(it, configuration, now)));
             }
+            let lost =
+                configuration.members().iter().filter(|it| debts_to_lost && self.is_lost(**it));
+            let awaited = lost.filter(|it| !self.has_heard_survivors(**it, configuration));
+            groups.extend(awaited.filter_map(|it| configuration.mates_of(*it)));
         }
         let members = groups.into_iter().flat_map(|group| self.others(group));
         let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
-        members.filter(is_missing).map(|it| it.node).collect()
+        let successors = intents.live().flat_map(|it| self.unheard_successors(it));
+        members.filter(is_missing).map(|it| it.node).chain(successors).collect()
     }
 
     /// The nodes whose requests for votes have gone unanswered since the last call.
@@ -335,6 +340,7 @@ impl Neighbours {
             it.mates_of(self.me).is_none_or(|own| {
                 self.has_heard_mates(own)
                     && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
+                    && self.unheard_successors(it).next().is_none()
             })
         };
         !self.may_be_old || intents.live().all(has_heard)
@@ -354,13 +360,33 @@ impl Neighbours {
         self.lost.contains(&member) || self.asked.get(&member.node) == Some(&Heard::Removed)
     }
 
+    /// Whether other reports show all that it may have forgotten of what the `lost` disk reported.
+    pub(crate) fn can_do_without(&self, lost: Member, of: &Configuration) -> bool {
+        self.has_heard_other_groups(of) && self.has_heard_survivors(lost, of)
+    }
+
+    /// Whether enough of the group of `lost` have reported, not counting the disks that are gone. It may
+    /// have been the only one of a sound majority to hold a write.
+    fn has_heard_survivors(&self, lost: Member, of: &Configuration) -> bool {
+        let Some(group) = of.mates_of(lost) else { return true };
+        let suffices = |it: &Testimony| match group.contains(&self.me) {
+            true => it.proven.contains(group),
+            false => it.gaps.spare(of),
+        };
+        let counts = |it, at| !self.is_lost(it) && self.report_at(it, at).is_some_and(suffices);
+        self.is_trusted
+            || !of.members().contains(&self.me)
+            || self.others(group).all(|it| self.has_reported(it.node))
+            || self.moments(group).any(|at| is_majority(group, |it| counts(it, at)))
+    }
+
     /// Every quorum has a majority of f_z groups besides this node's. So all the other groups will do,
     /// and so will any f_z + 1 that are wholly sound. Most of each would not do: an old disk takes itself
     /// for sound if the mate that shared its vote is lost, which here may look like silence.
     ///
     /// They must all have been alive at a moment when its mates had reported. A group that restarts as
     /// a whole forgets this run, and hears of it again only from those.
-    pub(crate) fn has_heard_other_groups(&self, of: &Configuration) -> bool {
+    fn has_heard_other_groups(&self, of: &Configuration) -> bool {
         let others = || of.groups().filter(|it| !it.contains(&self.me));
         let is_enough = |at| {
             let is_sound =
@@ -442,6 +468,21 @@ impl Neighbours {
         };
         self.others(group).all(counts)
             || self.has_majority(group, at, |it| it.proven.contains(group))
+    }
+
+    /// The silent nodes of its zone that may have taken over from a group with a lost disk. That disk may
+    /// have been the only other member to know that the group was left long ago.
+    fn unheard_successors(&self, of: &Configuration) -> impl Iterator<Item = NodeId> {
+        let group = of.members();
+        let is_unheard = |it: &Member| self.is_lost(*it) && !self.reporters.contains_key(it);
+        let is_proven = |at| self.has_majority(group, at, |it| it.proven.contains(group));
+        let may_be_former = !self.is_trusted
+            && of.tolerance().f_z == 0
+            && group.iter().any(is_unheard)
+            && group.contains(&self.me)
+            && !self.moments(group).any(is_proven);
+        let silent = may_be_former.then(|| self.awaited()).into_iter().flatten();
+        silent.filter(|node| group.iter().all(|it| it.node != *node))
     }
 
     /// Whether its own group is enough, although all of a group's disks may have gone back together.

@@ -339,6 +339,62 @@ fn a_withdrawal_does_not_cover_the_candidacy_of_a_later_run() {
     );
 }
 
+/// n1 and n3 stand for their zone, and only n1 has x. Then its disk is lost, and n2 has yet to report.
+#[test]
+fn a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported() {
+    waits_for_last_holder(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+         run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; \
+         each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8",
+        "each consult n4,n5 n2; campaign n4 ABC; run n2,n4,n5,n7,n8",
+    );
+}
+
+/// The same within a group of five, where n5 has yet to report.
+#[test]
+fn a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported() {
+    waits_for_last_holder(
+        "found 5 FIVE; old-disks; campaign n2 FIVE; run; back-up n4; propose n2 x; run n2,n4,n5; \
+         lose; roll-back n4; consult n4 n1,n2,n3; hear-replaced n4 n2; campaign n4 FIVE; run n1,n3,n4",
+        "consult n4 n5; campaign n4 FIVE; run n1,n4,n5",
+    );
+}
+
+/// The lost n1 had reported an x that nobody else has. That must not hold up elections for good.
+#[test]
+fn a_debt_to_a_lost_disk_ends_once_its_mates_have_reported() {
+    let script = "found 9 ABC; old-disks 3; campaign n1 ABC; run; propose n1 x; lose; \
+                  each crash n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; hear-replaced n4 n1";
+    for (rest, missing) in [("", vec![member(2).node]), ("consult n4 n2", vec![])] {
+        let story = Story::new(&expand(&format!("{script}; {rest}")), None);
+        let node = story.world.node(member(4));
+        let (acceptor, neighbours) = (node.acceptor().unwrap(), node.neighbours());
+        assert_eq!(acceptor.has_caught_up(neighbours), missing.is_empty());
+        assert_eq!(Vec::from_iter(neighbours.missing(acceptor.intents(), true)), missing);
+    }
+}
+
+/// n3 is away while it is replaced, and so is n1 once its disk is lost. Then n2 goes back to before both.
+#[test]
+fn an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk() {
+    for reporters in ["n3", "n3,n4,n5"] {
+        play(&format!(
+            "found 5 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; back-up n2; \
+             campaign n1 n1,n2,n4; run n1,n2,n4; campaign n4 n2,n4,n5; run n2,n4,n5; propose n4 x; \
+             run n2,n4,n5; lose; roll-back n2; consult n2 {reporters}; hear-replaced n2 n1; \
+             campaign n3 n1,n2,n3; run n2,n3; propose n3 y; run n2,n3"
+        ));
+    }
+}
+
+/// n4 does not lead after `script`, and does after `rest`.
+fn waits_for_last_holder(script: &str, rest: &str) {
+    for (rest, leads) in [("", false), (rest, true)] {
+        let story = Story::new(&expand(&format!("{script}; {rest}")), None);
+        assert_eq!(story.world.node(member(4)).leader().is_some(), leads);
+    }
+}
+
 fn play(script: &str) {
     Story::new(&expand(script), None);
 }
@@ -354,51 +410,6 @@ fn expand(script: &str) -> String {
 
 mod known_issues {
     use super::*;
-
-    /// n1 and n3 stand for their zone, and only n1 has x. Then its disk is lost, and n2 has yet to report.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported() {
-        waits_for_last_holder(
-            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
-             run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; \
-             each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8",
-            "each consult n4,n5 n2; campaign n4 ABC; run n2,n4,n5,n7,n8",
-        );
-    }
-
-    /// The same within a group of five, where n5 has yet to report.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported() {
-        waits_for_last_holder(
-            "found 5 FIVE; old-disks; campaign n2 FIVE; run; back-up n4; propose n2 x; run n2,n4,n5; \
-             lose; roll-back n4; consult n4 n1,n2,n3; hear-replaced n4 n2; campaign n4 FIVE; run n1,n3,n4",
-            "consult n4 n5; campaign n4 FIVE; run n1,n4,n5",
-        );
-    }
-
-    /// n3 is away while it is replaced, and so is n1 once its disk is lost. Then n2 goes back to before both.
-    #[test]
-    #[should_panic(expected = "TwoValuesInOneSlot")]
-    fn an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk() {
-        for reporters in ["n3", "n3,n4,n5"] {
-            play(&format!(
-                "found 5 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; back-up n2; \
-                 campaign n1 n1,n2,n4; run n1,n2,n4; campaign n4 n2,n4,n5; run n2,n4,n5; propose n4 x; \
-                 run n2,n4,n5; lose; roll-back n2; consult n2 {reporters}; hear-replaced n2 n1; \
-                 campaign n3 n1,n2,n3; run n2,n3; propose n3 y; run n2,n3"
-            ));
-        }
-    }
-
-    /// n4 does not lead after `script`, and does after `rest`.
-    fn waits_for_last_holder(script: &str, rest: &str) {
-        for (rest, leads) in [("", false), (rest, true)] {
-            let story = Story::new(&expand(&format!("{script}; {rest}")), None);
-            assert_eq!(story.world.node(member(4)).leader().is_some(), leads);
-        }
-    }
 
     /// n3 is away while the partition moves to another zone. Then n1's disk is lost, and n2 goes back.
     #[test]

@@ -183,6 +183,32 @@ fn a_dead_node_holds_up_only_the_groups_that_it_is_in() -> Result<(), Violation>
     cluster.finish()
 }
 
+/// Two members are replaced in turn. One returns with its disk and the other with an empty one, just as
+/// the third goes back to before all that.
+#[test]
+fn an_old_disk_does_not_revive_a_former_group_with_a_lost_disk() -> Result<(), Violation> {
+    let mut cluster = led_by_a(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
+    let former = cluster.members(0);
+    let away = first(former - A);
+    let lost = first(former - A - away);
+    cluster.back_up(A);
+    for node in [away, lost] {
+        cluster.inflict(Harm::Kill.on(node));
+        cluster.wait(40_000)?;
+    }
+    assert_eq!(cluster.members(0) & former, A.into());
+    cluster.put(0)?;
+    cluster.wipe(lost);
+    cluster.put_back(Restore::BlockRollback);
+    cluster.heal();
+    cluster.inflict(Harm::Pause.on(cluster.all() - former));
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, away, 0)?);
+    assert_eq!(Nodes::from_iter(awaited(&cluster, A)), cluster.all() - former);
+    cluster.heal();
+    cluster.finish()
+}
+
 #[test]
 fn a_zone_that_restarts_while_cut_off_serves_its_local_partitions() -> Result<(), Violation> {
     let mut cluster = led_by_a(Plan::calm([3, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]))?;
@@ -451,39 +477,4 @@ fn a_zone_that_restarts_does_without_one_dead_node_in_each_other_zone() -> Resul
     cluster.put(0)?;
     cluster.heal();
     cluster.finish()
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "TwoValues")]
-    fn an_old_disk_does_not_revive_a_former_group_with_a_lost_disk() {
-        revive_a_former_group().unwrap();
-    }
-
-    /// Two members are replaced in turn. One returns with its disk and the other with an empty one, just as
-    /// the third goes back to before all that.
-    fn revive_a_former_group() -> Result<(), Violation> {
-        let mut cluster = led_by_a(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
-        let former = cluster.members(0);
-        let away = first(former - A);
-        let lost = first(former - A - away);
-        cluster.back_up(A);
-        for node in [away, lost] {
-            cluster.inflict(Harm::Kill.on(node));
-            cluster.wait(40_000)?;
-        }
-        assert_eq!(cluster.members(0) & former, A.into());
-        cluster.put(0)?;
-        cluster.wipe(lost);
-        cluster.put_back(Restore::BlockRollback);
-        cluster.heal();
-        cluster.inflict(Harm::Pause.on(cluster.all() - former));
-        cluster.wait(10_000)?;
-        assert!(!read_and_write(&mut cluster, away, 0)?);
-        assert_eq!(Nodes::from_iter(awaited(&cluster, A)), cluster.all() - former);
-        cluster.heal();
-        cluster.finish()
-    }
 }
