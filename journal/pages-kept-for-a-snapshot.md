@@ -6,14 +6,10 @@ In the simulator a leader that was sending a snapshot of 1.1 MB held 6.6 MB of p
 **Cause.** No page was deleted while a snapshot was under way, or in a replay of a partition that had spare pages. That was old, but a partition with little room is now saved many times where it was saved once.
 So the steps freed nothing, and could take more room than the one large save had.
 
-**Test.** `little_room::known_issues` in the shard's scripts, which is expected to fail.
+**Fix.** A sender keeps only the pages that it has offered. A replay keeps only those that are spare already, which are all that a snapshot can need of it, since a receiver logs even the pages that it reuses.
 
-## The fix, which is yet to be made
+**Tests.** `snapshots::a_sender_keeps_no_old_page_that_it_has_not_offered` in the simulator, and `little_room::a_replay_that_has_met_part_of_a_snapshot_keeps_that_and_still_fits_the_room` in the shard's scripts. Both failed before the fix.
 
-A sender need keep only the pages that it has offered. A replay need keep only those that are spare already, since a receiver logs even the pages that it reuses. So, in `Snapshots::discard_pages`:
+**Cost.** One lookup in each offer for each page that a save replaces.
 
-1. Keep all the removed pages only if a snapshot is arriving, the head is orphaned or the state is damaged.
-2. Otherwise, if a snapshot is under way or this is a replay, make a removed page spare if some `Offer::pages` has it, leave it if it is spare already, and else delete it. Then return, with the spare pages untouched.
-
-With that the test passes, and so does a story in which a leader is filled five times while it refills a wiped disk, and must hold under three times the state.
-It changes what is saved, and so the course of some seeds. It waits for a run of the whole simulator on top of the other last fixes.
+**What stays.** A sender still needs room for the offered state beside the present one. A receiver keeps every page while a snapshot arrives, since it may reuse any, but it is behind and seldom applies a slot.

@@ -12,7 +12,7 @@ By reading, one call stops making steps once the write backlog is full, and the 
 
 ## [Digests](each-behind.md)
 
-For one run of all its stories and seeds, the simulator also checked that all replicas have one digest after each slot of a generation. None differed. A backup holds no digest, and its format has not changed.
+The simulator now checks that all replicas have one digest after each slot of a generation, in every story and seed. A backup holds no digest, and its format has not changed.
 
 By reading, `lost list` tries every value that any log has for a slot, and a candidate only the one with the highest ballot. They can differ only if every sound holder of a commit is gone, and two other logs disagree,
 which takes more failures than the tolerance, in a group of five or more. Such a partition would have no leader, and not be listed as lost. That was not reproduced.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Member, PartitionId, Probe, Record, Slot};
+use edgeward_paxos::{Ballot, Digest, Member, PartitionId, Probe, Record, Slot};
 use edgeward_schema::{Address, Reason};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
@@ -239,8 +239,8 @@ pub struct ScrubTotals {
 pub enum Trace {
     /// A record was put in the log's next batch.
     Wrote { lsn: Lsn, partition: PartitionId, record: Record },
-    /// A slot was applied.
-    Committed { partition: PartitionId, generation: u32, slot: Slot, value: Bytes },
+    /// A slot was applied, which brought the log to this digest.
+    Committed { partition: PartitionId, generation: u32, slot: Slot, value: Bytes, digest: Digest },
     /// The protocol took a rare path.
     Probe(Probe),
 }

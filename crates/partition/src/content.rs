@@ -271,7 +271,8 @@ impl Content {
             let is_replaying = *view.phase() == Phase::Checking;
             let Ballot { generation, .. } =
                 if is_replaying { *ballot } else { acceptor.intents().floor().ballot };
-            Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
+            let (value, digest) = (Bytes::copy_from_slice(value), acceptor.log().digest());
+            Trace::Committed { partition, generation, slot, value, digest }
         });
         let state = self.use_state(replica, slot == Slot(1), env);
         let result = state.map(|state| state.apply(value, env.disk()));

@@ -388,11 +388,12 @@ impl Cluster {
                     }
                     self.checks.durability.wrote(member, lsn, partition, record);
                 }
-                Trace::Committed { partition, generation, slot, value } => {
+                Trace::Committed { partition, generation, slot, value, digest } => {
                     let (log, now) = ((partition, generation), self.agenda.now());
                     if self.checks.committed(member, log, slot, &value, now, &mut self.tally)? {
                         say!(self, "{id} commits {partition} slot {}", slot.0);
                     }
+                    self.checks.agreement.check_digest(member, log, slot, digest)?;
                 }
                 Trace::Probe(probe) => self.tally.note_probe(probe),
             }

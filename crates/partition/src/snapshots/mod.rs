@@ -201,13 +201,22 @@ impl Snapshots {
         let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
         self.0.iter_mut().for_each(|active| active.is_discard_due = false);
         // An orphaned head's pages are about to become spare, and every spare page must exist.
-        // Those of a damaged state are what is left of it, and spare its repair a transfer.
-        if self.is_under_way()
-            || is_replaying
-            || content.has_orphaned_head()
-            || content.is_damaged()
-        {
+        // Those of a damaged state are what is left of it, and spare its repair a transfer. So may any
+        // page while a snapshot arrives.
+        if self.incoming().is_some() || content.has_orphaned_head() || content.is_damaged() {
             return self.add_spare_pages(removed);
+        }
+        if self.is_under_way() || is_replaying {
+            // No others are kept, or a partition that is saved in steps would keep the pages of each.
+            let Active { sender, spare, .. } = self.active();
+            for page in removed {
+                if sender.has_offered(page) {
+                    spare.insert(page);
+                } else if !spare.contains(&page) {
+                    env.disk().set(Item::Page(page), None);
+                }
+            }
+            return;
         }
         removed.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
         let Some(active) = &mut self.0 else { return };

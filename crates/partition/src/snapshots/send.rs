@@ -150,6 +150,10 @@ impl Sender {
         self.outgoing.iter().any(|outgoing| outgoing.offer.is_some())
     }
 
+    pub(super) fn has_offered(&self, page: PageId) -> bool {
+        self.outgoing.iter().flat_map(|it| &it.offer).any(|offer| offer.pages.contains(&page))
+    }
+
     pub(super) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
         self.outgoing.iter().any(|it| it.to == member && it.is_fetch(promised))
     }

@@ -155,23 +155,17 @@ fn a_replay_that_is_cut_short_after_any_save_applies_each_write_once() {
     }
 }
 
-/// Each of these fails once its bug is fixed.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the engine grew by"]
-    fn a_replay_that_has_met_part_of_a_snapshot_keeps_that_and_still_fits_the_room() {
-        let saved = saved();
-        // The snapshot has this page in common with the state, until a write replaces it there.
-        let (key, page) = saved.iter().max_by_key(|(_, page)| page.len()).unwrap();
-        let arrived = LogRecord::Page(address().id(), page.clone());
-        let log: Vec<_> = [arrived].into_iter().chain(scattered_writes()).collect();
-        let steps = replay(&saved, &log).1;
-        let grown = steps.iter().map(size).max().unwrap().saturating_sub(size(&saved));
-        assert!(grown < FREE_BYTES / 2, "the engine grew by {grown} bytes");
-        assert!(steps.iter().all(|it| has_its_pages(it) && it.contains_key(key)));
-        let pages = saved_state(steps.last().unwrap()).page_ids();
-        assert!(!pages.contains(&PageId::of(page)), "no write replaced the page");
-    }
+#[test]
+fn a_replay_that_has_met_part_of_a_snapshot_keeps_that_and_still_fits_the_room() {
+    let saved = saved();
+    // The snapshot has this page in common with the state, until a write replaces it there.
+    let (key, page) = saved.iter().max_by_key(|(_, page)| page.len()).unwrap();
+    let arrived = LogRecord::Page(address().id(), page.clone());
+    let log: Vec<_> = [arrived].into_iter().chain(scattered_writes()).collect();
+    let steps = replay(&saved, &log).1;
+    let grown = steps.iter().map(size).max().unwrap().saturating_sub(size(&saved));
+    assert!(grown < FREE_BYTES / 2, "the engine grew by {grown} bytes");
+    assert!(steps.iter().all(|it| has_its_pages(it) && it.contains_key(key)));
+    let pages = saved_state(steps.last().unwrap()).page_ids();
+    assert!(!pages.contains(&PageId::of(page)), "no write replaced the page");
 }

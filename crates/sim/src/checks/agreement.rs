@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use edgeward_paxos::{Member, PartitionId, Slot};
+use edgeward_paxos::{Digest, Member, PartitionId, Slot};
 
 use super::{LogId, Violation};
 
@@ -11,6 +11,8 @@ use super::{LogId, Violation};
 pub(crate) struct Agreement {
     /// Each slot's value, and who applied it first.
     logs: BTreeMap<LogId, BTreeMap<Slot, (Bytes, Member)>>,
+    /// The digest after each slot.
+    digests: BTreeMap<(LogId, Slot), Digest>,
 }
 
 impl Agreement {
@@ -31,6 +33,20 @@ impl Agreement {
                 slot.0, log.0
             ))),
         }
+    }
+
+    /// A candidate trusts a digest, so all that have applied a slot must have the same one.
+    pub(crate) fn check_digest(
+        &mut self,
+        by: Member,
+        log: LogId,
+        slot: Slot,
+        digest: Digest,
+    ) -> Result<(), Violation> {
+        if *self.digests.entry((log, slot)).or_insert(digest) == digest {
+            return Ok(());
+        }
+        Err(Violation::Diverged(format!("{by} has another digest at slot {} of {}", slot.0, log.0)))
     }
 
     /// Whether an earlier generation of the partition committed anything.

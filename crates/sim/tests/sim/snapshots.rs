@@ -327,3 +327,22 @@ fn a_busy_partition_catches_up_and_keeps_no_other_from_it() -> Result<(), Violat
     cluster.heal();
     cluster.finish()
 }
+
+/// A node with little room saves often, and used to keep the old pages of every save until the snapshot was sent.
+#[test]
+fn a_sender_keeps_no_old_page_that_it_has_not_offered() -> Result<(), Violation> {
+    let mut cluster = three_nodes(1, SLOW)?;
+    fill(&mut cluster, 0, NODES[0])?;
+    cluster.settle()?;
+    let before = snapshot_bytes(&cluster);
+    cluster.wipe(NODES[2]);
+    cluster.wait_until(|cluster| snapshot_bytes(cluster) > before + SIZE / 10)?;
+    for _ in 0..5 {
+        fill(&mut cluster, 0, NODES[0])?;
+        cluster.wait(200)?;
+    }
+    let held = cluster.disk(NODES[0]).pages.bytes;
+    assert!(held > SIZE * 3 / 2, "it has {held} bytes of pages, so its offer has ended");
+    assert!(held < 3 * SIZE, "it has {held} bytes of pages");
+    cluster.finish()
+}
