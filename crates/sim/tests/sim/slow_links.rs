@@ -78,9 +78,10 @@ fn a_repeated_handoff_does_not_send_a_large_write_again() -> Result<(), Violatio
     let transaction = Transaction { conditions: vec![], actions: vec![put] };
     let write = cluster.identify(&Write::Transaction(transaction));
     cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
-    cluster.start_move(0, transferee);
-    cluster.start_asking(LEADER, 0, write);
     let began = cluster.now_ms();
+    cluster.start_asking(LEADER, 0, write);
+    cluster.wait(1)?;
+    cluster.start_move(0, transferee);
     cluster.wait_until(|it| it.leader(0) == Some(transferee))?;
     assert!(!cluster.is_ambush_waiting());
     assert_eq!(cluster.tally().get(Rare::Reelected), elections);
