@@ -6,6 +6,7 @@
 and any goroutine that waits for a timer that is due runs it at once. So two threads can use that context together. Sixteen goroutines that do only that, with none of our code,
 crashed in 20 runs of 20, and in none of 20 with one thread.
 
-**Fix.** `scripts/test-go` runs the tests twice: on all cores without the detector, and on one thread with it. The detector looks for accesses that nothing orders, whether or not they overlap in time, so it still works there.
+**Fix.** `scripts/test-go` runs the tests on all cores without the detector, and on one thread with it. The detector looks for accesses that nothing orders, whether or not they overlap in time, so it still works there.
+The tests that use the real clock also run with it on all cores, as before. A second reader asked for that.
 
-**Cost.** The detector sees fewer orders of the goroutines.
+**Cost.** The detector sees fewer orders of the goroutines in the tests with a fake clock.

@@ -9,4 +9,6 @@ Its votes for the new leader then waited behind those copies. [Forwarded request
 
 **Tests.** That seed, and `slow_links::a_repeated_handoff_does_not_send_a_large_write_again`.
 
+A second reader found no way to lead with a wrong or missing slot.
+
 **Cost.** A transferee that has missed both the first handoff and some of such a tail ignores the repeats, and the move ends in an election.

@@ -464,15 +464,23 @@ fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Re
             cluster.wait(37)?;
         }
         cluster.wait(60_000)?;
-        for (partition, (leader, members)) in before.into_iter().enumerate() {
+        let led = before.into_iter().enumerate();
+        let led = Vec::from_iter(led.filter(|(_, it)| it.0.is_some_and(|it| !late.contains(it))));
+        for (partition, (leader, members)) in led.iter().copied() {
             let (now_leader, now_members) = healthy(&cluster, partition);
-            if leader.is_some_and(|it| !late.contains(it)) {
-                assert!((members - now_members).is_empty());
-                // A leader that hears from no follower for a second resigns. See the known issues.
-                let has_resigned = gap_ms > 1000 && members.len() == 1;
-                assert!(now_leader == leader || has_resigned);
+            assert!((members - now_members).is_empty());
+            // A leader that hears from no follower for a second resigns. See the known issues.
+            let may_have_resigned = gap_ms > 1000 && members.len() == 1;
+            assert!(now_leader == leader || may_have_resigned);
+        }
+        let is_back =
+            |it: &Cluster| led.iter().all(|(partition, was)| it.leader(*partition) == was.0);
+        for _ in 0..60 {
+            if !is_back(&cluster) {
+                cluster.wait(1000)?;
             }
         }
+        assert!(is_back(&cluster), "the late nodes have not handed back in a second minute");
         cluster.heal();
         cluster.finish()?;
     }
