@@ -78,3 +78,4 @@ A real spike that meets a recovery is refused at its calls' cutoff, or after twe
 with an outage of 3 s in the same story, one seed of five failed 5.
 
 **It still happens in the city.** [Three later runs](what-the-fixes-cost.md), with this fix, failed 0, 0 and 25,079 requests after the return. We have not traced the third.
+`overload::known_issues` shows the same outcome in the simulator, with a tenth more load than the story above: 21 requests fail, and none if the zone stays up. Its cause need not be the city's.

@@ -235,3 +235,17 @@ fn the_elections_that_give_way_to_clients_are_still_won_within_ten_seconds() {
     let outcome = Story(story, USUAL).run();
     assert!(outcome.elections >= 2500 && outcome.seconds.len() <= 10, "{outcome}");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The zone is back sooner, and its neighbour has a tenth more load.
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn a_zone_with_little_to_spare_fails_no_request_when_its_neighbour_returns() {
+        for seed in 0..5 {
+            let outcome = Story(Overload { seed, ..outage(2500, 3600, 3000) }, USUAL).run();
+            assert!(outcome.failed() == 0, "seed {seed}: {} requests failed", outcome.failed());
+        }
+    }
+}
