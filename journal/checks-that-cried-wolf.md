@@ -22,3 +22,8 @@ another thread had begun one of those depended on timing. That search now goes i
 `a_match_stays_finished_when_the_disks_that_saw_its_end_have_been_replaced` is expected to fail, and passed now and then. It replaced three disks in turn. Waiting until the match had retired on all of them did not help: 13 of 48 runs
 still passed, and in each a new disk had been given a tombstone, presumably by a neighbour's report. It now replaces the three together, and failed as expected in 64 of 64. That shows less. A fix that hands
 tombstones on to new disks would not make it pass, and must bring back the test that replaces them in turn.
+
+## A match that ended too well
+
+`a_match_that_had_retired_on_its_last_replica_stays_finished` gave up in its set-up in 3 of about 40 runs on a busy machine, waiting for the match to be listed as lost. In the two that we looked into, only the live match was listed.
+The leader's request to the registry lasts for 3 s, and the test started the registry's zone within a second of the leader's resigning. So the end could be recorded after all, which is right. The test now waits 5 s there. It demands all that it did.

@@ -238,6 +238,8 @@ async fn a_match_that_had_retired_on_its_last_replica_stays_finished() {
         std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
     }
     until_leader("resigned", |it| !it.leading).await;
+    // Its last word to the registry is passed on for up to 3 s, and would end the match the usual way.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     cluster.start_and_wait();
 
     let lost = || names(&cluster.run("lost list z1 --keyspace game")["lost"]).len();
