@@ -176,7 +176,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
-- [A node stops because its disk was full a while ago](full-a-while-ago.md): still open.
+- [A node stopped because its disk was full a while ago](full-a-while-ago.md), when the log came to need a segment.
 
 ## Bugs: quorums
 

@@ -11,8 +11,8 @@ introduced its ballot again, and that frame was lost. It sent nothing more for 1
 
 ## A wider fix that was not kept
 
-`Partition::handle` could say so after every input that leaves the replica waiting. That passed the story, but it makes the seeds draw differently, and seed 535 then met [another bug](full-a-while-ago.md), which is open.
-It should come back with the fix for that one.
+`Partition::handle` could say so after every input that leaves the replica waiting. That passed the story, but it makes the seeds draw differently, and seed 535 then met [another bug](full-a-while-ago.md).
+That one has been fixed since. The wider fix has not been tried again.
 
 Reading found one other way for an idle leader to begin waiting unannounced. Any message makes it take back the votes of a member that has restarted, and if it has not raised its floor, it must then introduce its ballot again.
 Its next request would start the reminders. No story or seed has shown this.

@@ -166,21 +166,16 @@ fn a_batch_cannot_skip_records() {
     let _ = open(&Drive::new(0)).unwrap().log.append(Batch::after(Lsn(1)));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The drive is full for more and more appends, for as long as the log still has room for them all.
-    #[test]
-    #[should_panic(expected = "the drive has room again")]
-    fn a_drive_that_was_full_for_a_while_fails_no_later_append() {
-        for count in 1..1000 {
-            let (drive, mut disk, mut model) = busy_drive(0);
-            drive.set_full(true);
-            if (0..count).try_for_each(|_| model.append(&mut disk)).is_err() {
-                return;
-            }
-            drive.set_full(false);
-            (0..1000).try_for_each(|_| model.append(&mut disk)).expect("the drive has room again");
+/// The drive is full for more and more appends, for as long as the log still has room for them all.
+#[test]
+fn a_drive_that_was_full_for_a_while_fails_no_later_append() {
+    for count in 1..1000 {
+        let (drive, mut disk, mut model) = busy_drive(0);
+        drive.set_full(true);
+        if (0..count).try_for_each(|_| model.append(&mut disk)).is_err() {
+            return;
         }
+        drive.set_full(false);
+        (0..1000).try_for_each(|_| model.append(&mut disk)).expect("the drive has room again");
     }
 }
