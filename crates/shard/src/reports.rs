@@ -46,6 +46,8 @@ pub(crate) struct Reports {
     has_news: bool,
     /// Whether a reporter has shown that it is alive, since the last tick.
     has_confirmation: bool,
+    /// The run and the place of the last page that each node was sent, and when that was.
+    sent: BTreeMap<NodeId, ((u32, u32), Instant)>,
 }
 
 #[derive(Default)]
@@ -146,6 +148,22 @@ impl Reports {
         if progress.wanted.is_some() {
             (progress.ask_at, progress.patience) = (now, Duration::ZERO);
         }
+    }
+
+    /// Notes a question, and returns whether it is to be answered. The asker repeats it every few hundred
+    /// milliseconds. If either node is late, the repeats cross the answer, and each copy of that large page
+    /// would make both later still. So a page is sent again only once their margin has passed.
+    pub(crate) fn admit_question(&mut self, header: &Header, start: u32, view: View) -> bool {
+        if start >= BEYOND_TABLE {
+            return true;
+        }
+        let (page, wait) = ((header.run_id, start), view.margin(&[header.from]));
+        let last = self.sent.get(&header.from.node);
+        let is_on_its_way = last.is_some_and(|(sent, at)| *sent == page && view.now() - *at < wait);
+        if !is_on_its_way {
+            self.sent.insert(header.from.node, (page, view.now()));
+        }
+        !is_on_its_way
     }
 
     /// Takes a page, and asks for the next. Returns whether it was the last.
@@ -270,7 +288,7 @@ impl Progress {
     fn ask(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {
         let Some(start) = self.wanted else { return };
         self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
-        self.ask_at = view.now() + self.patience;
+        self.ask_at = view.now() + self.patience + view.peers().margin([node], view.now());
         traffic.send(node, PeerMessage::ReportWanted(start), view);
     }
 }
