@@ -324,6 +324,7 @@ impl Cluster {
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
     pub fn on_tick(&mut self) {
+        self.known.count_starved_peers();
         let now = self.clock.instant;
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
         self.known.peers_mut().on_tick(now, judges_slowness);
@@ -373,7 +374,7 @@ impl Cluster {
         // Whatever it starts is work for the members of its groups too, who may even share its cores.
         let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
         let puts_repairs_first = load.puts_repairs_first
-            || view.peers().own_pauses().has_been_starved(view.now())
+            || (view.peers().own_pauses().has_been_starved(view.now()) || view.is_among_starved())
                 && view.peers().monitored().any(is_behind);
         let load = Load {
             busy_us,

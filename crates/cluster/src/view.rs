@@ -40,6 +40,8 @@ pub(crate) struct Knowledge {
     gateways: Gateways,
     watermarks: Watermarks,
     runs: Runs,
+    /// As of the last tick.
+    is_among_starved: bool,
 }
 
 impl<'a> View<'a> {
@@ -263,6 +265,12 @@ impl<'a> View<'a> {
         self.peers().get(node).map_or(own, Peer::earned_margin).shows_cpu_shortage(self.now)
     }
 
+    /// Whether many of its peers put repairs first. They then probably share their cores with it, and
+    /// the time that it has to spare is theirs.
+    pub fn is_among_starved(self) -> bool {
+        self.known.is_among_starved
+    }
+
     /// The longest round trip to any of `members`.
     pub fn furthest(self, members: &[Member]) -> Duration {
         members.iter().map(|it| self.peers().round_trip(it.node)).max().unwrap_or_default()
@@ -329,6 +337,7 @@ impl Knowledge {
             gateways: Gateways::default(),
             watermarks,
             runs: Runs::new(run_id),
+            is_among_starved: false,
         };
         known.set_catalog(known.catalog.clone());
         known
@@ -363,6 +372,16 @@ impl Knowledge {
 
     pub(crate) fn load_mut(&mut self) -> &mut Load {
         &mut self.load
+    }
+
+    /// Five starved peers are many, if they are a quarter of those that it monitors.
+    pub(crate) fn count_starved_peers(&mut self) {
+        let (mut all, mut starved) = (0, 0);
+        for peer in self.peers.monitored() {
+            all += 1;
+            starved += usize::from(peer.is_up && self.peers.load(peer.node).puts_repairs_first);
+        }
+        self.is_among_starved = starved >= 5 && 4 * starved >= all;
     }
 
     pub(crate) fn lifecycle(&self) -> &Lifecycle {
