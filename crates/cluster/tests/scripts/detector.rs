@@ -221,3 +221,18 @@ fn a_full_link_is_no_reason_to_put_a_peers_repairs_first() {
     script.run(TICK, NEIGHBOURS);
     assert!(!script.cluster.header(Load::default()).load.puts_repairs_first);
 }
+
+/// A node that has just started, or has little to do, is not late itself even on a crowded core.
+#[test]
+fn a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind() {
+    let puts_repairs_first = |starved: usize, is_behind| {
+        let (mut script, peers) = (Script::serving(), Vec::from_iter(1..12));
+        peers.iter().for_each(|node| script.cluster.monitor(NodeId(*node), Pace::Fast));
+        script.headers[1..=starved].iter_mut().for_each(|it| it.load.puts_repairs_first = true);
+        script.headers[1].load.is_behind_with_repairs = is_behind;
+        script.run(TICK * 2, &peers);
+        script.cluster.header(Load::default()).load.puts_repairs_first
+    };
+    assert!(puts_repairs_first(5, true));
+    assert!(!puts_repairs_first(4, true) && !puts_repairs_first(11, false));
+}

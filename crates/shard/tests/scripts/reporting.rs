@@ -148,3 +148,19 @@ fn a_node_that_has_heard_all_it_knows_of_still_waits_for_a_mate_that_it_did_not_
     let is_vote = |it: &PeerMessage| matches!(it, PeerMessage::Paxos(_, it) if it.is_vote());
     assert!(!script.sent().iter().any(|(_, it)| is_vote(it)));
 }
+
+/// The asker repeats its question while the page is on its way, which between late nodes takes seconds.
+#[test]
+fn a_late_node_sends_a_page_again_only_once_its_margin_has_passed() {
+    let mut script = Script::new();
+    let count_pages = |script: &mut Script| {
+        script.shard.on_report_wanted(&header(1), 0, script.cluster.view());
+        script.turn();
+        script.sent().iter().filter(|(_, it)| matches!(it, PeerMessage::Reports(_))).count()
+    };
+    assert_eq!([(); 2].map(|()| count_pages(&mut script)), [1, 1]);
+    (0..8).for_each(|_| script.stand_still(ms(500)));
+    assert_eq!([(); 2].map(|()| count_pages(&mut script)), [1, 0]);
+    script.run(ms(2000));
+    assert_eq!(count_pages(&mut script), 1);
+}

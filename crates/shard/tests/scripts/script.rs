@@ -229,6 +229,13 @@ impl Script {
         }
     }
 
+    /// The node gets no turn for this long.
+    pub(crate) fn stand_still(&mut self, span: Duration) {
+        self.now.instant = self.now.instant + span;
+        self.cluster.set_clock(self.now);
+        self.cluster.begin_turn();
+    }
+
     /// The answers that clients were given since the last call, with their tickets.
     pub(crate) fn answers(&mut self) -> Vec<(u64, Result<Answer, Failure>)> {
         let answers = std::iter::from_fn(|| self.shard.traffic_mut().poll_response());
