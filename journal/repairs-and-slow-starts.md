@@ -1,7 +1,7 @@
 # Repairs still lose the race on one core
 
-**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. No committed code has done that,
-and it failed every full run below. [Two earlier attempts](repairs-first.md) made repairs come first.
+**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. [The third attempt](#the-third-attempt) does that with the data in memory,
+but not on a shared core, and has no full run on a disk. [Two earlier attempts](repairs-first.md) made repairs come first.
 
 ## Runs
 
@@ -40,11 +40,11 @@ Runs of `607112e0` and `d9b77cb`, and three more of `02840303`, all on the share
 
 ## Experiments
 
-These builds had switches and extra logging, and none of their changes is committed here. Their data was in memory, unless the table says otherwise.
+These builds had switches and extra logging, and were not committed. Their data was in memory, unless the table says otherwise.
 
 | base | change | result |
 |---|---|---|
-| `02840303` | A starved node's window of log is 4 MiB, and its saves keep their priority. That halves the time until it has replayed. | passed, 900 s; and 89 replicas without a quorum by 760 s |
+| `02840303` | A starved node's window of log is 4 MiB, and its saves keep their priority. That halves the time until it has replayed. | passed, 900 s; a second run lost 3 |
 | `02840303` | Repairs come first whether or not the node is late. | passed, 900 s |
 | `02840303` | Three mixtures of those with longer timeouts | nothing lost when stopped at 440 s |
 | `891f52fb` | The short window, in two forms. Four runs, one of them alone on the disk. | 129 to 1,732 replicas without a quorum when stopped at 550 s |
@@ -54,6 +54,38 @@ These builds had switches and extra logging, and none of their changes is commit
 One pass each proves little. But **`891f52fb` is clearly worse than `02840303`**: all eight of its runs that put repairs first as usual fell far behind, and no changed build of the older code did.
 Serving watches is not the reason. We suspect [the second question to reporters](news-that-did-not-arrive.md), since nodes that had every report still abstained for 10 s or more.
 Pages of reports stood out in the profile then, so those questions probably wait behind repeated pages.
+
+## The third attempt
+
+**Causes and fixes.**
+
+| cause | fix | test |
+|---|---|---|
+| A starting node repeated its question for a page of reports after 120 ms, and every repeat was answered in full. The cluster sent 99 pages a second, of which 39 were taken. | The asker adds its timeout margin to the wait, and a page is sent again only once the sender's margin has passed. That sent 30 for 28. To the Restart rule it is only a lost question. | `a_late_node_sends_a_page_again_only_once_its_margin_has_passed`, in `shard`, for the sender's half |
+| A start replayed about 15,000 records. | A starved node's window of log is 4 MiB, however much it saves. A start replays about 6,000, and half of them end after 2.3 s and not 4.3. | none of its own |
+| Repairs came first for only half of the time. A node that has just started or leads little is not late, and the others stopped as soon as they had caught their breath. | A node among [many starved peers](../docs/flow-control.md#repairs-first) counts as starved. | `a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind`, in `cluster` |
+
+At 380 s, a run with none of them had 469 replicas without a quorum, two with only the sender's half of the first had 3 and 441, and one with the first two had 14.
+
+**Runs.** These are all that we made of `8bfd5b5a` with the three fixes, with no logging added. They ran at the same time, for 900 s, with a load of 130 to 340 on the machine.
+
+| core | data | unavailable afterwards |
+|---|---|---|
+| whole, five runs | in memory | 0, 0, 0, 0, 0, with no violation. The last missed the target for struck leaders, with 48 of 50 |
+| a sixth taken by a loop | in memory | **far behind** from the fifth lost disk on; stopped while it read back, with no count |
+| whole | on the disk | **none measured**: it could not place a partition within 90 s, before any fault. Four nodes were each found slow about a hundred times, and we do not know why |
+
+**Cost.** `chaos` on one core serves 23 to 41 writes a second. A node that has been short of CPU for 13 s saves more often, which we did not measure under a large state.
+A node with time to spare refuses clients while five of its peers, and a quarter of them, put repairs first. It then counts as one of those for its own peers, so that can spread, until no node is behind with a repair that still advances.
+
+**What is left.**
+
+- Full runs on a disk, one at a time, and the runs in memory again: the Restart rule has changed since `8bfd5b5a`.
+- Nobody else has tried to break these fixes, and the second has no test.
+- Two thirds of the pages that are taken are whole reports asked for again, twice a second at first, whatever the margin.
+- Four more changes were tried together, and left 777 replicas without a quorum where a run beside them had 1,939. A pre-vote kept its answers when it timed out, a replica that abstains held none,
+  only partitions one disk from their end retried quickly, and a node had at most 32 inquiries open.
+- A start syncs each segment of its log twice, which is slow on a crowded disk.
 
 ## Test
 
