@@ -324,8 +324,8 @@ impl Cluster {
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
     pub fn on_tick(&mut self) {
-        self.known.count_starved_peers();
         let now = self.clock.instant;
+        self.known.count_starved_peers(now);
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
         self.known.peers_mut().on_tick(now, judges_slowness);
         for node in self.known.poll_clocks(self.clock) {

@@ -13,9 +13,12 @@ use crate::peers::{Detector, Gateways, Peer, Relay};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
-use crate::time::{Instant, Now};
+use crate::time::{Instant, Now, ms};
 use crate::timeouts::STEP_ASIDE;
 use crate::watermarks::Watermarks;
+
+/// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
+const CROWDING_LASTS: Duration = ms(30_000);
 
 /// The cluster as one node sees it at one instant.
 #[derive(Clone, Copy)]
@@ -42,6 +45,8 @@ pub(crate) struct Knowledge {
     runs: Runs,
     /// As of the last tick.
     is_among_starved: bool,
+    /// Until then it has lately seen for itself that it, or most of its peers, were short of CPU.
+    crowded_until: Instant,
 }
 
 impl<'a> View<'a> {
@@ -265,8 +270,8 @@ impl<'a> View<'a> {
         self.peers().get(node).map_or(own, Peer::earned_margin).shows_cpu_shortage(self.now)
     }
 
-    /// Whether many of its peers put repairs first. They then probably share their cores with it, and
-    /// the time that it has to spare is theirs.
+    /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
+    /// then probably share their cores with it, and the time that it has to spare is theirs.
     pub fn is_among_starved(self) -> bool {
         self.known.is_among_starved
     }
@@ -338,6 +343,7 @@ impl Knowledge {
             watermarks,
             runs: Runs::new(run_id),
             is_among_starved: false,
+            crowded_until: Instant::default(),
         };
         known.set_catalog(known.catalog.clone());
         known
@@ -374,14 +380,19 @@ impl Knowledge {
         &mut self.load
     }
 
-    /// Five starved peers are many, if they are a quarter of those that it monitors.
-    pub(crate) fn count_starved_peers(&mut self) {
-        let (mut all, mut starved) = (0, 0);
+    /// Five starved peers are many, if they are a quarter of those that it monitors. Their word is not
+    /// enough: they may have it from each other, and would keep each other refusing to the end of the repairs.
+    pub(crate) fn count_starved_peers(&mut self, now: Instant) {
+        let (view, mut all, mut starved, mut late) = (View { known: self, now }, 0, 0, 0);
         for peer in self.peers.monitored() {
             all += 1;
-            starved += usize::from(peer.is_up && self.peers.load(peer.node).puts_repairs_first);
+            starved += usize::from(peer.is_up && view.load(peer.node).puts_repairs_first);
+            late += usize::from(peer.is_up && view.is_short_of_cpu(peer.node));
         }
-        self.is_among_starved = starved >= 5 && 4 * starved >= all;
+        if 2 * late > all || self.peers.own_pauses().has_been_starved(now) {
+            self.crowded_until = now + CROWDING_LASTS;
+        }
+        self.is_among_starved = now < self.crowded_until && starved >= 5 && 4 * starved >= all;
     }
 
     pub(crate) fn lifecycle(&self) -> &Lifecycle {

@@ -222,17 +222,45 @@ fn a_full_link_is_no_reason_to_put_a_peers_repairs_first() {
     assert!(!script.cluster.header(Load::default()).load.puts_repairs_first);
 }
 
+const EVERYBODY: &[u16] = &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+
+/// Of its eleven peers, so many put repairs first, and so many have answered late. The first is behind.
+fn among_peers(starved: usize, late: usize) -> Script {
+    let mut script = Script::serving();
+    EVERYBODY.iter().for_each(|node| script.cluster.monitor(NodeId(*node), Pace::Fast));
+    script.headers[1..=starved].iter_mut().for_each(|it| it.load.puts_repairs_first = true);
+    script.headers[1].load.is_behind_with_repairs = true;
+    for _ in 0..2 {
+        script.run(ms(400), EVERYBODY);
+        EVERYBODY[..late].iter().for_each(|node| script.answer(*node, ms(400)));
+    }
+    script
+}
+
+fn puts_repairs_first_after(script: &mut Script, seconds: u64) -> bool {
+    script.run(TICK * 2 + ms(1000 * seconds), EVERYBODY);
+    script.cluster.header(Load::default()).load.puts_repairs_first
+}
+
 /// A node that has just started, or has little to do, is not late itself even on a crowded core.
 #[test]
 fn a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind() {
-    let puts_repairs_first = |starved: usize, is_behind| {
-        let (mut script, peers) = (Script::serving(), Vec::from_iter(1..12));
-        peers.iter().for_each(|node| script.cluster.monitor(NodeId(*node), Pace::Fast));
-        script.headers[1..=starved].iter_mut().for_each(|it| it.load.puts_repairs_first = true);
-        script.headers[1].load.is_behind_with_repairs = is_behind;
-        script.run(TICK * 2, &peers);
-        script.cluster.header(Load::default()).load.puts_repairs_first
-    };
-    assert!(puts_repairs_first(5, true));
-    assert!(!puts_repairs_first(4, true) && !puts_repairs_first(11, false));
+    assert!(!puts_repairs_first_after(&mut among_peers(4, 11), 0));
+    let mut script = among_peers(5, 6);
+    assert!(puts_repairs_first_after(&mut script, 0));
+    script.headers[1].load.is_behind_with_repairs = false;
+    assert!(!puts_repairs_first_after(&mut script, 0));
+}
+
+#[test]
+fn a_healthy_node_serves_while_only_a_minority_of_its_peers_are_late() {
+    assert!(!puts_repairs_first_after(&mut among_peers(11, 5), 0));
+}
+
+/// The repair of a large disk can take hours, and the peers may be refusing only because this node does.
+#[test]
+fn nodes_that_have_time_again_do_not_keep_each_other_refusing() {
+    let mut script = among_peers(11, 11);
+    assert!(puts_repairs_first_after(&mut script, 25));
+    assert!(!puts_repairs_first_after(&mut script, 20));
 }

@@ -237,44 +237,54 @@ fn a_starved_node_gives_way_to_the_repairs_of_its_peers() -> Result<(), Violatio
     cluster.finish()
 }
 
+/// How many checkpoints a follower that has been late for `late_s` finishes during 800 writes.
+fn checkpoints(checkpoint_mb: usize, is_disk_lost: bool, late_s: u64) -> Result<u64, Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    (plan.settings.placement.follow, plan.settings.checkpoint_bytes) = (false, checkpoint_mb << 20);
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    // With no quorum, the first partition's repair cannot end. The busy one needs none.
+    let group = cluster.members(0);
+    let starved_in = |it| {
+        let shared = group.iter().filter(|node| cluster.members(it).contains(*node));
+        let [node] = Vec::from_iter(shared).try_into().ok()?;
+        cluster.leader(it).filter(|leader| *leader != node).map(|leader| (it, leader, node))
+    };
+    let (busy, leader, starved) = (0..PARTITIONS).find_map(starved_in).expect("groups differ");
+    let [away, wiped] = Vec::from_iter((group - starved).iter()).try_into().expect("two");
+    cluster.inflict(Harm::Kill.on(away));
+    if is_disk_lost {
+        cluster.wipe(wiped);
+    }
+    let count = |it: &Cluster| it.node(starved).expect("it runs").status().totals.checkpoints;
+    limp(&mut cluster, starved.into(), late_s)?;
+    let before = count(&cluster);
+    for _ in 0..8 {
+        cluster.inflict_for(Harm::Pause.on(starved), 170);
+        for _ in 0..100 {
+            let put = cluster.draw_put(busy);
+            cluster.start_asking(leader, busy, put);
+            cluster.wait(5)?;
+        }
+    }
+    Ok(count(&cluster) - before)
+}
+
 /// Such a node may not live for the 30 s over which the window shortens otherwise.
 #[test]
 fn a_starved_node_keeps_its_log_short_from_the_moment_that_repairs_come_first()
 -> Result<(), Violation> {
-    let checkpoints = |is_disk_lost| -> Result<u64, Violation> {
-        let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]);
-        (plan.settings.placement.follow, plan.settings.checkpoint_bytes) = (false, 8 << 20);
-        let mut cluster = Cluster::start(plan)?;
-        (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
-        cluster.settle()?;
-        // With no quorum, the first partition's repair cannot end. The busy one needs none.
-        let group = cluster.members(0);
-        let starved_in = |it| {
-            let shared = group.iter().filter(|node| cluster.members(it).contains(*node));
-            let [node] = Vec::from_iter(shared).try_into().ok()?;
-            cluster.leader(it).filter(|leader| *leader != node).map(|leader| (it, leader, node))
-        };
-        let (busy, leader, starved) = (0..PARTITIONS).find_map(starved_in).expect("groups differ");
-        let [away, wiped] = Vec::from_iter((group - starved).iter()).try_into().expect("two");
-        cluster.inflict(Harm::Kill.on(away));
-        if is_disk_lost {
-            cluster.wipe(wiped);
-        }
-        let count = |it: &Cluster| it.node(starved).expect("it runs").status().totals.checkpoints;
-        limp(&mut cluster, starved.into(), 4)?;
-        let before = count(&cluster);
-        for _ in 0..8 {
-            cluster.inflict_for(Harm::Pause.on(starved), 170);
-            for _ in 0..100 {
-                let put = cluster.draw_put(busy);
-                cluster.start_asking(leader, busy, put);
-                cluster.wait(5)?;
-            }
-        }
-        Ok(count(&cluster) - before)
-    };
-    let (gradual, at_once) = (checkpoints(false)?, checkpoints(true)?);
+    let (gradual, at_once) = (checkpoints(8, false, 4)?, checkpoints(8, true, 4)?);
     assert!(at_once > 2 * gradual + 1, "{at_once} checkpoints, and {gradual} with no disk lost");
+    Ok(())
+}
+
+/// The writes log about 2 MiB, and a window has eight checkpoints.
+#[test]
+fn only_repairs_shorten_the_window_to_a_thirty_second() -> Result<(), Violation> {
+    let (with_repairs, without) = (checkpoints(32, true, 4)?, checkpoints(32, false, 40)?);
+    assert!(with_repairs >= 12 && without <= 6, "{with_repairs} and {without} checkpoints");
     Ok(())
 }
 
