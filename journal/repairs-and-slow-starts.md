@@ -80,12 +80,23 @@ A node with time to spare refuses clients while five of its peers, and a quarter
 
 **What is left.**
 
-- Full runs on a disk, one at a time, and the runs in memory again: the Restart rule has changed since `8bfd5b5a`.
-- Nobody else has tried to break these fixes, and the second has no test.
 - Two thirds of the pages that are taken are whole reports asked for again, twice a second at first, whatever the margin.
 - Four more changes were tried together, and left 777 replicas without a quorum where a run beside them had 1,939. A pre-vote kept its answers when it timed out, a replica that abstains held none,
   only partitions one disk from their end retried quickly, and a node had at most 32 inquiries open.
 - A start syncs each segment of its log twice, which is slow on a crowded disk.
+
+## The review of the third attempt
+
+Somebody who had not written the three fixes tried to break them, and changed two.
+
+- **Nodes kept each other refusing after they had time again.** Each counted as starved because five of its peers put repairs first, and they did so because of it. One stall of a whole zone
+  would have had it refuse every request to the end of a repair, which for a large disk is hours. Five slow peers also made a healthy node refuse.
+  A node now needs its own evidence too: within 30 s, it or most of its peers must have been late. Tests, in `cluster`: `nodes_that_have_time_again_do_not_keep_each_other_refusing`
+  and `a_healthy_node_serves_while_only_a_minority_of_its_peers_are_late`. The earlier test now has its peers answer late.
+- **The shortest window also held with no disk lost.** A busy node with many partitions would have rewritten a page for nearly every write, and so stayed short of CPU. And a save drops a small partition's applied slots,
+  so that a member that is behind needs a snapshot. The window is now that short only while repairs come first, when the node refuses writes, and for 30 s after.
+  Test: `starvation::only_repairs_shorten_the_window_to_a_thirty_second`. The changes that watchers need are part of the state, so no window shortens them.
+- A lost page of reports is still sent again. A question that is passed over does not put the next answer off, and no margin is over 2 s.
 
 ## Test
 
