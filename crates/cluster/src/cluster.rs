@@ -325,7 +325,6 @@ impl Cluster {
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
     pub fn on_tick(&mut self) {
         let now = self.clock.instant;
-        self.known.count_starved_peers(now);
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
         self.known.peers_mut().on_tick(now, judges_slowness);
         for node in self.known.poll_clocks(self.clock) {
@@ -370,11 +369,12 @@ impl Cluster {
         let (busy_us, is_slow) = (view.load(me).busy_us, view.is_slow(me));
         let room = self.known.lifecycle().room();
         let (is_tight_on_room, is_low_on_room) = (room >= Room::Tight, room >= Room::Low);
-        let is_congested = view.peers().own_pauses().is_congested();
+        let pauses = view.peers().own_pauses();
+        let is_congested = pauses.is_congested();
         // Whatever it starts is work for the members of its groups too, who may even share its cores.
         let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
         let puts_repairs_first = load.puts_repairs_first
-            || (view.peers().own_pauses().has_been_starved(view.now()) || view.is_among_starved())
+            || (pauses.has_been_starved(view.now()) || pauses.is_among_starved())
                 && view.peers().monitored().any(is_behind);
         let load = Load {
             busy_us,

@@ -13,12 +13,9 @@ use crate::peers::{Detector, Gateways, Peer, Relay};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
-use crate::time::{Instant, Now, ms};
+use crate::time::{Instant, Now};
 use crate::timeouts::STEP_ASIDE;
 use crate::watermarks::Watermarks;
-
-/// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
-const CROWDING_LASTS: Duration = ms(30_000);
 
 /// The cluster as one node sees it at one instant.
 #[derive(Clone, Copy)]
@@ -43,10 +40,6 @@ pub(crate) struct Knowledge {
     gateways: Gateways,
     watermarks: Watermarks,
     runs: Runs,
-    /// As of the last tick.
-    is_among_starved: bool,
-    /// Until then it has lately seen for itself that it, or most of its peers, were short of CPU.
-    crowded_until: Instant,
 }
 
 impl<'a> View<'a> {
@@ -270,12 +263,6 @@ impl<'a> View<'a> {
         self.peers().get(node).map_or(own, Peer::earned_margin).shows_cpu_shortage(self.now)
     }
 
-    /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
-    /// then probably share their cores with it, and the time that it has to spare is theirs.
-    pub fn is_among_starved(self) -> bool {
-        self.known.is_among_starved
-    }
-
     /// The longest round trip to any of `members`.
     pub fn furthest(self, members: &[Member]) -> Duration {
         members.iter().map(|it| self.peers().round_trip(it.node)).max().unwrap_or_default()
@@ -342,8 +329,6 @@ impl Knowledge {
             gateways: Gateways::default(),
             watermarks,
             runs: Runs::new(run_id),
-            is_among_starved: false,
-            crowded_until: Instant::default(),
         };
         known.set_catalog(known.catalog.clone());
         known
@@ -378,21 +363,6 @@ impl Knowledge {
 
     pub(crate) fn load_mut(&mut self) -> &mut Load {
         &mut self.load
-    }
-
-    /// Five starved peers are many, if they are a quarter of those that it monitors. Their word is not
-    /// enough: they may have it from each other, and would keep each other refusing to the end of the repairs.
-    pub(crate) fn count_starved_peers(&mut self, now: Instant) {
-        let (view, mut all, mut starved, mut late) = (View { known: self, now }, 0, 0, 0);
-        for peer in self.peers.monitored() {
-            all += 1;
-            starved += usize::from(peer.is_up && view.load(peer.node).puts_repairs_first);
-            late += usize::from(peer.is_up && view.is_short_of_cpu(peer.node));
-        }
-        if 2 * late > all || self.peers.own_pauses().has_been_starved(now) {
-            self.crowded_until = now + CROWDING_LASTS;
-        }
-        self.is_among_starved = now < self.crowded_until && starved >= 5 && 4 * starved >= all;
     }
 
     pub(crate) fn lifecycle(&self) -> &Lifecycle {

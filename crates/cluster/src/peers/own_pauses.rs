@@ -11,6 +11,8 @@ const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
 /// A node that is late for every turn would never judge. So it does all the same, for one turn, once it
 /// has listened between this many pauses, over at least this long.
 const MOST_UNJUDGED: (u32, Duration) = (4, SLOW_HEARTBEAT.saturating_mul(2));
+/// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
+const SHORTAGE_LASTS: Duration = SLOW_HEARTBEAT.saturating_mul(30);
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -25,6 +27,10 @@ pub struct OwnPauses {
     margin: Margin,
     /// Set while long frames are arriving, and for a moment after.
     congested_until: Option<Instant>,
+    /// Until then it has lately seen for itself that it, or most of its peers, were short of CPU.
+    shortage_until: Instant,
+    /// As of the last tick.
+    is_among_starved: bool,
 }
 
 impl OwnPauses {
@@ -39,14 +45,39 @@ impl OwnPauses {
         self.margin.shows_cpu_shortage(now)
     }
 
+    /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
+    /// then probably share their cores with it, and the time that it has to spare is theirs.
+    pub fn is_among_starved(&self) -> bool {
+        self.is_among_starved
+    }
+
+    /// Of `all` the peers that it monitors, so many put repairs first, and so many answer late.
+    /// Their word is not enough: they may have it from each other, and would keep each other refusing
+    /// to the end of the repairs.
+    pub(super) fn judge_peers(&mut self, all: usize, starved: usize, late: usize, now: Instant) {
+        if 2 * late > all || self.has_been_starved(now) {
+            self.shortage_until = now + SHORTAGE_LASTS;
+        }
+        self.is_among_starved = now < self.shortage_until && starved >= 5 && 4 * starved >= all;
+    }
+
     /// Whether a frame is taking long to arrive, so that any peer's answer may be queued behind it.
     pub fn is_congested(&self) -> bool {
         self.congested_until.is_some()
     }
 
     pub(super) fn new(now: Instant) -> Self {
-        let (overdue, margin, congested_until) = Default::default();
-        Self { turn_at: now, judge_from: now, unjudged: (0, now), overdue, margin, congested_until }
+        let (overdue, margin, congested_until, shortage_until) = Default::default();
+        Self {
+            turn_at: now,
+            judge_from: now,
+            unjudged: (0, now),
+            overdue,
+            margin,
+            congested_until,
+            shortage_until,
+            is_among_starved: false,
+        }
     }
 
     pub(crate) fn margin(&self) -> Margin {
