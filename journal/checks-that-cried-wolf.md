@@ -27,3 +27,6 @@ tombstones on to new disks would not make it pass, and must bring back the test 
 
 `a_match_that_had_retired_on_its_last_replica_stays_finished` gave up in its set-up in 3 of about 40 runs on a busy machine, waiting for the match to be listed as lost. In the two that we looked into, only the live match was listed.
 The leader's request to the registry lasts for 3 s, and the test started the registry's zone within a second of the leader's resigning. So the end could be recorded after all, which is right. The test now waits 5 s there. It demands all that it did.
+
+Somebody who did not write that change has checked it. The old test was wrong: it demanded that a match be listed as lost, although a system that records its end in time is right too.
+The new one is as strict. The wait only makes sure of the state that the test is about, every assertion is as it was, and the runs that it rules out never reached one.

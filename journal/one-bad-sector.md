@@ -27,6 +27,13 @@ Some older tests harmed one copy and demanded damage. They now harm both, or fir
 The expected failure in `io_errors` failed every read by the file's *name*, and so also of a file written anew. That is failing storage, for which `a_read_that_is_cut_short_has_failed` demands an exit.
 It now demands that too, and the test that has its name ties the fault to the file.
 
+Somebody who did not write those changes has checked them.
+
+- **The old tests had become wrong.** They demanded that one hit be reported as damage, which is the bug. The expected failure would have passed if the node gave its disk up, and no start could have mended its fault.
+- **Most replacements are as strict.** Those that harm both copies, delete the parity or mislay the whole engine assert what they did. The doubled segment holds as many records. The new test of an unreadable index demands all the data at the first start.
+- **Three things were weaker, and are mended.** The random corruption left out the files of parity, which `a_corrupt_file_of_parity_is_harmless` now takes. It counted a trial twice if that was both mended and reported.
+  And a segment was only cut short in both copies alike, so `a_segment_that_is_cut_short_at_any_sector_is_whole_or_damage` cuts the file itself. The system passed all three.
+
 **Cost.** The disk's format. An append makes two writes and a sync where it made one call, and writes twice the bytes. In one rough measurement on a busy disk, that took 14% more CPU and 2% more time.
 The log takes twice the room: 256 MiB for the usual window, until the disk is low. A flush or compaction reads its new files back, and makes about four more syncs.
 Parity takes 0.4% of a full file, and more than the file for one under 32 KiB. A start reads all tables and all parity. We have not measured a whole city.

@@ -41,40 +41,46 @@ fn corrupt(path: &Path, random: &mut impl Rng) {
     }
 }
 
-/// Returns the share of the trials in which the damage was reported, and that in which it was mended.
+/// Returns the share of the trials in which the damage was reported, and that in which it was reported or mended.
 fn corrupt_files(part: &str, has_parity: bool) -> (f64, f64) {
-    let (mut trials, mut reported, mut mended) = (0.0, 0.0, 0.0);
+    let (mut trials, mut reported, mut noticed) = (0.0, 0.0, 0.0);
     for seed in seeds(8) {
         let (home, mut model) = busy_folder(seed, 100);
         if !has_parity {
             lose_parity(home.path());
         }
-        for _ in 0..if has_parity { 40 } else { 15 } {
+        for _ in 0..if part == "disk" { 40 } else { 15 } {
             let copy = copy_of(home.path());
             let mut victims = files(&copy.path().join(part));
-            victims.retain(|it| !it.starts_with(copy.path().join("disk/parity")));
+            victims.retain(|it| part != "disk" || !it.starts_with(copy.path().join("disk/parity")));
             let victim = victims.choose(&mut model.random).unwrap();
             println!("seed {seed}: {victim:?}");
             corrupt(victim, &mut model.random);
             let opened = open(copy.path());
+            let is_mended = opened.as_ref().is_ok_and(|it| !it.recovered.mended.is_empty());
+            let is_reported = model.clone().check_or_damaged(opened);
             trials += 1.0;
-            mended += f64::from(opened.as_ref().is_ok_and(|it| !it.recovered.mended.is_empty()));
-            reported += f64::from(model.clone().check_or_damaged(opened));
+            reported += f64::from(is_reported);
+            noticed += f64::from(is_reported || is_mended);
         }
     }
-    println!("of {trials}, {reported} were reported and {mended} mended");
-    (reported / trials, mended / trials)
+    println!("of {trials}, {reported} were reported, and {noticed} reported or mended");
+    (reported / trials, noticed / trials)
 }
 
 #[test]
 fn a_corrupt_file_is_harmless_or_reported() {
-    let (reported, mended) = corrupt_files("disk", true);
-    assert!(reported + mended > 0.25, "the corruption must really do damage");
+    assert!(corrupt_files("disk", true).1 > 0.25, "the corruption must really do damage");
 }
 
 #[test]
 fn a_corrupt_file_that_has_no_parity_is_harmless_or_reported() {
     assert!(corrupt_files("disk/engine", false).0 > 0.25, "the corruption must really do damage");
+}
+
+#[test]
+fn a_corrupt_file_of_parity_is_harmless() {
+    assert_eq!(corrupt_files("disk/parity", true).0, 0.0);
 }
 
 fn append(disk: &mut Disk, after: u64, record: &[u8]) {
@@ -121,6 +127,24 @@ fn only_a_sector_that_was_never_written_makes_a_torn_tail() {
         assert!(is_damage(after_changing_segment(|now, _| now.copy_within(20480..20992, at))));
     }
     assert_eq!(after_changing_segment(|now, _| now[20000] ^= 1), Ok(Lsn(2)));
+}
+
+/// The halves of what is left no longer line up, and the two copies are cut at different places.
+#[test]
+fn a_segment_that_is_cut_short_at_any_sector_is_whole_or_damage() {
+    let (home, _) = busy_folder(0, 0);
+    let mut disk = open(home.path()).unwrap();
+    append(&mut disk, 0, &[1; 3000]);
+    append(&mut disk, 1, &[2; 3000]);
+    drop(disk);
+    let size = fs::read(&segments(home.path())[0]).unwrap().len();
+    for at in (0..size).step_by(512) {
+        let copy = copy_of(home.path());
+        edit(&segments(copy.path())[0], |bytes| bytes.truncate(at));
+        let last = open(copy.path()).map(|disk| disk.recovered.last);
+        let is_whole = at >= 12288 && last == Ok(Lsn(2));
+        assert!(is_whole || matches!(last, Err(Error::Damaged(_))), "at {at}: {last:?}");
+    }
 }
 
 #[test]
