@@ -230,6 +230,7 @@ Writes that applied twice, and answers that were false.
 - [A pin and a move to the same site](pin-and-move.md): the move failed the pin.
 - [A watcher that was 160 s behind](watcher-behind.md): told `changes_gone`, where 5 minutes are promised.
 - [One call, two matches](issued-twice.md): a repeat guessed its zone anew.
+- [Calls that outlive a match](calls-that-outlive-a-match.md) made a second one, or were given another's.
 - [The fate of a repeat](fate-of-a-repeat.md): "never applies", said of a write that had.
 - [Calls that destroyed data by surprise](surprising-calls.md): a limit of 0, a `null`, an open range and a reused array.
 - [Transfers in a copy](copied-transfers.md): a parcel that still named the old keyspace.

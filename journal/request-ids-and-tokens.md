@@ -31,7 +31,7 @@ a request that was begun as a player and repeated as a server was applied again 
 - A repeat copies the result to the ID under which its sender, or another server, would look next. The copy is charged to the budget for results. If it does not fit, a refusal takes its place.
 - If none of the server's attempts arrived, nothing tells it from a stranger. A player's write is therefore refused, with the fate `unknown`, if a server has made the same write under the same ID.
 - A registry cannot compare two births, since each holds its own name and members. A birth instead has the condition that the name which the other kind of token would get is not listed.
-  That entry stays until the match has retired, which is after its result time.
+  That entry stays until the match has retired, which is after its result time. [That was not quite enough](calls-that-outlive-a-match.md).
 - The frontend used to send the first write on to that other name unasked, so a caller with the right prefix could write into a match that was not its own, and be told that it had issued it.
   It now looks up whose the result, or else the birth, is. A first write that is still to be made goes under the ID in the name, where other servers look for it.
 

@@ -16,6 +16,8 @@ which invites it to issue another. With the first kind of token it gets `request
 
 **Cost.** None.
 
+A second reader could not break that fix, but found [three more wrong answers](calls-that-outlive-a-match.md) beside it.
+
 ## A server's repeat while the birth zone is dark
 
 Its outcome is unknown, even if the match has moved away and is served. By our reading that costs time, and breaks no promise. No other result is given (P24), and the repeat makes no partition (P70).

@@ -1,13 +1,17 @@
 //! A request takes effect once, whatever token its retries come with, and what its caller is told is true.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use edgeward_client::api::PutRequest;
+use bytes::Bytes;
 use edgeward_client::api::call::Request;
+use edgeward_client::api::{InspectPartitionsRequest, PutRequest};
 use edgeward_client::{Client, Fate, Issued, Reason, RequestId, Transaction};
+use edgeward_link::Rules;
+use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
 use crate::clients::{run, shell};
+use crate::clocks::wrong_by;
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// The kinds of token that one subject may hold in turn. The last is a server's.
@@ -17,6 +21,7 @@ const GRANTS: [&str; 4] = [
     "--access write --rate 1000",
     "--access write",
 ];
+const HALF_AN_HOUR_MS: i64 = 1_800_000;
 const UNKNOWN: &str = r#""request_id_reused" "unknown""#;
 const PRIZE: &str = r#""actions":[{"add":{"key":"gold","delta":5}}]"#;
 
@@ -227,6 +232,86 @@ async fn a_late_retry_with_the_other_kind_of_token_is_not_told_that_its_running_
             let error = issue(later, id).await.map(drop).unwrap_err();
             assert_eq!((error.reason(), error.fate()), (Reason::RequestIdExpired, Fate::Unknown));
         }
+    }
+}
+
+/// A lobby, and one subject with a server's token and with a player's, in a new keyspace.
+async fn in_game(cluster: &TestCluster, result_ttl: &str) -> [Client; 3] {
+    cluster.run(&format!("keyspace create game --result-ttl {result_ttl}"));
+    let of = |subject, kind: usize| async move {
+        holder(cluster, subject, &format!("--keyspace game {}", GRANTS[kind])).await
+    };
+    [of("lobby", 3).await, of("ada", 3).await, of("ada", 1).await]
+}
+
+/// The name, or the first error that a busy machine could not cause.
+async fn name_for(client: &Client, id: RequestId) -> Result<Bytes, Reason> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let issue = client.issue("game", Duration::from_secs(3600), prize()).prefix("p/");
+        let issue = issue.request_id(id).birth_zone("z0").timeout(Duration::from_secs(2));
+        match issue.await.map_err(|error| error.reason()) {
+            Err(Reason::TimedOut | Reason::Unavailable | Reason::Overloaded)
+                if Instant::now() < deadline => {}
+            answer => return answer.map(|it| it.partition.name().clone()),
+        }
+    }
+}
+
+fn until_unlisted(cluster: &TestCluster, name: &[u8]) {
+    let name = str::from_utf8(name).unwrap();
+    until("its entry goes", || !cluster.run("ls game").to_string().contains(name));
+}
+
+/// The registry usually forgets an ID as the entry of its match goes. Here the ID is timely again by then.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_becomes_a_player_makes_no_second_match_after_the_first_has_retired_early() {
+    let cluster = TestCluster::running(3, &[]);
+    let ([lobby, server, player], id) = (in_game(&cluster, "20m").await, RequestId::generate());
+    let first = name_for(&lobby, id).await.unwrap();
+    assert_eq!(name_for(&server, id).await.unwrap(), first);
+    let admin = cluster.client_at("z1-s0").await;
+    let game = admin.partition("game", first.clone());
+    game.pin("z1-s0").await.unwrap();
+    game.delete_partition().await.unwrap();
+
+    cluster.zone("z0").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let others = [cluster.zone("z1"), cluster.zone("z2")].concat();
+    cluster.set_rules(&wrong_by(HALF_AN_HOUR_MS, &others)).unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    let (keyspace, partitions) = ("game".into(), vec![first.clone()]);
+    let inspect = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
+    let has_retired = async |node: &NodeId| {
+        let mut node = admin.cluster(Some(node.0.into())).await.ok()?;
+        let seen = node.inspect_partitions(inspect.clone()).await.ok()?.into_inner();
+        seen.records.first().map(|it| it.copy.is_none())
+    };
+    while join_all(cluster.zone("z1").iter().map(has_retired)).await != [Some(true); 3] {
+        assert!(Instant::now() < deadline, "the match never retired");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let is_right = |seconds: f64| seconds < now() + 60.0;
+    others.iter().for_each(|node| cluster.until_metric(*node, "agreed_time_seconds", is_right));
+    cluster.start_and_wait();
+    until_unlisted(&cluster, &first);
+    assert_eq!(name_for(&player, id).await, Err(Reason::RequestIdReused));
+}
+
+/// An idle match forgets no ID, however old.
+#[tokio::test]
+async fn a_late_retry_is_not_given_a_servers_match_once_its_own_has_retired() {
+    let cluster = TestCluster::running(1, &[]);
+    let ([lobby, server, player], id) = (in_game(&cluster, "5s").await, RequestId::generate());
+    let (own, lobbys) = (name_for(&player, id).await.unwrap(), name_for(&lobby, id).await.unwrap());
+    assert_ne!(own, lobbys);
+    assert_eq!(name_for(&server, id).await.unwrap(), own);
+    lobby.partition("game", own.clone()).delete_partition().await.unwrap();
+    until_unlisted(&cluster, &own);
+    for client in [&player, &server] {
+        let answer = name_for(client, id).await;
+        assert!(matches!(answer, Err(Reason::Finished | Reason::RequestIdExpired)), "{answer:?}");
     }
 }
 

@@ -18,7 +18,7 @@ const WEEK_MS: i64 = 168 * HOUR_MS;
 /// The zone of the load's client.
 const ZONE: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-fn wrong_by(clock_offset_ms: i64, nodes: &[NodeId]) -> Rules {
+pub(crate) fn wrong_by(clock_offset_ms: i64, nodes: &[NodeId]) -> Rules {
     let faults = NodeFaults { clock_offset_ms, ..NodeFaults::default() };
     Rules { nodes: nodes.iter().map(|node| (*node, faults)).collect(), ..Rules::harmless() }
 }

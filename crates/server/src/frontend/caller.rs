@@ -224,8 +224,10 @@ impl Caller {
             return self.handle.call_traced(self.client(), request).await;
         };
         let mut request = request;
-        let answer =
-            issuing::send(&mut request, |it| self.handle.call_traced(self.client(), it)).await;
+        let ttl_ms = self.handle.catalog().result_ttl_ms(request.address.keyspace());
+        let timely_from_ms = self.handle.unix_ms().saturating_sub(ttl_ms);
+        let call = |it| self.handle.call_traced(self.client(), it);
+        let answer = issuing::send(&mut request, timely_from_ms, call).await;
         issued.get_or_init(|| request.address.name().clone());
         answer
     }

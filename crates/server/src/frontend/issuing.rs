@@ -7,7 +7,7 @@ use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Operation, Request, Response, birth_refusal,
     is_registry,
 };
-use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender};
+use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender, Written};
 use edgeward_topology::{NodeId, Topology};
 use tokio::time::Instant;
 
@@ -16,6 +16,9 @@ use crate::Trace;
 
 /// A tombstone stays on its node for the whole lifetime, so that is limited.
 const MAX_LIFETIME_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+
+const EXPIRED: Failure = Failure::Rejected(Rejection::RequestIdExpired);
+const MADE_BY_ANOTHER: Failure = Failure::Rejected(Rejection::MadeByAnother);
 
 /// What a call says of the name that it wants, besides its prefix and its request ID.
 pub(super) struct Terms {
@@ -61,6 +64,8 @@ impl Terms {
 enum Elsewhere {
     /// This write finds it, or makes it, under the name that the call had with the other kind of token.
     Own(Request),
+    /// It is under the name that was asked for, after all.
+    AsAsked,
     /// The call has no partition of its own, for this reason.
     Nowhere(Failure),
 }
@@ -70,8 +75,11 @@ enum Elsewhere {
 /// If an earlier attempt came with the other kind of token, it was given another name, and the write
 /// belongs there. The registry then refuses this one's, as a name that has finished. But it does not
 /// refuse another server, so a server that finds its name in use must look for that other one too.
+///
+/// The call is late if its ID is from before `timely_from_ms`, when the keyspace's result time began.
 pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     write: &mut Request,
+    timely_from_ms: u64,
     call: impl Fn(Request) -> F,
 ) -> (Response, Trace) {
     let (started, timeout_ms) = (Instant::now(), write.timeout_ms);
@@ -79,12 +87,21 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
         let timeout_ms = timeout_ms.saturating_sub(started.elapsed().as_millis() as u32);
         call(Request { timeout_ms, ..request })
     };
-    let (mut response, mut trace) = call(write.clone()).await;
+    let first = write.clone();
+    let Some(search) = Search::new(&first, timely_from_ms, &call) else {
+        return call(first.clone()).await;
+    };
+    let unsent = |failure| (Response { leader: None, result: Err(failure) }, Trace::default());
+    let (is_taken, (mut response, mut trace)) = match search.is_taken_by_a_server().await {
+        Ok(false) => (false, call(first.clone()).await),
+        Ok(true) => (true, unsent(Failure::Finished)),
+        Err(failure) => return unsent(failure),
+    };
     let may_be_anothers = write.player.is_none() && !trace.is_creator() && is_result(&response);
     if !may_be_anothers && response.result != Err(Failure::Finished) {
         return (response, trace);
     }
-    match look_elsewhere(write, &call).await {
+    match search.look_elsewhere(may_be_anothers).await {
         Ok(Elsewhere::Own(own)) => {
             *write = own;
             (response, trace) = call(write.clone()).await;
@@ -92,11 +109,12 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
                 response.result = Err(Failure::TimedOut);
             }
         }
-        // The other name is in use, and may have had the call's result.
-        Err(expired @ Failure::Rejected(Rejection::RequestIdExpired)) => {
-            response.result = Err(expired);
+        Ok(Elsewhere::AsAsked) => {}
+        Ok(Elsewhere::Nowhere(Failure::Finished)) if is_taken => {
+            response.result = Err(MADE_BY_ANOTHER);
         }
-        Ok(Elsewhere::Nowhere(_)) if may_be_anothers => {}
+        // The call may have had a result under the other name.
+        Err(failure) if failure == EXPIRED => response.result = Err(failure),
         // The write may just have been made under the first name.
         Err(_) if may_be_anothers => response.result = Err(Failure::TimedOut),
         Ok(Elsewhere::Nowhere(failure)) | Err(failure) => response.result = Err(failure),
@@ -112,71 +130,183 @@ fn is_result(response: &Response) -> bool {
     }
 }
 
-/// Fails if a lookup does, since any answer would then be a guess.
-async fn look_elsewhere<F: Future<Output = (Response, Trace)>>(
-    write: &Request,
-    call: &impl Fn(Request) -> F,
-) -> Result<Elsewhere, Failure> {
-    let Operation::Write { id, ref body } = write.operation else { unreachable!("it is a write") };
-    let (Some(sender), Some(name)) = (body.sender(), IssuedName::parse(write.address.name()))
-    else {
-        return Ok(Elsewhere::Nowhere(Failure::Finished));
-    };
-    let registry = name.registry(&write.address);
-    let other_name = IssuedName { id: sender.other_id, ..name }.encode();
-    let mut own = write.clone();
-    own.address = Address::new(write.address.keyspace().clone(), other_name);
+/// The lookups for one call. Each method fails if a lookup does, since any answer would then be a guess.
+struct Search<'a, C> {
+    write: &'a Request,
+    call: &'a C,
+    id: RequestId,
+    is_late: bool,
+    sender: Sender,
+    registry: Address,
+    /// The name that the call would get with the other kind of token.
+    other: Address,
+}
 
-    let look_up = |address: &Address, id, sender| {
-        let (address, operation) = (address.clone(), Operation::Read(Read::OutcomeFor(id, sender)));
-        let answer = call(Request { address, operation, origin: NodeId::NOBODY, ..write.clone() });
-        async {
-            match answer.await.0.result? {
-                Answer::Found(Found { finding: Finding::Outcome(outcome), .. }) => Ok(outcome),
-                _ => Err(Failure::TimedOut),
-            }
-        }
-    };
-    // No request bears this ID, so only the subject's own result under the other ID is found. It is made
-    // from the private ID, which is a hash, since a client may well count its own up.
-    let private_id = if write.player.is_some() { id } else { sender.other_id };
-    let unused_id = RequestId(private_id.0 ^ 1);
-    // A server that has the other name, or began this request as a player, has a partition that is
-    // none of this caller's business.
-    let anothers = Elsewhere::Nowhere(Failure::Rejected(Rejection::MadeByAnother));
-    let swapped = Sender { other_id: id, ..sender };
-    match look_up(&own.address, id, sender).await {
-        Ok(Some(_)) => Ok(Elsewhere::Own(own)),
-        Ok(None) if look_up(&registry, unused_id, sender).await?.is_none() => Ok(anothers),
-        // The first write may have yet to be made. It goes under the ID that is in the name, where
-        // other servers would look for it.
-        Ok(None) => {
-            let mut body = body.clone();
-            body.set_sender(Some(swapped));
-            own.operation = Operation::Write { id: sender.other_id, body };
-            Ok(Elsewhere::Own(own))
-        }
-        Err(Failure::Finished) => {
-            let in_registry = async {
-                let Some(birth) = look_up(&registry, id, sender).await? else {
-                    return Ok(Elsewhere::Nowhere(Failure::Finished));
-                };
-                Ok(match birth_refusal(&birth) {
-                    Some(refusal) => Elsewhere::Nowhere(refusal),
-                    None if look_up(&registry, unused_id, swapped).await?.is_none() => anothers,
-                    None => Elsewhere::Nowhere(Failure::Finished),
-                })
-            };
-            match in_registry.await {
-                // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
-                Err(Failure::Rejected(Rejection::RequestIdExpired)) => {
-                    Ok(Elsewhere::Nowhere(Failure::Finished))
-                }
-                found => found,
-            }
-        }
-        Err(failure) => Err(failure),
+type Outcome = Result<Written, Rejection>;
+
+impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, C> {
+    /// `None` for a call that has no other name.
+    fn new(write: &'a Request, timely_from_ms: u64, call: &'a C) -> Option<Self> {
+        let Operation::Write { id, ref body } = write.operation else {
+            unreachable!("it is a write")
+        };
+        let (sender, name) = (body.sender()?, IssuedName::parse(write.address.name())?);
+        let registry = name.registry(&write.address);
+        let other_name = IssuedName { id: sender.other_id, ..name }.encode();
+        let other = Address::new(write.address.keyspace().clone(), other_name);
+        let is_late = id.issued_ms() < timely_from_ms;
+        Some(Self { write, call, id, is_late, sender, registry, other })
     }
+
+    /// Whether a player must be issued no name, because a server was first with the ID. The player may
+    /// have been given that match as a server, and a birth's condition sees it only until it retires.
+    async fn is_taken_by_a_server(&self) -> Result<bool, Failure> {
+        if self.write.player.is_none() {
+            return Ok(false);
+        }
+        // A match that exists needs no registry, which may be dark.
+        match self.look_up(&self.write.address, Read::Outcome(self.id)).await {
+            Err(Failure::Finished) => {}
+            Ok(_) | Err(Failure::Rejected(_)) => return Ok(false),
+            Err(failure) => return Err(failure),
+        }
+        let is_taken = async {
+            let shared = self.look_up(&self.registry, Read::Outcome(self.ids().shared)).await?;
+            Ok(shared.as_ref().is_some_and(is_birth) && self.first(&self.registry).await?.is_none())
+        };
+        // No birth can follow under a forgotten ID.
+        is_taken.await.or_else(|failure| if failure == EXPIRED { Ok(false) } else { Err(failure) })
+    }
+
+    /// `is_answered` if the name that a server has asked for has given a result.
+    async fn look_elsewhere(&self, is_answered: bool) -> Result<Elsewhere, Failure> {
+        let Self { id, sender, ref registry, ref other, .. } = *self;
+        let mut own = Request { address: other.clone(), ..self.write.clone() };
+        // A server that has the other name, or began this request as a player, has a partition that is
+        // none of this caller's business.
+        let anothers = Elsewhere::Nowhere(MADE_BY_ANOTHER);
+        match self.first(other).await {
+            Ok(Some(_)) if self.write.player.is_some() && self.had_own_match(other).await? => {
+                Ok(Elsewhere::Nowhere(Failure::Finished))
+            }
+            Ok(Some(_)) => Ok(Elsewhere::Own(own)),
+            Ok(None) if self.own_under(sender.other_id, registry).await?.is_none() => {
+                Ok(if is_answered { Elsewhere::AsAsked } else { anothers })
+            }
+            // The first write may have yet to be made. It goes under the ID that is in the name, where
+            // other servers would look for it.
+            Ok(None) => {
+                let Operation::Write { id: under, body } = &mut own.operation else {
+                    unreachable!("it is a write")
+                };
+                body.set_sender(Some(Sender { other_id: id, ..sender }));
+                *under = sender.other_id;
+                Ok(Elsewhere::Own(own))
+            }
+            Err(Failure::Finished) if is_answered => {
+                Ok(match self.had_own_match(&self.write.address).await? {
+                    true => Elsewhere::Nowhere(Failure::Finished),
+                    false => Elsewhere::AsAsked,
+                })
+            }
+            Err(Failure::Finished) => {
+                let in_registry = async {
+                    let Some(birth) = self.first(registry).await? else {
+                        return Ok(Elsewhere::Nowhere(Failure::Finished));
+                    };
+                    Ok(match birth_refusal(&birth) {
+                        Some(refusal) => Elsewhere::Nowhere(refusal),
+                        None if self.is_anothers(birth).await? => anothers,
+                        None => Elsewhere::Nowhere(Failure::Finished),
+                    })
+                };
+                match in_registry.await {
+                    // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
+                    Err(failure) if failure == EXPIRED => Ok(Elsewhere::Nowhere(Failure::Finished)),
+                    found => found,
+                }
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Whether this result, which the call has found in the registry, began as another subject's.
+    async fn is_anothers(&self, birth: Outcome) -> Result<bool, Failure> {
+        let shared = self.ids().shared;
+        // A player has a copy of it if it has repeated the call as a server.
+        Ok(self.own_under(shared, &self.registry).await?.is_none()
+            && (self.write.player.is_none()
+                || self.look_up(&self.registry, Read::Outcome(shared)).await? == Some(birth)))
+    }
+
+    /// Whether the subject was issued a name as a player, besides the servers' match at `shared`. That name is not listed.
+    async fn had_own_match(&self, shared: &Address) -> Result<bool, Failure> {
+        let ids = self.ids();
+        // A result under the private ID may be only a copy of the other.
+        let is_another_birth = async {
+            let own = self.own_under(ids.private, &self.registry).await?.filter(is_birth);
+            Ok(own.is_some()
+                && own != self.look_up(&self.registry, Read::Outcome(ids.shared)).await?)
+        };
+        match is_another_birth.await {
+            // A registry forgets an ID when a match of it retires. But one that was rebuilt has forgotten
+            // all, and must not keep a timely retry from the first write that it made itself.
+            Err(failure)
+                if failure == EXPIRED
+                    && !self.is_late
+                    && self.own_under(ids.shared, shared).await?.is_some() =>
+            {
+                Ok(false)
+            }
+            found => found,
+        }
+    }
+
+    fn ids(&self) -> Ids {
+        let (id, other_id) = (self.id, self.sender.other_id);
+        match self.write.player {
+            Some(_) => Ids { private: id, shared: other_id },
+            None => Ids { private: other_id, shared: id },
+        }
+    }
+
+    /// The result that the call would find there.
+    async fn first(&self, address: &Address) -> Result<Option<Outcome>, Failure> {
+        self.look_up(address, Read::OutcomeFor(self.id, self.sender)).await
+    }
+
+    /// The result under that ID, if it is the subject's own.
+    async fn own_under(
+        &self,
+        id: RequestId,
+        address: &Address,
+    ) -> Result<Option<Outcome>, Failure> {
+        // No request bears this ID. It is made from the private ID, which is a hash, since a client may
+        // well count its own up.
+        let unused_id = RequestId(self.ids().private.0 ^ 1);
+        let sender = Sender { other_id: id, ..self.sender };
+        self.look_up(address, Read::OutcomeFor(unused_id, sender)).await
+    }
+
+    async fn look_up(&self, address: &Address, read: Read) -> Result<Option<Outcome>, Failure> {
+        let (address, operation) = (address.clone(), Operation::Read(read));
+        let request = Request { address, operation, origin: NodeId::NOBODY, ..self.write.clone() };
+        match (self.call)(request).await.0.result? {
+            Answer::Found(Found { finding: Finding::Outcome(outcome), .. }) => Ok(outcome),
+            _ => Err(Failure::TimedOut),
+        }
+    }
+}
+
+/// The two forms of a call's request ID.
+struct Ids {
+    private: RequestId,
+    shared: RequestId,
+}
+
+/// Whether this result in a registry is that of a name which was issued.
+fn is_birth(outcome: &Outcome) -> bool {
+    outcome.as_ref().is_ok_and(|put| put.failed_condition.is_none())
 }
 
 /// For any other call that changes a partition.
@@ -217,13 +347,11 @@ mod tests {
     use edgeward_node::shares::{Player, Shortage};
     use edgeward_store::{
         Action, Body, Clock, Command, MemoryPages, Retention, State, Transaction, Version, Write,
-        Written,
     };
 
     use super::*;
 
     const NOW_MS: u64 = 1_800_000_000_000;
-    const MADE_BY_ANOTHER: Failure = Failure::Rejected(Rejection::MadeByAnother);
 
     /// The partitions that exist, by name. Every other name has finished.
     #[derive(Default)]
@@ -292,7 +420,7 @@ mod tests {
                 Response { leader: None, result }
             };
             let call = |it| std::future::ready((respond(it), Trace::default()));
-            match send(&mut write, call).await.0.result? {
+            match send(&mut write, 0, call).await.0.result? {
                 Answer::Written(written) => Ok((write.address, written.version)),
                 other => panic!("{other:?}"),
             }
@@ -317,7 +445,8 @@ mod tests {
         }
         assert_eq!(zone.send(issue(1, false)).await, Ok((issue(1, true).address, Version(1))));
         assert_eq!(zone.send(issue(3, false)).await, Err(MADE_BY_ANOTHER));
-        assert_eq!(zone.send(issue(5, true)).await, Err(Failure::Finished));
+        assert_eq!(zone.send(issue(3, true)).await, Err(MADE_BY_ANOTHER));
+        assert_eq!(zone.send(issue(5, true)).await, Err(MADE_BY_ANOTHER));
 
         let mut next = to_registry(issue(7, false));
         let Operation::Write { id, body } = &mut next.operation else { unreachable!() };
@@ -357,6 +486,38 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_player_whose_match_has_retired_is_not_given_the_servers_match() {
+        let (zone, lobby) = (Zone::after_birth(&issue(3, true)), issue(1, false));
+        let own = zone.send(issue(3, true)).await.unwrap();
+        let state = State::new(Version(0), Retention::default());
+        zone.0.borrow_mut().insert(lobby.address.name().clone(), state);
+        zone.answer(to_registry(lobby.clone())).unwrap();
+        // It makes the first write of the other server's match, and is then sent on to its own.
+        assert_eq!(zone.send(issue(3, false)).await.as_ref(), Ok(&own));
+        zone.0.borrow_mut().remove(own.0.name());
+        for is_player in [true, false] {
+            assert_eq!(zone.send(issue(3, is_player)).await, Err(Failure::Finished));
+        }
+        assert_eq!(zone.send(lobby.clone()).await, Ok((lobby.address, Version(1))));
+    }
+
+    #[tokio::test]
+    async fn once_the_registry_has_forgotten_only_a_timely_retry_gets_its_own_first_write() {
+        let zone = Zone::after_birth(&issue(1, false));
+        let first = zone.send(issue(1, false)).await;
+        let rebuilt = State::new(Version(0), Retention::refusing_before(NOW_MS + 1));
+        zone.0.borrow_mut().insert(to_registry(issue(1, false)).address.name().clone(), rebuilt);
+        for is_player in [false, true] {
+            assert_eq!(zone.send(issue(1, is_player)).await, first);
+            assert_eq!(zone.send(issue(3, is_player)).await, Err(EXPIRED));
+            let node =
+                async |it| (Response { leader: None, result: zone.answer(it) }, Trace::default());
+            let late = send(&mut issue(1, is_player), NOW_MS + 1, &node).await;
+            assert_eq!(late.0.result, Err(EXPIRED));
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn all_requests_of_a_call_share_its_time() {
         let zone = Zone::after_birth(&issue(1, true));
@@ -369,7 +530,7 @@ mod tests {
                 (Response { leader: None, result }, Trace::default())
             };
             let started = Instant::now();
-            let answer = send(&mut issue(1, false), &node).await.0.result;
+            let answer = send(&mut issue(1, false), 0, &node).await.0.result;
             assert_eq!((answer, started.elapsed().as_millis()), (Err(Failure::TimedOut), 1000));
         }
     }
@@ -405,7 +566,7 @@ mod tests {
             };
             std::future::ready((Response { leader: None, result }, Trace::default()))
         };
-        send(&mut request, node).await.0.result
+        send(&mut request, 0, node).await.0.result
     }
 
     #[tokio::test]

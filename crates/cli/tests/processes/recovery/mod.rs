@@ -73,12 +73,12 @@ impl TestCluster {
         });
     }
 
-    fn zone(&self, name: &str) -> Vec<NodeId> {
+    pub(crate) fn zone(&self, name: &str) -> Vec<NodeId> {
         self.topology().zone_named(name).unwrap().nodes.clone()
     }
 
     /// A client that can reach only the nodes of its own zone.
-    async fn client_at(&self, site: &str) -> Client {
+    pub(crate) async fn client_at(&self, site: &str) -> Client {
         let zone = self.topology().zone(self.topology().site_named(site).unwrap().zone);
         self.client_of(&zone.nodes, site).await
     }
