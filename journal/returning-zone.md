@@ -78,4 +78,39 @@ A real spike that meets a recovery is refused at its calls' cutoff, or after twe
 with an outage of 3 s in the same story, one seed of five failed 5.
 
 **It still happens in the city.** [Three later runs](what-the-fixes-cost.md), with this fix, failed 0, 0 and 25,079 requests after the return. We have not traced the third.
-`overload::known_issues` shows the same outcome in the simulator, with a tenth more load than the story above: 21 requests fail, and none if the zone stays up. Its cause need not be the city's.
+The simulator showed the same outcome with a tenth more load than the story above: 21 requests failed, and none if the zone stayed up.
+
+## The third attempt
+
+With twice the partitions, the simulator failed as many requests as the city: 9,473 to 19,902 with 5,000 partitions, 4,400 requests a second and an outage of 9 s. We counted each node's messages and steps in each second.
+
+**Causes.**
+
+- The limits counted handoffs, but the time went elsewhere. Elections, resends and sweeps each kept their share of the thread, and the messages that they sent cost several times as much again.
+  Turns took over 100 ms, so the clients' window stayed at its least, and clients alone gave way. Elections were put off only after half a second, by when most had begun.
+- The node that followed most partitions was then found slow. It handed off all that it led at full speed while its followers elected in its place, which was a second storm.
+  That happened on some seeds and not on others, as the failures in the city did. [The city has shown it too](the-city-after-the-rewrite.md#what-got-worse).
+- A node that led few requests gave way to nobody, although its lag closed its neighbours' windows.
+- A stream was excused only if its own node had a storm. With few partitions, the surge at a return was judged to be excess on one seed in three.
+
+**Fix.** The scheduler gives the sources of a storm [a fifth of their time](../docs/flow-control.md#background-work-gives-way), whatever the node leads. That replaces the putting off of elections.
+A node that is busy with an outage finds no further neighbour slow. Every node counts as recovering for 10 s after a zone has gone or come back.
+
+| partitions, requests a second, outage | failed before | failed now |
+|---|---|---|
+| 2,500, 3,600, 3 s | 21, and none on four seeds | none on five seeds |
+| 5,000, 3,600, 9.5 s | 1,898 to 1,976 | none on five |
+| 5,000, 4,000 and a surge, 9 s | 5,915 to 7,213 | none on five |
+| the same, 14 s | 5,509 to 8,685 | 0, 0 and 1 |
+| 5,000, 4,400 and a greater surge, 9 s | 9,473 to 19,902 | 9 to 794 |
+
+The last zone has no time for its clients and for its elections within 10 s. With no end to the elections' giving way it failed 0 to 21, but [an idle partition's leader](../docs/protocol.md#when-it-elects) is promised by then, so we kept the end.
+
+**Tests.** In `overload`: `a_zone_with_little_to_spare_fails_no_request_when_its_neighbour_returns`, which was the known issue, `a_zone_that_returns_among_the_repairs_fails_no_request`,
+`many_elections_are_won_within_ten_seconds_and_fail_no_request` and `the_load_that_a_zones_return_brings_waits_on_nodes_that_have_little_else_to_do`.
+In the cluster's scripts: `a_node_that_is_busy_with_an_outage_finds_no_further_neighbour_slow_and_clears_none`.
+
+**Cost.** A node that really becomes slow during the storms of another zone's outage keeps its leaders until they have passed. On a busy node, timers and resends are later meanwhile.
+A real spike within 10 s of a zone's loss or return is refused late.
+
+**Not traced in the city.** We had no quiet machine for it, so that these were the causes of its 25,079 failures is an inference.

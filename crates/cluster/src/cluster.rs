@@ -323,10 +323,11 @@ impl Cluster {
     }
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
-    pub fn on_tick(&mut self) {
+    /// While the node `is_busy_with_outage` of another zone, it finds no further neighbour slow.
+    pub fn on_tick(&mut self, is_busy_with_outage: bool) {
         let now = self.clock.instant;
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
-        self.known.peers_mut().on_tick(now, judges_slowness);
+        self.known.peers_mut().on_tick(now, judges_slowness, is_busy_with_outage);
         for node in self.known.poll_clocks(self.clock) {
             self.outputs.send(node, PeerMessage::TimeRequest(now.0));
         }

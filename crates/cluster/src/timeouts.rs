@@ -35,8 +35,8 @@ pub(crate) const NEWER_CATALOG: Duration = ms(3500);
 /// The least time for which an idle partition waits for a silent leader. With a random quarter on top,
 /// and a second successor's election timeout, the wait stays under 10 s.
 pub const IDLE_ELECTION: Duration = SLOW_HEARTBEAT.saturating_mul(6);
-/// For how long a failover's elections go ahead of clients, even those that no request waits for.
-pub const FAILOVER_RUSH: Duration = ms(500);
+/// For how long the elections that no request waits for may give way to clients, and still end within 10 s.
+pub const PACED_ELECTIONS: Duration = ms(7500);
 /// How long a candidate may fetch a snapshot before the member that sends it would rather lead itself.
 pub const FETCH: Duration = SLOW_HEARTBEAT.saturating_mul(2);
 /// How long a campaign goes on while long frames, which may be its promises, are still arriving.

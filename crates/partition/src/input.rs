@@ -62,9 +62,6 @@ pub enum Input<'a> {
     Checkpoint,
     /// It may begin an election. If its cohort has won a pre-vote, it campaigns with this configuration.
     ElectionTurn(Option<Configuration>),
-    /// Its election's turn is next, and the node is holding its clients back. It leaves the queue if
-    /// the election can wait.
-    GiveWay,
     /// It may start a handoff, if it should be placed differently. It has waited with this priority.
     PlacementTurn(Priority),
     /// It may record its election, and tell the directory of it. No request waits for either.

@@ -16,6 +16,9 @@ const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
 /// The most for the work of repairs, while those come first. A starved node's input alone takes so long
 /// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
 const LONGEST_FOR_REPAIRS: Duration = ms(300);
+/// The most for work that gives way to clients. The messages that it sends cost this node and its peers
+/// several times as much again.
+const LONGEST_FOR_UNAWAITED: Duration = ms(8);
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
 /// clock is read once for all of them.
@@ -47,6 +50,15 @@ impl Class {
     }
 }
 
+/// What a class may have left to do after a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Left {
+    Nothing,
+    /// Only work that must give way to clients.
+    Unawaited,
+    Work,
+}
+
 /// The classes in the order in which they run, each with its share. The shard's input has 100.
 const SHARES: [(Class, u32); 9] = [
     (Class::Backlog, 50),
@@ -72,24 +84,27 @@ impl Scheduler {
         self.behind_since.is_some()
     }
 
-    /// Gives each class its time, and at least one step. `step` does a little of a class's work, and
-    /// returns whether there may be more.
+    /// Gives each class its time, and at least one step. `step` does a little of a class's work.
     pub(crate) fn run(
         &mut self,
         repairs_first: bool,
         stopwatch: Stopwatch,
-        mut step: impl FnMut(Class) -> bool,
+        mut step: impl FnMut(Class) -> Left,
     ) {
         let mut now = stopwatch();
         let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
         let mut is_behind = false;
         for (class, share) in SHARES {
-            let is_pressing = repairs_first && class.serves_repairs();
-            let longest = if is_pressing { LONGEST_FOR_REPAIRS } else { *QUANTUM.end() };
-            let until = now + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100;
-            while step(class) {
+            let (is_pressing, began) = (repairs_first && class.serves_repairs(), now);
+            loop {
+                let longest = match step(class) {
+                    Left::Nothing => break,
+                    _ if is_pressing => LONGEST_FOR_REPAIRS,
+                    Left::Unawaited => LONGEST_FOR_UNAWAITED,
+                    Left::Work => *QUANTUM.end(),
+                };
                 now = stopwatch();
-                if now >= until {
+                if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
                     is_behind = true;
                     break;
                 }
@@ -114,10 +129,12 @@ mod tests {
         for _ in 0..turns {
             clock.update(|now| now + input_us);
             scheduler.run(false, &mut || Instant(clock.get()), |class| {
-                let Some(at) = busy.iter().position(|it| *it == class) else { return false };
+                let Some(at) = busy.iter().position(|it| *it == class) else {
+                    return Left::Nothing;
+                };
                 clock.update(|now| now + STEP_US);
                 used[at] += STEP_US;
-                true
+                Left::Work
             });
             assert_eq!(scheduler.is_behind(), N > 0);
         }

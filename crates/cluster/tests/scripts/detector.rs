@@ -126,6 +126,21 @@ fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_
 }
 
 #[test]
+fn a_node_that_is_busy_with_an_outage_finds_no_further_neighbour_slow_and_clears_none() {
+    let mut script = Script::serving();
+    let liveness = [(true, 60), (false, 60), (true, 60), (true, 2)].map(|(is_busy, took)| {
+        script.is_busy_with_outage = is_busy;
+        for _ in 0..500 {
+            script.stand_still(TICK);
+            script.answer(1, ms(took));
+            script.answer(2, ms(2));
+        }
+        script.liveness(1)
+    });
+    assert_eq!(liveness, [Liveness::Up, Liveness::Slow, Liveness::Slow, Liveness::Up]);
+}
+
+#[test]
 fn a_frame_that_was_overtaken_is_read_but_its_header_is_not_believed() {
     let mut script = Script::serving();
     script.headers[1].sequence += 1;

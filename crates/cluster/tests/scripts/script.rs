@@ -54,6 +54,7 @@ pub(crate) struct Script {
     pub(crate) logged: Vec<LogRecord>,
     /// Each peer that was reported as changed, and whether as up.
     pub(crate) changes: Vec<(u16, bool)>,
+    pub(crate) is_busy_with_outage: bool,
     now: Now,
 }
 
@@ -73,10 +74,20 @@ impl Script {
             link: LinkReport { wants: Pace::Fast, ..LinkReport::default() },
             ..Header::default()
         };
-        let (sent, heartbeats, probes, logged, changes) = Default::default();
+        let (sent, heartbeats, probes, logged, changes, is_busy_with_outage) = Default::default();
         let (headers, routes) = ((0..12).map(header).collect(), [Route::Direct; 12]);
-        let mut script =
-            Self { cluster, headers, routes, sent, heartbeats, probes, logged, changes, now };
+        let mut script = Self {
+            cluster,
+            headers,
+            routes,
+            sent,
+            heartbeats,
+            probes,
+            logged,
+            changes,
+            is_busy_with_outage,
+            now,
+        };
         script.turn();
         script
     }
@@ -157,7 +168,7 @@ impl Script {
         cluster.begin_turn();
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
-        cluster.on_tick();
+        cluster.on_tick(self.is_busy_with_outage);
         self.changes.extend(cluster.take_peer_changes().iter().map(|it| (it.node.0, it.up)));
         while let Some(output) = cluster.poll_output() {
             match output {

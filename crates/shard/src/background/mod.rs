@@ -4,6 +4,7 @@ mod checkpoint;
 mod checkpoint_schedule;
 mod evict;
 mod idleness;
+mod outages;
 mod placements;
 mod routine_limit;
 mod scrub;
@@ -11,7 +12,7 @@ mod sweep;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, Stats, View, ms, puts_repairs_first};
+use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
 use edgeward_schema::{Health, Scrub};
@@ -19,6 +20,7 @@ use edgeward_schema::{Health, Scrub};
 use checkpoint::Checkpointer;
 use evict::Evictor;
 use idleness::Idleness;
+use outages::Outages;
 use placements::Placements;
 use scrub::Scrubber;
 use sweep::Sweeper;
@@ -37,6 +39,7 @@ pub(crate) struct Background {
     placements: Placements,
     scrubber: Scrubber,
     evictor: Evictor,
+    outages: Outages,
     second_at: Instant,
     /// A tick has allowed the scrubber one step.
     may_scrub: bool,
@@ -55,6 +58,7 @@ impl Background {
             placements,
             scrubber,
             evictor,
+            outages: Outages::default(),
             second_at: now,
             may_scrub: false,
             has_put_work_off: false,
@@ -84,6 +88,14 @@ impl Background {
         self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
     }
 
+    pub(crate) fn has_found_lost_disks(&self) -> bool {
+        self.sweeper.has_found_lost_disks()
+    }
+
+    pub(crate) fn is_sweeping_for_failure(&self) -> bool {
+        self.sweeper.is_for_failure()
+    }
+
     pub(crate) fn are_repairs_under_way(&self, now: Instant) -> bool {
         self.sweeper.are_repairs_under_way(now)
     }
@@ -92,9 +104,25 @@ impl Background {
         self.sweeper.is_after_failure(now)
     }
 
-    /// Whether it may be getting the leaders and the clients of a neighbour that stops.
+    /// Whether another zone is dark, or has lately come back.
+    pub(crate) fn is_after_outage(&self, view: View) -> bool {
+        self.outages.is_under_way(view)
+    }
+
+    /// When another zone last went dark or came back.
+    pub(crate) fn outage_changed_at(&self) -> Instant {
+        self.outages.changed_at().unwrap_or_default()
+    }
+
+    /// Whether it may be getting the leaders and the clients of a neighbour that stops, or of a zone
+    /// that has gone or come back.
     pub(crate) fn is_taking_over(&self, now: Instant) -> bool {
-        now < self.taking_over_until
+        now < self.taking_over_until || self.outages.shifts_load(now)
+    }
+
+    pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
+        self.sweeper.on_peer_changed(change, view);
+        self.outages.on_peer_changed(change, view);
     }
 
     /// Pages have been read for the partition at `index`.

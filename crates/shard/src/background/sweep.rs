@@ -86,6 +86,8 @@ struct Pass {
 #[derive(Default)]
 struct Purpose {
     tidy: bool,
+    /// Whether a peer has gone down. Requests may then wait for leaders that must change their members.
+    is_for_failure: bool,
     /// Whether the names that may have finished ask their registry again.
     inquire: bool,
     /// Whether state leaves memory even if it was used since the last tidying.
@@ -133,6 +135,11 @@ impl Sweeper {
         self.stats.at_risk.exposed > 0 || now < self.change_lasts_until
     }
 
+    /// Whether this pass or the next is the first since a peer went down.
+    pub(super) fn is_for_failure(&self) -> bool {
+        self.pass.iter().map(|pass| &pass.purpose).chain(&self.next).any(|it| it.is_for_failure)
+    }
+
     /// Has a pass made as soon as possible.
     pub(crate) fn hurry(&mut self) {
         self.next();
@@ -158,7 +165,7 @@ impl Sweeper {
     }
 
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
-        self.hurry();
+        self.next().is_for_failure |= !change.up;
         self.change_lasts_until = view.now() + CHANGE_LASTS;
         if change.up
             && view.is_near(change.node)

@@ -22,6 +22,8 @@ pub(crate) struct Elections {
     pre_votes: Vec<PreVote>,
     /// The turns that no request waits for, and then those that one does.
     turns: [VecDeque<Turn>; 2],
+    /// The last tick at which no partition waited for its turn.
+    caught_up_at: Instant,
 }
 
 /// Asks this node's own group whether a leader has failed. Once won, it holds until the next tick.
@@ -39,6 +41,11 @@ impl Elections {
     /// Whether a partition could begin its election now.
     pub(crate) fn has_turns(&self) -> bool {
         self.turns.iter().any(|turns| !turns.is_empty())
+    }
+
+    /// Since when there have always been such partitions, unless a request waits for one of them.
+    pub(crate) fn unawaited_since(&self) -> Option<Instant> {
+        self.turns[1].is_empty().then_some(self.caught_up_at)
     }
 
     /// Queues a partition, behind its cohort's pre-vote if it has a cohort.
@@ -76,6 +83,9 @@ impl Elections {
     /// Ends the pre-votes that are won or lost. The others ask again, since a voter that still heard
     /// the leader a moment ago may agree by now.
     pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        if !self.has_turns() {
+            self.caught_up_at = view.now();
+        }
         self.pre_votes.retain_mut(|pre_vote| {
             let is_open = pre_vote.won.is_none() && view.now() < pre_vote.until;
             if is_open {

@@ -325,16 +325,8 @@ impl Partitions {
     }
 
     /// Lets one partition begin its election, and says whether any was waiting.
-    pub(crate) fn give_election_turn(
-        &mut self,
-        must_give_way: bool,
-        traffic: &mut Traffic,
-        view: View,
-    ) -> bool {
+    pub(crate) fn give_election_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
         let Some((index, won)) = self.elections.pop() else { return false };
-        if must_give_way {
-            self.handle(index, Input::GiveWay, traffic, view);
-        }
         self.handle(index, Input::ElectionTurn(won), traffic, view);
         true
     }

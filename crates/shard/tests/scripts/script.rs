@@ -198,7 +198,7 @@ impl Script {
 
     /// A peer says that the cluster has agreed on this time.
     pub(crate) fn agree_on_time(&mut self, unix_ms: u64) {
-        self.cluster.on_tick();
+        self.cluster.on_tick(false);
         let reply = TimeReply {
             reached_ms: None,
             since_jump_ms: None,

@@ -236,16 +236,33 @@ fn the_elections_that_give_way_to_clients_are_still_won_within_ten_seconds() {
     assert!(outcome.elections >= 2500 && outcome.seconds.len() <= 10, "{outcome}");
 }
 
-mod known_issues {
-    use super::*;
+/// The zone is back sooner, and its neighbour has a tenth more load.
+#[test]
+fn a_zone_with_little_to_spare_fails_no_request_when_its_neighbour_returns() {
+    for seed in 0..5 {
+        let outcome = Story(Overload { seed, ..outage(2500, 3600, 3000) }, USUAL).run();
+        assert!(outcome.failed() == 0, "seed {seed}: {} requests failed", outcome.failed());
+    }
+}
 
-    /// The zone is back sooner, and its neighbour has a tenth more load.
-    #[test]
-    #[should_panic(expected = "requests failed")]
-    fn a_zone_with_little_to_spare_fails_no_request_when_its_neighbour_returns() {
-        for seed in 0..5 {
-            let outcome = Story(Overload { seed, ..outage(2500, 3600, 3000) }, USUAL).run();
-            assert!(outcome.failed() == 0, "seed {seed}: {} requests failed", outcome.failed());
-        }
+/// Twice as many partitions are being repaired when their zone returns, with a surge.
+#[test]
+fn a_zone_that_returns_among_the_repairs_fails_no_request() {
+    let story = Overload { surge_per_s: 2000, after_ms: 6000, ..outage(5000, 4000, 9000) };
+    assert_eq!(Story(story, USUAL).run().failed(), 0);
+}
+
+#[test]
+fn many_elections_are_won_within_ten_seconds_and_fail_no_request() {
+    let outcome = Story(Overload { after_ms: 0, ..outage(5000, 3600, 9500) }, USUAL).run();
+    assert!(outcome.elections >= 5000 && outcome.failed() == 0, "{outcome}");
+}
+
+/// So few partitions give the nodes no storm of their own.
+#[test]
+fn the_load_that_a_zones_return_brings_waits_on_nodes_that_have_little_else_to_do() {
+    for seed in 0..5 {
+        let story = Overload { seed, surge_per_s: 9000, ..outage(10, 1000, 3000) };
+        assert_eq!(Story(story, USUAL).run().failed(), 0, "seed {seed}");
     }
 }
