@@ -197,7 +197,7 @@ Partitions that stopped serving although their disks were there.
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).
 - [A review of the failure detector](review-of-the-detector.md) found those two.
 - [A repeated handoff filled a slow link](repeated-handoffs.md)
-- [Late nodes take the lead from a healthy one](late-nodes-take-the-lead.md). Open.
+- [Late nodes take the lead from a healthy one](late-nodes-take-the-lead.md): it resigned although nobody could have done better.
 - [Large writes on slow links](elections-on-slow-links.md) started elections without end.
 - [Repeated forwards](repeated-forwards.md) multiplied until memory ran out.
 - [A follower dropped every offer](offers-and-offloaded-values.md) of a snapshot, for want of room.

@@ -474,23 +474,70 @@ fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Re
             cluster.wait(37)?;
         }
         cluster.wait(60_000)?;
-        let led = before.into_iter().enumerate();
-        let led = Vec::from_iter(led.filter(|(_, it)| it.0.is_some_and(|it| !late.contains(it))));
-        for (partition, (leader, members)) in led.iter().copied() {
+        for (partition, (leader, members)) in before.into_iter().enumerate() {
             let (now_leader, now_members) = healthy(&cluster, partition);
-            assert!((members - now_members).is_empty());
-            // A leader that hears from no follower for a second resigns. See the known issues.
-            let may_have_resigned = gap_ms > 1000 && members.len() == 1;
-            assert!(now_leader == leader || may_have_resigned);
-        }
-        let is_back =
-            |it: &Cluster| led.iter().all(|(partition, was)| it.leader(*partition) == was.0);
-        for _ in 0..60 {
-            if !is_back(&cluster) {
-                cluster.wait(1000)?;
+            if leader.is_some_and(|it| !late.contains(it)) {
+                assert!(now_leader == leader && (members - now_members).is_empty());
             }
         }
-        assert!(is_back(&cluster), "the late nodes have not handed back in a second minute");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn late_nodes_leave_the_lead_to_the_healthy_member_of_their_group() {
+    let mut cluster = zone_of_five().unwrap();
+    let late = Nodes::from_iter(cluster.all().iter().take(2));
+    let is_led_late =
+        |cluster: &Cluster, it| cluster.leader(it).is_some_and(|it| late.contains(it));
+    let others = Vec::from_iter((0..PARTITIONS).filter(|it| !is_led_late(&cluster, *it)));
+    for node in late.iter() {
+        cluster.inflict(Harm::Starve(2500).on(node));
+        cluster.wait(37).unwrap();
+    }
+    for _ in 0..60 {
+        cluster.wait(1000).unwrap();
+        let is_taken = others.iter().any(|it| is_led_late(&cluster, *it));
+        assert!(!is_taken, "a late node has taken over from a healthy one");
+    }
+}
+
+#[test]
+fn late_nodes_leave_the_lead_of_busy_partitions_too() -> Result<(), Violation> {
+    for gap_ms in [1500, 2500, 5000] {
+        let mut cluster = zone_of_five()?;
+        let leader = cluster.leader(0).expect("it has one");
+        for node in (cluster.members(0) - leader).iter() {
+            cluster.inflict(Harm::Starve(gap_ms).on(node));
+            cluster.wait(437)?;
+        }
+        for _ in 0..120 {
+            cluster.start_putting(leader, 0);
+            cluster.wait(250)?;
+            assert_eq!(cluster.leader(0), Some(leader), "{gap_ms} ms between turns");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_hears_nobody_gives_up_its_requests_and_later_its_lead() -> Result<(), Violation> {
+    let read = Operation::Read(Read::Get { key: "k00".into() });
+    for is_write in [true, false] {
+        let mut cluster = zone_of_five()?;
+        let leader = cluster.leader(0).expect("it has one");
+        let leads = |it: &Cluster| it.replica(leader, 0).is_some_and(|it| it.leader().is_some());
+        cluster.inflict(Harm::Pause.on(cluster.members(0) - leader));
+        let operation = if is_write { cluster.draw_put(0) } else { read.clone() };
+        let began_ms = cluster.now_ms();
+        assert!(cluster.ask(leader, 0, operation)?.is_err());
+        assert!(cluster.now_ms() - began_ms < 1500 && leads(&cluster));
+        cluster.wait(6000)?;
+        assert!(!leads(&cluster));
         cluster.heal();
         cluster.finish()?;
     }
@@ -499,25 +546,6 @@ fn nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node() -> Re
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a late node has taken over from a healthy one")]
-    fn late_nodes_leave_the_lead_to_the_healthy_member_of_their_group() {
-        let mut cluster = zone_of_five().unwrap();
-        let late = Nodes::from_iter(cluster.all().iter().take(2));
-        let is_led_late =
-            |cluster: &Cluster, it| cluster.leader(it).is_some_and(|it| late.contains(it));
-        let others = Vec::from_iter((0..PARTITIONS).filter(|it| !is_led_late(&cluster, *it)));
-        for node in late.iter() {
-            cluster.inflict(Harm::Starve(2500).on(node));
-            cluster.wait(37).unwrap();
-        }
-        for _ in 0..60 {
-            cluster.wait(1000).unwrap();
-            let is_taken = others.iter().any(|it| is_led_late(&cluster, *it));
-            assert!(!is_taken, "a late node has taken over from a healthy one");
-        }
-    }
 
     #[test]
     #[should_panic(expected = "partitions have lost two disks")]
