@@ -12,6 +12,7 @@ mod sweep;
 
 use std::time::Duration;
 
+use edgeward_cluster::timeouts::PACED_ELECTIONS;
 use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
@@ -27,6 +28,7 @@ use sweep::Sweeper;
 
 use crate::partitions::{Index, Partitions};
 use crate::routing::Router;
+use crate::scheduler::Class;
 use crate::traffic::Traffic;
 
 /// A stopping neighbour's clients go on arriving for about this long after it has gone.
@@ -84,16 +86,33 @@ impl Background {
     }
 
     /// Whether the elections that no request waits for had better wait for the clients.
-    pub(crate) fn must_give_way(&self) -> bool {
+    fn must_give_way(&self) -> bool {
         self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
     }
 
-    pub(crate) fn has_found_lost_disks(&self) -> bool {
-        self.sweeper.has_found_lost_disks()
-    }
-
-    pub(crate) fn is_sweeping_for_failure(&self) -> bool {
-        self.sweeper.is_for_failure()
+    /// Whether the rest of a class's work must give way to clients. These classes are a storm's sources.
+    /// The backlog is not: it has been sent already, and a node that took it slowly would only fall behind.
+    pub(crate) fn can_wait(
+        &self,
+        class: Class,
+        is_busy_with_outage: bool,
+        partitions: &Partitions,
+        view: View,
+    ) -> bool {
+        let gives_way = is_busy_with_outage && !self.sweeper.has_found_lost_disks();
+        match class {
+            Class::Sweep => gives_way && !self.sweeper.is_for_failure(),
+            Class::Timers => gives_way,
+            Class::Elections => {
+                // A zone that returns brings its leaders back, and a storm of its own.
+                let changed_at = self.outages.changed_at().unwrap_or_default();
+                let is_in_time =
+                    |since: Instant| view.now() - since.max(changed_at) < PACED_ELECTIONS;
+                (gives_way || self.must_give_way())
+                    && partitions.elections().unawaited_since().is_some_and(is_in_time)
+            }
+            _ => false,
+        }
     }
 
     pub(crate) fn are_repairs_under_way(&self, now: Instant) -> bool {
@@ -107,11 +126,6 @@ impl Background {
     /// Whether another zone is dark, or has lately come back.
     pub(crate) fn is_after_outage(&self, view: View) -> bool {
         self.outages.is_under_way(view)
-    }
-
-    /// When another zone last went dark or came back.
-    pub(crate) fn outage_changed_at(&self) -> Instant {
-        self.outages.changed_at().unwrap_or_default()
     }
 
     /// Whether it may be getting the leaders and the clients of a neighbour that stops, or of a zone
