@@ -1,7 +1,7 @@
 # Disks that were lost between reports
 
 **How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Seven stories of `paxos` lost a committed write.
-Two causes are fixed. **Five stories still fail**, as `old_disks::known_issues`.
+Three causes are fixed. **Three stories still fail**, as `old_disks::known_issues`.
 
 ## Fixed
 
@@ -17,7 +17,7 @@ A debt to a lost disk waits for that disk's silent mate, as it did while the dis
 
 ## What is left
 
-None of these fixes has been tried. Each changes what goes on the wire, or when.
+Neither of the two proposed fixes has been tried. Each changes what goes on the wire, or when.
 
 ### A group that the partition has left altogether
 
@@ -41,11 +41,7 @@ But one holder can report while it is old, and catch up, and then the other goes
 
 ### News that nobody is left to bring
 
-`news_of_a_restart_is_not_lost_with_the_disk` and `an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise`. The argument needs a mate that restarts to hear of the old disk's new run before it votes.
-It does not if that disk has since been lost and the other mate has restarted too, or if the mate is adopted and hears neither. A candidate outside the group, which has lived through all that, then counts a forgotten promise.
-
-**Proposed fix.** Once a candidate has its quorums, it asks each voter once more, and leads only if the same runs answer. A run that has gone back cannot, so no news is needed. That adds a round trip to each election, and one question for each node serves a whole cohort.
-A declaration needs the same. So does a leader's undecided vote from another zone, where it is enough to take back a disk's votes when it is lost, and to count no vote from a peer that knows of more lost disks. That last case has no story yet.
+This is [fixed](runs-that-did-not-overlap.md).
 
 ## Read without finding anything
 

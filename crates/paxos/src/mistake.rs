@@ -73,6 +73,8 @@ pub enum Mistake {
     TakingReplacementForNew,
     /// A disk that was adopted says that it is sound while it is in debt, as a new one does.
     TakingAdoptedForNew,
+    /// Votes count together although one voter's run may have begun after another's had ended.
+    CountingRunsApart,
     /// A candidate adopts the best reports of committed slots, although they do not have the voter's digest.
     TrustingAnyDigest,
     /// A router tells a request that its partition is absent, although the request arrived after the
@@ -87,7 +89,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 16] = [
+    pub const WITH_OLD_DISKS: [Self; 17] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -104,7 +106,12 @@ impl Mistake {
         Self::HandingOffWithinZone,
         Self::TakingReplacementForNew,
         Self::TakingAdoptedForNew,
+        Self::CountingRunsApart,
     ];
+
+    /// Those that leave out the test that a quorum's runs overlapped. It would mask the last two.
+    pub(crate) const IGNORING_OVERLAP: [Self; 3] =
+        [Self::CountingRunsApart, Self::CountingEarlierRuns, Self::CountingEndedReporters];
 
     /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.
     pub const OF_REPLICAS: [Self; 15] = [

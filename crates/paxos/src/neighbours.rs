@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
 
 use crate::{Configuration, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority};
 
@@ -47,18 +48,22 @@ pub struct Neighbours {
     withheld: BTreeSet<PartitionId>,
     /// The present run of each peer.
     runs: BTreeMap<NodeId, u32>,
-    /// Counts the times that a peer may have restarted.
+    /// Counts the times that a peer may have restarted, or that a run was first heard of.
     epoch: Epoch,
     restarted_at: BTreeMap<NodeId, Epoch>,
+    /// By when the present run of each peer had begun.
+    met_at: BTreeMap<NodeId, Epoch>,
     /// The nodes that asked for a vote which was withheld.
     ignored: BTreeSet<NodeId>,
     #[cfg(feature = "mistakes")]
     pub(crate) mistake: Option<Mistake>,
 }
 
-/// How many restarts of its peers a node has been told of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Epoch(u32);
+/// How many starts and restarts of its peers a node has been told of.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(u32);
 
 /// How many runs of its peers have reported to a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,7 +98,7 @@ impl Statement {
 impl Neighbours {
     pub(crate) fn new(me: Member) -> Self {
         let (asked, near, reporters, gaps, gaps_by_all, lost, withheld) = Default::default();
-        let (moment, runs, epoch, restarted_at, ignored) = Default::default();
+        let (moment, runs, epoch, restarted_at, met_at, ignored) = Default::default();
         Self {
             me,
             run: 0,
@@ -112,6 +117,7 @@ impl Neighbours {
             runs,
             epoch,
             restarted_at,
+            met_at,
             ignored,
             #[cfg(feature = "mistakes")]
             mistake: None,
@@ -285,7 +291,10 @@ impl Neighbours {
 
     /// This is the present run of `node`. Handoffs are to be meant for it.
     pub fn on_run(&mut self, node: NodeId, run: u32) {
-        self.runs.insert(node, run);
+        if self.runs.insert(node, run) != Some(run) {
+            self.epoch.0 += 1;
+            self.met_at.insert(node, self.epoch);
+        }
     }
 
     /// The nodes that it has asked, and that have yet to report.
@@ -427,6 +436,10 @@ impl Neighbours {
 
     pub(crate) fn has_restarted_since(&self, member: Member, epoch: Epoch) -> bool {
         self.restarted_at.get(&member.node).is_some_and(|at| *at > epoch)
+    }
+
+    pub(crate) fn met_at(&self, member: Member) -> Epoch {
+        self.met_at.get(&member.node).copied().unwrap_or_default()
     }
 
     /// Whether this mistake was planted.

@@ -44,6 +44,12 @@ impl Voters {
         self.parts.retain(|(of, _)| *of != member);
     }
 
+    /// Those of them that `counts`.
+    pub(crate) fn only(&self, counts: impl Fn(Member) -> bool) -> Self {
+        let members = self.members.iter().copied().filter(|it| counts(*it)).collect();
+        Self { members, parts: self.parts.iter().filter(|(of, _)| counts(*of)).cloned().collect() }
+    }
+
     /// In order.
     pub(crate) fn members(&self) -> &[Member] {
         &self.members

@@ -5,6 +5,7 @@ use thin_vec::ThinVec;
 use super::{Leader, Reach};
 use crate::intents::members_of;
 use crate::outbox::Port;
+use crate::overlap::Counts;
 use crate::{Acceptor, Ballot, Floor, Intents, Member, Message, Mistake, Notice};
 
 /// The oldest leftovers beyond this are given up on. They find the floor when they next ask.
@@ -64,8 +65,11 @@ impl Leader {
     pub(super) fn collect_if_replicated(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
         // One commit in this ballot would not do. Members accept above holes, so older slots may
         // still be only on the old configuration, which is about to drop them.
+        let is_replicated = |leader: &Self, counts: Counts<'_>| {
+            leader.has_quorum(|it| it.joined && it.matched >= leader.inherited && counts(it.member))
+        };
         if self.collection != Collection::Replicating
-            || !self.has_quorum(|follower| follower.joined && follower.matched >= self.inherited)
+            || !self.is_decided(port, is_replicated)
                 && !port.makes(Mistake::CollectingAtFirstAccept)
         {
             return;

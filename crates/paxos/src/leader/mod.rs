@@ -70,6 +70,8 @@ pub struct Leader {
     declaration: Option<Box<handoff::Declaration>>,
     /// When it last looked for members that have restarted since they voted.
     epoch: Epoch,
+    /// Set while it has open questions from before the last run that it heard of.
+    straddle: Option<Box<restarts::Straddle>>,
 }
 
 /// How far one node has come in this ballot.
@@ -183,6 +185,7 @@ impl Leader {
             hop: ballot.hop,
             declaration: None,
             epoch: port.neighbours().epoch(),
+            straddle: None,
         };
         // Sent even if there is nothing to propose: it introduces the ballot.
         leader.send_unsent(acceptor, port);
@@ -266,7 +269,7 @@ impl Leader {
     }
 
     fn is_reconfiguring(&self, acceptor: &Acceptor) -> bool {
-        self.declaration.is_some() || self.untold(acceptor).next().is_some()
+        self.declaration.is_some() || self.untold(acceptor).next().is_some() || self.is_rechecking()
     }
 
     fn resend_reconfiguration(
@@ -277,6 +280,7 @@ impl Leader {
     ) {
         self.send_declaration(acceptor, |member| reach(member) == Reach::Up, port);
         self.resend_floor(acceptor, reach, port);
+        self.resend_rechecks(reach, port);
     }
 
     fn last_hop(&self) -> Ballot {

@@ -6,6 +6,8 @@
 //!
 //! `EDGEWARD_MODELS=whole` lifts each model's limit on which packets may arrive.
 
+mod overlap;
+
 use std::num::NonZero;
 
 use edgeward_paxos::{Leader, Member, Message, Mistake};
@@ -688,6 +690,7 @@ impl Model for Exploration {
                     Action::LeadFirst | Action::Ask(_) | Action::BackUp | Action::RollBack
                 )
                 || matches!(action, Action::Offload | Action::Checkpoint | Action::Reinstall(_))
+                || matches!(action, Action::Adopt | Action::StopWaiting)
                 || matches!(action, Action::ConsultEach(_))
                     && !state.world.node(*at).has_caught_up();
             if !is_made(index) && !has_twin && is_possible {

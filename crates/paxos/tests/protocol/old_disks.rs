@@ -2,7 +2,7 @@
 
 use edgeward_paxos::Mistake;
 
-use crate::harness::member;
+use crate::harness::{World, member};
 use crate::stories::Story;
 
 #[test]
@@ -128,6 +128,12 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
             "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
              run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; crash n4; adopt n4; \
              consult n4 n5,n6; roll-back n5; consult n5 n4,n6; campaign n6 ABC; run n5,n6,n7,n8"
+        }
+        // n4 forgets its vote for x. n5 is adopted, and votes with no news of that.
+        Mistake::CountingRunsApart => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; back-up n4; propose n1 x; \
+             run n1,n2,n4; hold n1>n5; lose; roll-back n4; consult n4 n5,n6; crash n5; adopt n5; \
+             stop-waiting n5; release; run n1,n5; lose; campaign n6 ABC; run n4,n6,n7,n8"
         }
         other => unreachable!("{other:?} needs no old disk"),
     }
@@ -387,6 +393,107 @@ fn an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk() {
     }
 }
 
+/// n7 holds a promise that n2 has forgotten, and n4 one of its next run. Then n2 is removed, and its
+/// mates restart, so neither candidate is told of that run or of the other.
+#[test]
+fn news_of_a_restart_is_not_lost_with_the_disk() {
+    play(
+        "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each ask n4,n7 n1; back-up n2; \
+         campaign n7 n7,n8,n9; run n2,n7; hold n7>n3; roll-back n2; consult n2 n1,n3; \
+         campaign n4 n4,n5,n6; run n2,n4; each crash n1,n3; each hear-removed n1,n3 n2; \
+         each consult n1,n3 n1,n3; run n1,n4,n5; propose n4 x; run n4,n5 -collect; release; \
+         run n3,n7",
+    );
+}
+
+/// n4 holds a promise that n2 has forgotten. n3 is adopted, and promises without having heard its mates.
+#[test]
+fn an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise() {
+    play(
+        "found 4 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
+         campaign n4 n1,n3,n4 n1; run n2,n4; roll-back n2; consult n2 n1,n3; propose n1 x; \
+         run n1,n2; crash n3; adopt n3; stop-waiting n3; run n3,n4",
+    );
+}
+
+/// n7 forgets the declaration. n8 is adopted, and syncs it with no news of that.
+#[test]
+fn a_declaration_does_not_count_runs_that_were_never_alive_together() {
+    needs_overlap(
+        "found 15 ABC; old-disks 3; campaign n1 ABC; run; back-up n7; declare n1 n10 DEC; \
+         run n1,n2,n7; hold n1>n8; lose; roll-back n7; consult n7 n8,n9; crash n8; adopt n8; \
+         stop-waiting n8; release; run n1,n8; run handoff; propose n10 x; \
+         run n10,n11,n13,n14 -collect; lose; campaign n4 ABC; run n4,n5,n7,n9",
+    );
+}
+
+/// n13 forgets the x that n10 has inherited. n14 is adopted, and takes it with no news of that.
+#[test]
+fn a_floor_does_not_rest_on_runs_that_were_never_alive_together() {
+    needs_overlap(
+        "found 15 ABC; old-disks 3; campaign n1 ABC; run; propose n1 x; catch-up n1 n10; run; \
+         back-up n13; declare n1 n10 DEC; run -accept; run n10,n11,n13; hold n10>n14; lose; \
+         roll-back n13; consult n13 n14,n15; crash n14; adopt n14; stop-waiting n14; \
+         release; run n10,n14; run n10>n7,n8 collect; lose; ask n15 n7; campaign n15 DEC; \
+         run n7,n8,n13,n15",
+    );
+}
+
+/// n2 denies the candidacy of n4, forgets its promise to n7, and elects n4. n3 is adopted, and denies it too.
+#[test]
+fn runs_that_were_never_alive_together_withdraw_nothing() {
+    needs_overlap(
+        "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; ask n4 n1; back-up n2; \
+         campaign n4 n4,n5,n6; hold n4>n1,n2; lose; ask n7 n4; campaign n7 n7,n8,n9; run n2,n7; \
+         hold n7>n3; lose; roll-back n2; consult n2 n1,n3; crash n3; adopt n3; stop-waiting n3; \
+         release; run n1,n2,n4,n5 -collect; propose n4 x; run n4,n5 -collect; run n3,n7; lose; \
+         ask n8 n7; campaign n8 n7,n8,n9; run n1,n3,n7,n8",
+    );
+}
+
+/// The last voter has restarted, and the others are still there. Each time the first recheck is lost.
+#[test]
+fn a_recheck_lets_an_election_a_write_and_a_handoff_go_on() {
+    type Outcome = fn(&World) -> bool;
+    let cases: [(_, _, Outcome); 3] = [
+        ("campaign n1 ABC", "resend n1", |it| it.node(member(1)).leader().is_some()),
+        ("propose n1 x", "remind n1; remind n1", |it| it.ledger.committed(0).count() == 1),
+        ("declare n1 n2 n1,n2,n3/n7,n8,n9/n4,n5,n6", "resend n1", |it| {
+            it.node(member(2)).leader().is_some()
+        }),
+    ];
+    for (question, again, is_done) in cases {
+        let script = format!(
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; {question}; run n1,n2,n4; crash n5; \
+             consult n5 n4,n6; run n1,n5 -recheck; lose"
+        );
+        assert!(!is_done(&Story::new(&expand(&script), None).world));
+        let rest = "run recheck; run rechecked; run handoff";
+        assert!(is_done(&Story::new(&expand(&format!("{script}; {again}; {rest}")), None).world));
+    }
+}
+
+/// Either the runs were known before the question, or the one that asks needs only one other.
+#[test]
+fn ordinary_elections_and_writes_need_no_recheck() {
+    for script in [
+        "found 9 ABC; old-disks 3; crash n5; consult n5 n1,n4,n6; campaign n1 ABC; \
+         run n1,n2,n4,n5 -recheck; propose n1 x; run n1,n2,n4,n5 -recheck",
+        "found 3 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; crash n2; consult n2 n1,n3; \
+         run n1,n2 -recheck; propose n1 x; crash n2; consult n2 n1,n3; run n1,n2 -recheck",
+    ] {
+        let story = Story::new(&expand(script), None);
+        assert_eq!(story.world.ledger.committed(0).count(), 1);
+        assert!(story.network.iter().all(|it| it.kind() != "recheck"));
+    }
+}
+
+fn needs_overlap(script: &str) {
+    play(script);
+    let mistaken = Story::new(&expand(script), Some(Mistake::CountingRunsApart));
+    assert!(mistaken.world.ledger.violation.is_some());
+}
+
 /// n4 does not lead after `script`, and does after `rest`.
 fn waits_for_last_holder(script: &str, rest: &str) {
     for (rest, leads) in [("", false), (rest, true)] {
@@ -445,29 +552,4 @@ mod known_issues {
     const REPORTED_WHILE_OLD: &str = "found 9 ABC; old-disks 3; campaign n1 ABC; run; \
         each back-up n1,n2,n4,n5; propose n1 x; run n1,n2,n4,n5; lose; each roll-back n2,n4,n5; \
         each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; consult n2 n1,n3; ask-for-slots n2 n1; run n1,n2; lose";
-
-    /// n7 holds a promise that n2 has forgotten, and n4 one of its next run. Then n2 is removed, and its
-    /// mates restart, so neither candidate is told of that run or of the other.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn news_of_a_restart_is_not_lost_with_the_disk() {
-        play(
-            "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each ask n4,n7 n1; back-up n2; \
-             campaign n7 n7,n8,n9; run n2,n7; hold n7>n3; roll-back n2; consult n2 n1,n3; \
-             campaign n4 n4,n5,n6; run n2,n4; each crash n1,n3; each hear-removed n1,n3 n2; \
-             each consult n1,n3 n1,n3; run n1,n4,n5; propose n4 x; run n4,n5 -collect; release; \
-             run n3,n7",
-        );
-    }
-
-    /// n4 holds a promise that n2 has forgotten. n3 is adopted, and promises without having heard its mates.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise() {
-        play(
-            "found 4 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
-             campaign n4 n1,n3,n4 n1; run n2,n4; roll-back n2; consult n2 n1,n3; propose n1 x; \
-             run n1,n2; crash n3; adopt n3; stop-waiting n3; run n3,n4",
-        );
-    }
 }

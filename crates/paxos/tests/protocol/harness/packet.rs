@@ -48,6 +48,8 @@ impl Packet {
             Message::Collect(_) => "collect",
             Message::Collected { .. } => "collected",
             Message::Refused { .. } => "refused",
+            Message::Recheck { .. } => "recheck",
+            Message::Rechecked { .. } => "rechecked",
         }
     }
 
@@ -109,6 +111,8 @@ impl fmt::Debug for Packet {
             | Message::Fetch { ballot }
             | Message::Digest { ballot, .. }
             | Message::FloorWanted { ballot }
+            | Message::Recheck { ballot, .. }
+            | Message::Rechecked { ballot, .. }
             | Message::Behind { stamp: ballot, .. }
             | Message::Declare { hop: ballot, .. }
             | Message::Declared { hop: ballot }
