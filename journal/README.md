@@ -173,6 +173,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [News that did not arrive](news-that-did-not-arrive.md): four more, and walks that reach such histories.
 - [Disks that were lost between reports](losses-between-reports.md): two more that are fixed, and three that were not at first.
 - [A quorum of runs that did not overlap](runs-that-did-not-overlap.md): a forgotten vote was counted when nobody was left to tell of the restart.
+- [An old disk revived a group that its partition had left](former-groups.md).
 - [A new disk kept its mates from voting](new-disks-in-debt.md) while another zone was dark.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.

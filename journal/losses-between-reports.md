@@ -1,7 +1,7 @@
 # Disks that were lost between reports
 
 **How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Seven stories of `paxos` lost a committed write.
-Three causes are fixed. **Three stories still fail**, as `old_disks::known_issues`.
+Four causes are fixed. **Two stories still fail**, as `old_disks::known_issues`.
 
 ## Fixed
 
@@ -21,11 +21,7 @@ Neither of the two proposed fixes has been tried. Each changes what goes on the 
 
 ### A group that the partition has left altogether
 
-`an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether`. As in the first row, but the partition has moved to nodes that never shared a configuration with the old disk. They report nothing, even if they are asked.
-The former group has one old and one lost disk, which is more than the argument allows. But the disks that have the write are all sound, and the guarantees promise to keep it. Watermarks catch most such disks.
-
-**Proposed fix.** Wherever `Neighbours::unheard_successors` finds `may_be_former`, also withhold the partition until the directory or registry has answered, as for a forgotten name, and learn the floor that it lists.
-A `local` partition with a lost disk and a restarted mate then needs the directory. And the old members must not be told of a floor, nor be replaced by a move, until the directory has it: otherwise the hole is only narrower.
+This is [fixed by a survey of every node](former-groups.md), which also replaces the wait for the zone in the first row above.
 
 ### Reports from different times
 

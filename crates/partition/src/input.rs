@@ -25,6 +25,8 @@ pub enum Input<'a> {
     Intents(&'a Intents),
     /// What a neighbour held of it, after this node had started.
     Report(Member, &'a Report),
+    /// Every node has said what it holds of it.
+    Surveyed,
     /// The directory has answered.
     Directory(DirectoryNews),
 

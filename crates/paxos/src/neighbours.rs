@@ -334,8 +334,7 @@ impl Neighbours {
         }
         let members = groups.into_iter().flat_map(|group| self.others(group));
         let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
-        let successors = intents.live().flat_map(|it| self.unheard_successors(it));
-        members.filter(is_missing).map(|it| it.node).chain(successors).collect()
+        members.filter(is_missing).map(|it| it.node).collect()
     }
 
     /// The nodes whose requests for votes have gone unanswered since the last call.
@@ -349,7 +348,6 @@ impl Neighbours {
             it.mates_of(self.me).is_none_or(|own| {
                 self.has_heard_mates(own)
                     && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
-                    && self.unheard_successors(it).next().is_none()
             })
         };
         !self.may_be_old || intents.live().all(has_heard)
@@ -483,19 +481,28 @@ impl Neighbours {
             || self.has_majority(group, at, |it| it.proven.contains(group))
     }
 
-    /// The silent nodes of its zone that may have taken over from a group with a lost disk. That disk may
-    /// have been the only other member to know that the group was left long ago.
-    fn unheard_successors(&self, of: &Configuration) -> impl Iterator<Item = NodeId> {
-        let group = of.members();
+    /// Whether the partition may have left `of`, although no reporter says so. That took a majority of
+    /// f_z + 1 groups. A sound majority of any of those would know. So would a group that has all
+    /// reported, unless a disk is lost that never did: it may have been the only one that is not old.
+    pub(crate) fn may_be_former(&self, of: &Configuration) -> bool {
+        let Some(own) = of.mates_of(self.me).filter(|_| self.may_be_old && !self.is_trusted) else {
+            return false;
+        };
         let is_unheard = |it: &Member| self.is_lost(*it) && !self.reporters.contains_key(it);
-        let is_proven = |at| self.has_majority(group, at, |it| it.proven.contains(group));
-        let may_be_former = !self.is_trusted
-            && of.tolerance().f_z == 0
-            && group.iter().any(is_unheard)
-            && group.contains(&self.me)
-            && !self.moments(group).any(is_proven);
-        let silent = may_be_former.then(|| self.awaited()).into_iter().flatten();
-        silent.filter(|node| group.iter().all(|it| it.node != *node))
+        if own.len() == of.members().len() {
+            let is_proven = |at| self.has_majority(own, at, |it| it.proven.contains(own));
+            return own.iter().any(is_unheard) && !self.moments(own).any(is_proven);
+        }
+        // An old disk beside a lost one takes itself for sound, if it has no record of the partition.
+        let is_sound = |group: &[Member]| {
+            !(own.iter().any(is_unheard) && group.iter().any(is_unheard))
+                && self.moments(group).any(|at| self.is_sound(group, of, at))
+        };
+        let doubtful = || of.groups().filter(|it| *it == own || !is_sound(it));
+        !self.is_vouched_for(own, of)
+            && of.members().iter().any(is_unheard)
+            && doubtful().flatten().any(is_unheard)
+            && doubtful().count() > of.tolerance().f_z.into()
     }
 
     /// Whether its own group is enough, although all of a group's disks may have gone back together.

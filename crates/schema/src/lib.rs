@@ -25,7 +25,7 @@ pub use frame::{
     Delivery, Forward, Frame, FrameError, Header, Health, Hearing, Hint, IncarnationRecord,
     KnownLeader, Lane, LinkReport, Load, Loss, MAX_FRAME_BYTES, NodeMask, Outcome, Pace,
     PeerMessage, Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, Scrub, SnapshotStep,
-    Stretch, TimeReply, TransferReason, WIRE_VERSION,
+    Stretch, SurveyAnswer, TimeReply, TransferReason, WIRE_VERSION,
 };
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{

@@ -261,7 +261,12 @@ impl Reports {
     }
 
     /// Has the requests for votes that were passed over sent again.
-    fn remind(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
+    pub(crate) fn remind(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
         (self.remind_at, self.is_stranded) = (view.now() + timeouts::STALL, None);
         for node in partitions.outbox_mut().neighbours_mut().take_ignored() {
             traffic.links_mut().note_dropped(node);

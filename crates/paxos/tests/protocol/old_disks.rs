@@ -393,6 +393,63 @@ fn an_old_disk_does_not_revive_a_former_group_that_has_since_lost_a_disk() {
     }
 }
 
+/// n3 is away while the partition moves to another zone. Then n1's disk is lost, and n2 goes back.
+#[test]
+fn an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether() {
+    play(
+        "found 6 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
+         campaign n4 n4,n5,n6; run n1,n2,n4,n5,n6; propose n4 x; run n4,n5,n6; lose; \
+         roll-back n2; consult n2 n3,n4,n5,n6; hear-replaced n2 n1; campaign n3 n1,n2,n3; \
+         run n2,n3",
+    );
+}
+
+/// n2 takes part again once every node has answered, unless one of them knows of a move. That need
+/// not have been collected, and n3 may still believe that it leads.
+#[test]
+fn a_survey_shows_whether_the_partition_has_left() {
+    let (stay, leave) = ("", "campaign n4 n4,n5,n6 n3; run n1,n2,n4,n5,n6");
+    for (moves, commits) in [(stay, true), (leave, false), (&format!("{leave} -collect"), false)] {
+        let script = format!(
+            "found 6 n1,n2,n3; old-disks 3; campaign n3 n1,n2,n3; run; back-up n2; {moves}; lose; \
+             roll-back n2; consult n2 n3; hear-replaced n2 n1; propose n3 y; run n2,n3"
+        );
+        let story = Story::new(&expand(&script), None);
+        assert_eq!(story.world.ledger.committed(0).count() > 0, commits);
+    }
+}
+
+/// The witnesses are away while the partition leaves. Of each data zone, one voter's disk is then lost
+/// and the other goes back. Or the whole of the first zone goes back, and hears from every node.
+#[test]
+fn old_disks_do_not_revive_zones_that_the_partition_has_left() {
+    let (moved, rest) = ("n10,n11,n12,n13,n14,n15", "n2,n3,n5,n6,n7,n8,n9");
+    for forget in [
+        format!("each roll-back n2,n5; each consult n2,n5 {rest}; each hear-removed n2,n5 n1"),
+        format!("each roll-back n1,n2,n5; each consult n1,n2,n5 n1,{rest},{moved},n16,n17,n18"),
+    ] {
+        play(&format!(
+            "found 18 ABC; old-disks 3; campaign n1 ABC; run; each back-up n1,n2,n5; \
+             campaign n10 n10,n11,n12/n13,n14,n15/n16,n17,n18; run n1,n2,n4,n5,{moved}; \
+             propose n10 x; run {moved}; lose; {forget}; each hear-replaced n1,n2,n5 n4; \
+             each consult n2,n5,n2,n5 {rest}; campaign n3 ABC; run {rest}"
+        ));
+    }
+}
+
+/// The same, but n5 goes back to before the partition, and n6 never heard of it. So both seem sound.
+#[test]
+fn disks_that_have_no_record_do_not_show_that_a_partition_has_stayed() {
+    let (moved, rest) = ("n10,n11,n12,n13,n14,n15", "n2,n3,n7,n8,n9");
+    play(&format!(
+        "found 18 ABC; old-disks 3; back-up n5; campaign n1 ABC; run n1,n4,n5,{rest}; lose; \
+         back-up n2; ask n10 n1; campaign n10 n10,n11,n12/n13,n14,n15/n16,n17,n18; \
+         run n1,n2,n4,n5,{moved}; propose n10 x; run {moved}; lose; each roll-back n2,n5; \
+         consult n5 n6; hear-replaced n5 n4; hear-removed n2 n1; hear-replaced n2 n4; \
+         consult n2 n5,n6,{rest}; campaign n3 ABC; run {rest}; campaign n3 ABC; run {rest}"
+    ));
+}
+
 /// n7 holds a promise that n2 has forgotten, and n4 one of its next run. Then n2 is removed, and its
 /// mates restart, so neither candidate is told of that run or of the other.
 #[test]
@@ -517,18 +574,6 @@ fn expand(script: &str) -> String {
 
 mod known_issues {
     use super::*;
-
-    /// n3 is away while the partition moves to another zone. Then n1's disk is lost, and n2 goes back.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether() {
-        play(
-            "found 6 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
-             campaign n4 n4,n5,n6; run n1,n2,n4,n5,n6; propose n4 x; run n4,n5,n6; lose; \
-             roll-back n2; consult n2 n3,n4,n5,n6; hear-replaced n2 n1; campaign n3 n1,n2,n3; \
-             run n2,n3",
-        );
-    }
 
     /// n2 reports while it is old, and catches up. Only then does n1 go back, and report.
     #[test]

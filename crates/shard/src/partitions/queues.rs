@@ -35,6 +35,8 @@ pub(crate) struct Queues {
     /// forgotten between two answers.
     recalls: BTreeMap<PartitionId, BTreeSet<NodeId>>,
     unsent_recalls: Vec<Address>,
+    /// The partitions that every node is to be asked about.
+    surveys: BTreeSet<PartitionId>,
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
     /// This need not be saved. A member that was not told takes this node for its leader. So if this
@@ -103,6 +105,10 @@ impl Places {
 }
 
 impl Queues {
+    pub(crate) fn surveys(&mut self) -> &mut BTreeSet<PartitionId> {
+        &mut self.surveys
+    }
+
     /// Acts on an effect that puts a partition in a queue, and gives any other back.
     #[inline]
     pub(super) fn apply(

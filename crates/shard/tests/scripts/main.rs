@@ -7,5 +7,6 @@ mod replaying;
 mod reporting;
 mod script;
 mod searching;
+mod surveying;
 mod sweeping;
 mod voting;

@@ -11,7 +11,7 @@ use edgeward_topology::NodeId;
 use crate::script::{ME, RUN_ID, Script, ballot, floor, header, member};
 
 /// Whether a candidate is promised its ballot on this floor.
-fn promises(script: &mut Script, floor: &Floor, round: u32) -> bool {
+pub(crate) fn promises(script: &mut Script, floor: &Floor, round: u32) -> bool {
     let (id, ballot) = (Descriptor::of(floor).address().id(), ballot(round, 1));
     let intents = Box::new(Intents::new(floor.clone()));
     script.hear(1, PeerMessage::Paxos(id, Message::Prepare { ballot, intents, commit: Slot(0) }));

@@ -165,6 +165,14 @@ impl Script {
         self.hear_again(from, message);
     }
 
+    pub(crate) fn hear_with(&mut self, header: &Header, message: PeerMessage) {
+        let number = &mut self.numbers[header.from.node.index()];
+        *number += 1;
+        let delivery = Delivery { number: *number, ..Delivery::default() };
+        self.shard.on_frame(header, &delivery, vec![message], self.cluster.view());
+        self.turn();
+    }
+
     /// Takes a frame with the same number as the last one from this peer.
     pub(crate) fn hear_again(&mut self, from: u16, message: PeerMessage) {
         let delivery = Delivery { number: self.numbers[from as usize], ..Delivery::default() };

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use edgeward_paxos::Value;
 use edgeward_paxos::{
     Acceptor, Ballot, Floor, Gaps, Incarnation, Intents, Leader, Member, Message, Mistake,
-    Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Slot, Snapshot, Testimony,
-    WriteId,
+    Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Report, Slot, Snapshot,
+    Testimony, WriteId,
 };
 
 use super::{Action, Event, Holding, Ledger, PARTITION, Packet, Page, Runs, Violation};
@@ -120,6 +120,12 @@ impl Node {
             self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
         }
         self.outbox.neighbours_mut().on_reported(from, testimony);
+    }
+
+    pub(super) fn take_survey(&mut self, answers: &[(Member, Report)]) {
+        let replica = &mut self.memory.as_mut().unwrap().replica;
+        answers.iter().for_each(|(from, it)| replica.take_report(*from, it, &mut self.outbox));
+        replica.on_surveyed();
     }
 
     /// Every reporter that is still alive says so at once, and nothing else. No delay could let it vote sooner.

@@ -1,0 +1,117 @@
+//! What a node asks of the whole cluster when a mate's disk is lost, and which answers it counts.
+
+use edgeward_cluster::{Route, TICK, first_floor, ms};
+use edgeward_paxos::{Floor, Handoff, Incarnation, Intents, Member, Message, Slot};
+use edgeward_schema::issued::{Forgotten, IssuedName};
+use edgeward_schema::{Address, Descriptor, Header, PeerMessage, Position, SurveyAnswer};
+use edgeward_store::RequestId;
+
+use crate::reporting::promises;
+use crate::script::{ME, RUN_ID, Script, ballot, floor, header, member};
+
+/// The header of node 2, once it has an empty disk.
+fn new_disk() -> Header {
+    let from = Member { incarnation: Incarnation(9), ..member(2) };
+    Header { from, run_id: 2, incarnation_number: 5, incarnations_checksum: 1, ..header(2) }
+}
+
+/// Node 1 has reported and campaigns on `floor`, and node 2 has lost its disk.
+fn beside_a_lost_disk(floor: &Floor) -> Script {
+    let mut script = Script::unreported();
+    script.hear_report(1, Forgotten::default());
+    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+    assert!(!promises(&mut script, floor, 1));
+    script
+}
+
+/// Every node answers the present round with no record. `change` may alter what node 5 says.
+fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
+    script.run(ms(3000));
+    let asked = script.sent().into_iter().filter_map(|(_, message)| match message {
+        PeerMessage::SurveyWanted { round, .. } => Some(round),
+        _ => None,
+    });
+    let round = asked.max().expect("it has asked");
+    for node in 0..ME {
+        let view = script.cluster.view();
+        let mut header = Header {
+            catalog_version: view.catalog().version,
+            incarnations_checksum: view.peers().incarnations().checksum(),
+            ..if node == 2 { new_disk() } else { header(node) }
+        };
+        let (reports, forgotten) = Default::default();
+        let mut answer = SurveyAnswer { run_id: RUN_ID, round, reports, forgotten };
+        if node == 5 {
+            change(&mut header, &mut answer);
+        }
+        script.hear_with(&header, PeerMessage::Survey(Box::new(answer)));
+    }
+    script.run(TICK);
+}
+
+/// Node 5 may have passed the partition on to one that had answered, and then have gone back.
+#[test]
+fn a_survey_ends_when_the_same_runs_have_answered_two_rounds() {
+    let floor = floor([1, 2, ME]);
+    let mut script = beside_a_lost_disk(&floor);
+    for (run_id, has_ended) in [(1, false), (3, false), (3, true)] {
+        answer_round(&mut script, |header, _| header.run_id = run_id);
+        assert_eq!(promises(&mut script, &floor, 1), has_ended);
+    }
+}
+
+#[test]
+fn an_answer_counts_only_for_its_round_and_from_a_node_that_knows_the_same_nodes_and_disks() {
+    let floor = floor([1, 2, ME]);
+    let mut script = beside_a_lost_disk(&floor);
+    answer_round(&mut script, |_, _| {});
+    answer_round(&mut script, |_, answer| answer.round -= 1);
+    answer_round(&mut script, |_, answer| answer.run_id += 1);
+    answer_round(&mut script, |header, _| header.catalog_version += 1);
+    answer_round(&mut script, |header, _| header.incarnations_checksum = 0);
+    assert!(!promises(&mut script, &floor, 1));
+    answer_round(&mut script, |_, _| {});
+    assert!(promises(&mut script, &floor, 1));
+}
+
+/// The match may have moved there, and finished.
+#[test]
+fn a_name_that_a_surveyed_node_has_forgotten_gets_no_vote_before_the_registry_is_asked() {
+    let id = RequestId::new(1000, 7);
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 5000, id };
+    let address = Address::new("local".into(), name.encode());
+    let issued = first_floor(&address, floor([1, 2, ME]).configuration);
+    for is_forgotten in [false, true] {
+        let (mut script, mut forgotten) = (beside_a_lost_disk(&issued), Forgotten::default());
+        if is_forgotten {
+            forgotten.insert(&name);
+        }
+        (0..2).for_each(|_| answer_round(&mut script, |_, it| it.forgotten = forgotten.clone()));
+        assert_eq!(promises(&mut script, &issued, 1), !is_forgotten);
+    }
+}
+
+/// This node may have answered a survey since, and said that it knew of no such hop.
+#[test]
+fn a_handoff_is_not_taken_up_once_its_sender_has_restarted_or_lost_its_disk() {
+    let position = Position { boot: 2, ..Position::default() };
+    let restarted = Header { run_id: 2, position, ..header(2) };
+    for (since, leads) in [(None, true), (Some(restarted), false), (Some(new_disk()), false)] {
+        let (mut script, floor) = (Script::new(), floor([1, 2, ME]));
+        assert!(promises(&mut script, &floor, 1));
+        since.inspect(|it| _ = script.cluster.on_frame(it, &[], Route::Direct));
+        let (id, from) = (Descriptor::of(&floor).address().id(), ballot(2, 2));
+        let handoff = Handoff {
+            from,
+            ballot: from.next_hop(),
+            run: RUN_ID,
+            configuration: floor.configuration.clone(),
+            intents: Intents::new(floor),
+            chosen: Default::default(),
+            first: Slot(1),
+            values: Vec::new(),
+        };
+        script.hear(2, PeerMessage::Paxos(id, Message::Handoff(Box::new(handoff))));
+        assert_eq!(script.shard.replica(id).is_some_and(|it| it.leader().is_some()), leads);
+    }
+}

@@ -1,0 +1,172 @@
+//! An old disk may believe in a group that its partition has left, and a lost one cannot say otherwise.
+
+use edgeward_node::Operation;
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
+use edgeward_storage::simulated::Restore;
+use edgeward_store::Read;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
+
+/// Partition 0 is led by `node`, and nothing follows its requests. The directory is in the first four zones.
+fn led_by(node: NodeId, zones: usize, sites: usize, it: Tolerance) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([zones, sites, 1], &[it]);
+    (plan.settings.placement.follow, plan.directory_partitions) = (false, 1);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, node)?;
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    Ok(cluster)
+}
+
+/// Whatever is answered is judged when the story ends.
+fn read_and_write(cluster: &mut Cluster, via: NodeId) -> Result<bool, Violation> {
+    let scan = Read::Scan { start: "k00".into(), end: None, limit: 0 };
+    let read = cluster.ask(via, 0, Operation::Read(scan))?;
+    Ok(read.is_ok() | cluster.try_put(via, 0)?.is_ok())
+}
+
+fn awaited(cluster: &Cluster, node: NodeId) -> Nodes {
+    Nodes::from_iter(cluster.node(node).expect("it runs").status().stats.at_risk.awaited)
+}
+
+/// The partition leaves for other nodes while those that are `away` are down. They come back just as
+/// the `old` disks go back to before that, and the rest of its former members lose theirs.
+fn leave_and_forget(cluster: &mut Cluster, away: Nodes, old: Nodes) -> Result<(), Violation> {
+    let former = cluster.members(0);
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wait(500)?;
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    let last = cluster.all().iter().last().expect("there are nodes");
+    cluster.move_to(0, if former.contains(A) { last } else { A })?;
+    cluster.put(0)?;
+    cluster.wait(3000)?;
+    assert!((cluster.members(0) & former).is_empty());
+    cluster.put(0)?;
+    (former - away - old).iter().for_each(|node| cluster.wipe(node));
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    Ok(())
+}
+
+/// The `former` nodes refuse while they are cut off, say whom they wait for, and then find the partition.
+fn is_not_revived(mut cluster: Cluster, former: Nodes, old: NodeId) -> Result<(), Violation> {
+    cluster.isolate(former);
+    cluster.wait(10_000)?;
+    let mut has_served = false;
+    for node in former.iter() {
+        has_served |= read_and_write(&mut cluster, node)?;
+    }
+    let (unheard, others) = (awaited(&cluster, old), cluster.all() - former);
+    cluster.heal();
+    cluster.finish()?;
+    assert_eq!((has_served, unheard), (false, others));
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_does_not_revive_a_group_whose_partition_has_left_the_zone() -> Result<(), Violation>
+{
+    let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
+    let former = cluster.members(0);
+    leave_and_forget(&mut cluster, C.into(), B.into())?;
+    is_not_revived(cluster, former, B)
+}
+
+/// With two zones the directory is `local` too, so it is of no help.
+#[test]
+fn a_former_group_finds_its_partition_as_soon_as_the_other_nodes_answer() -> Result<(), Violation> {
+    for zones in [2, 3] {
+        let mut cluster = led_by(A, zones, 3, Tolerance::LOCAL)?;
+        leave_and_forget(&mut cluster, C.into(), B.into())?;
+        cluster.wait(5000)?;
+        assert_eq!(cluster.holders(0), cluster.members(0));
+        assert!(cluster.try_put(C, 0)?.is_ok());
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn old_disks_do_not_revive_a_former_group_of_five() -> Result<(), Violation> {
+    for old in [Nodes::from(B), Nodes::from(B) | C] {
+        let mut cluster = led_by(A, 3, 5, Tolerance { f_d: 2, f_z: 0 })?;
+        let former = cluster.members(0);
+        leave_and_forget(&mut cluster, former - A - B - C, old)?;
+        is_not_revived(cluster, former, B)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_does_not_revive_former_groups_of_one() -> Result<(), Violation> {
+    let lost = NodeId(7);
+    let mut cluster = led_by(lost, 8, 1, Tolerance { f_d: 0, f_z: 1 })?;
+    let former = cluster.members(0);
+    let [away, old] = Vec::from_iter((former - lost).iter())[..] else { panic!("it has three") };
+    leave_and_forget(&mut cluster, away.into(), old.into())?;
+    is_not_revived(cluster, former, old)
+}
+
+/// Each data zone has one old disk and one lost, and the witnesses were away.
+#[test]
+fn old_disks_do_not_revive_the_former_zones_of_a_regional_partition() -> Result<(), Violation> {
+    let mut cluster = led_by(NodeId(21), 8, 3, Tolerance::REGIONAL)?;
+    let former = cluster.members(0);
+    let leader = cluster.replica(NodeId(21), 0).and_then(|it| it.leader()).expect("it is there");
+    let groups = Vec::from_iter(leader.configuration().data_groups());
+    let [lost, old] = [0, 1].map(|at| Nodes::from_iter(groups.iter().map(|it| it[at].node)));
+    let asked = groups[0][1].node;
+    leave_and_forget(&mut cluster, former - old - lost, old)?;
+    is_not_revived(cluster, former, asked)
+}
+
+/// `B` restarts honestly as `A` loses its disk, and a node of another zone is dead.
+fn restart_beside_a_lost_disk() -> Result<(Cluster, NodeId), Violation> {
+    let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
+    let dead = cluster.zone(ZoneId(2)).iter().next().expect("it has nodes");
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.wipe(A);
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, C)?);
+    assert_eq!(awaited(&cluster, B), dead.into());
+    Ok((cluster, dead))
+}
+
+#[test]
+fn the_wait_beside_a_lost_disk_ends_when_the_silent_node_has_a_new_one() -> Result<(), Violation> {
+    let (mut cluster, dead) = restart_beside_a_lost_disk()?;
+    cluster.wipe(dead);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn the_wait_beside_a_lost_disk_ends_on_an_operators_word() -> Result<(), Violation> {
+    let (mut cluster, _) = restart_beside_a_lost_disk()?;
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.adopt(B);
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+/// All have restarted before, and heard from the disk that is then lost.
+#[test]
+fn a_zone_that_is_cut_off_replaces_a_lost_disk() -> Result<(), Violation> {
+    let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
+    let home = cluster.zone(ZoneId(0));
+    cluster.isolate(home);
+    cluster.inflict_for(Harm::PowerCut.on(home), 100);
+    cluster.wait(5000)?;
+    cluster.wipe(A);
+    cluster.wait(5000)?;
+    assert_eq!(cluster.holders(0), home);
+    assert!(cluster.try_put(B, 0)?.is_ok());
+    cluster.heal();
+    cluster.finish()
+}

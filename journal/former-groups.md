@@ -1,0 +1,27 @@
+# An old disk revived a group that its partition had left
+
+**How it showed.** By [reading the Restart rule](losses-between-reports.md), and then with whole nodes in the simulator. One member of a `local` group is away while the partition moves to another zone.
+The second then loses its disk, and the third goes back to before the move. The first and third elected a leader, and committed other values in slots that the partition had used.
+Groups of five, groups of one in three zones, and `regional` partitions with such a pair in two zones did the same.
+
+**Cause.** A node does not wait for a lost disk, which was the only other member to know of the move. The nodes that had the partition had never shared a configuration with the old disk,
+so they reported nothing to it, even when asked.
+
+**Fix.** Such a replica abstains until a [survey](../docs/protocol.md#restart) has asked every node about that partition by name. It replaces the wait for the other nodes of the zone.
+The directory, the registries and the root are surveyed like any partition, and a survey needs none of them. A handoff from a lost disk or an earlier run is dropped, since it could otherwise begin a ballot after the survey.
+
+**Tests.** `former_groups` in the simulator, and `surveying` in the shard's scripts. In `paxos`, `an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether` and the three after it in `old_disks`.
+The harness there answers a survey at once. In `news_of_a_restart_is_not_lost_with_the_disk` a survey finds both candidates, so that story now passes without the recheck too.
+
+**Cost.** Two messages, in wire format 10. Nothing changes for a disk that is lost while its mates keep running, or in a cluster of three nodes.
+A node that restarts before a mate's lost disk has been replaced asks every node twice for the first 1,024 such partitions, and once for each 1,024 more.
+**While any node of the cluster is silent, or the zone is cut off, those `local` partitions refuse**, and are not repaired. `status` names the nodes, and the wait ends [as the others do](../docs/runbooks/disks.md#a-restart-beside-a-silent-node).
+After a power cut of the whole cluster in which a disk was lost, the same holds for that disk's `regional` partitions, and so perhaps for the directory.
+
+**What we did not take.**
+
+- *Asking the directory.* It hears of a move seconds afterwards, or much later if repairs come first, and not at all while it has no quorum. Moves would have had to wait for it. With fewer than three zones it has the same hole itself.
+- *Doing without one silent node in each zone.* That node may be the last to hold the write, if its mate's disk is lost too.
+- *Not waiting for the node whose disk was lost.* The partition may since have come back to its new disk.
+
+**What no design can do.** If most of a former group's disks go back, and none is lost, the nodes are in exactly the state of a zone that has had a power cut and is cut off. That [must serve](../docs/guarantees.md).
