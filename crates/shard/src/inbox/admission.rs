@@ -3,6 +3,7 @@
 use edgeward_cluster::{Phase, View};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::Member;
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Failure, Health, Operation, PeerMessage, Request, SnapshotStep};
 
 use crate::disk::Disk;
@@ -30,10 +31,18 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
 
 /// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is
 /// refused comes again several times a second. The router refuses it if it has no leader to go to.
+///
+/// So is a question where an issued name is, since that is how a registry repairs an abandoned birth.
 #[inline]
 pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
-    (gives_way_to_repairs(request, view) && !matches!(request.operation, Operation::Changes { .. }))
-        .then_some(Failure::Overloaded)
+    let is_let_in = || match request.operation {
+        Operation::Changes { .. } => true,
+        Operation::Locate => {
+            request.player.is_none() && IssuedName::parse(request.address.name()).is_some()
+        }
+        _ => false,
+    };
+    (gives_way_to_repairs(request, view) && !is_let_in()).then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.
