@@ -4,10 +4,14 @@
 //! have no majority without it.** It first says in every frame that it means to give the disk up. Of
 //! several nodes that do, only the lowest counts on the others, so they never go together. It does not
 //! count on a node that has restarted and has yet to catch up with it, since that one's disk may be old.
+//!
+//! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
+//! spare, leaders first replace the disk as if it were lost, while it still votes.
 
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Replica, is_majority};
+use edgeward_topology::NodeId;
 
 use crate::output::{Output, Outputs};
 use crate::report::{Event, Phase};
@@ -17,11 +21,15 @@ use crate::view::View;
 /// By then every neighbour has either heard of it, or is known to be down.
 const NOTICE: Duration = ms(5000);
 const REVIEW_EVERY: Duration = ms(1000);
+/// If no replica has been taken off the disk for this long, the rest have nowhere to go.
+const EMPTYING_STALLS: Duration = ms(45_000);
 
 #[derive(Default)]
 pub(crate) struct FailingDisk {
     /// `None` until the disk is condemned.
     review_at: Option<Instant>,
+    /// The fewest replicas that have still named the disk, and since when.
+    fewest: Option<(usize, Instant)>,
 }
 
 impl FailingDisk {
@@ -29,7 +37,7 @@ impl FailingDisk {
     pub(crate) fn review<'a>(
         &mut self,
         why: &str,
-        mut replicas: impl Iterator<Item = &'a Replica>,
+        replicas: impl Iterator<Item = &'a Replica>,
         view: View,
         outputs: &mut Outputs,
     ) -> bool {
@@ -46,8 +54,26 @@ impl FailingDisk {
             return false;
         }
         *review_at = now + REVIEW_EVERY;
-        !replicas.any(|it| it.acceptor().intents().live().any(|live| needs_me(live, view)))
+        let (mut left, mut is_needed) = (0, false);
+        for intents in replicas.map(|it| it.acceptor().intents()) {
+            left += usize::from(intents.live().any(|live| live.members().contains(&view.me())));
+            is_needed |= intents.live().any(|live| needs_me(live, view));
+        }
+        self.fewest.take_if(|(fewest, _)| left < *fewest);
+        let (_, since) = *self.fewest.get_or_insert((left, now));
+        let is_emptying =
+            is_being_emptied(view.me().node, view) && left > 0 && now - since < EMPTYING_STALLS;
+        !is_needed && !is_emptying
     }
+}
+
+/// Whether the node's disk is failing, and its zone has three other nodes to take its replicas.
+pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
+    let has_spare = |zone| {
+        let others = view.topology().zone(zone).nodes.iter().filter(|it| **it != node);
+        others.filter(|it| view.topology().is_active(**it)).count() >= 3
+    };
+    view.load(node).has_failing_disk && view.zone_of(node).is_some_and(has_spare)
 }
 
 fn needs_me(configuration: &Configuration, view: View) -> bool {

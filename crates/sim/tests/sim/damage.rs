@@ -289,6 +289,24 @@ fn failing_disks_are_given_up_one_at_a_time() -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// The second disk is lost at the moment when the first is given up.
+#[test]
+fn a_failing_disk_is_replaced_before_it_is_given_up() -> Result<(), Violation> {
+    const PARTITIONS: usize = 30;
+    let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let failing = cluster.leader(0).expect("it has one");
+    let mate = (cluster.members(0) - failing).iter().next().expect("it has followers");
+    cluster.condemn(failing);
+    let began_ms = cluster.now_ms();
+    cluster.wait_until(|cluster| !is_founding(cluster, failing))?;
+    assert!(cluster.now_ms() - began_ms < 30_000, "some replica did not leave");
+    cluster.wipe(mate);
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.finish()
+}
+
 #[test]
 fn seeds_with_worn_disks_keep_every_promise() {
     for seed in 0..40 {
