@@ -192,6 +192,7 @@ Partitions that stopped serving although their disks were there.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Repairs still lose that race](repairs-and-slow-starts.md), since they wait for mates that are slow to start. It is open.
+- [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
 - [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
 - [Watches stood still while repairs came first](watches-during-repairs.md), and two promises that starved nodes still break.
 - [One new partition put a stalled repair first again](stalled-repair-begun-again.md), and the rest of a review of eight fixes for starved nodes.

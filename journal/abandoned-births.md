@@ -19,3 +19,14 @@ A page has 256 entries. Live matches that have yet to publish their repair are a
 
 **What stays.** `status` does not count an abandoned birth until the walk has reached it. That takes a second or two, plus 20 ms or more for each page and each live match that is asked for before it.
 A birth that loses its quorum sooner than that is lost like any partition beyond its tolerance, and its retry is refused retryably.
+
+## While repairs come first
+
+**How it showed.** `chaos` on one core passed, but left about five births with no quorum. All that we looked at had their first floor, and had applied nothing. The run's targets do not count those.
+
+**Cause.** Nodes that [put repairs first](../docs/flow-control.md#repairs-first) refused the registry's question like any client's, although it is a repair.
+
+**Fix.** They let in a question where an issued name is, unless a player asks. **Test:** `births::an_abandoned_birth_is_repaired_while_repairs_come_first`.
+
+**What stays.** That is not the only cause: `chaos` on one core still leaves such births. The walk asks for one name at a time, which on such nodes takes seconds, and it also asks for the live matches,
+whose repairs are published late. We think that it comes too late, and have not confirmed that.
