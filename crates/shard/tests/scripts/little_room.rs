@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use edgeward_cluster::Now;
+use edgeward_cluster::{MemoryBudget, Now};
 use edgeward_paxos::{Chosen, Digest, Intents, Record, Replica, Slot, Value};
 use edgeward_schema::{Descriptor, LogRecord, Position, Row, decode, encode};
 use edgeward_shard::Replay;
@@ -15,7 +15,7 @@ use edgeward_store::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::script::{ME, RUN_ID, address, ballot, floor, member, starting_cluster};
+use crate::script::{ME, RUN_ID, address, ballot, floor, member, starting_cluster_within};
 
 const FREE_BYTES: usize = 4 << 20;
 /// So many values of 4 kB take twice the free room.
@@ -94,21 +94,27 @@ fn saved() -> Tables {
     pages.chain([(key(Table::Rows), encode(&row)), (key(Table::Pages), head)]).collect()
 }
 
-/// Commits writes all over the partition, five in each record.
-fn scattered_writes() -> impl Iterator<Item = LogRecord> {
-    (2..42).step_by(5).map(|first: u8| {
-        let writes =
-            (first..first + 5).map(|it| write(it, (usize::from(it) * 13 % 100..KEYS).step_by(100)));
+/// Commits 40 writes all over the partition, so many in each record.
+fn scattered_writes(count: u8) -> impl Iterator<Item = LogRecord> {
+    (2..42).step_by(count.into()).map(move |first: u8| {
+        let writes = (first..first + count)
+            .map(|it| write(it, (usize::from(it) * 13 % 100..KEYS).step_by(100)));
         let (ballot, first, values) = (ballot(1, 1), Slot(first.into()), writes.collect());
-        let chosen = Chosen { through: first.plus(4), by: ballot };
+        let chosen = Chosen { through: first.plus(usize::from(count) - 1), by: ballot };
         LogRecord::Paxos(address().id(), Record::Accepted { ballot, first, values, chosen })
     })
 }
 
 /// Returns the log's digest, and the engine as each save left it.
 fn replay(saved: &Tables, log: &[LogRecord]) -> (Digest, Vec<Tables>) {
+    replay_within(MemoryBudget::new(2 << 30), saved, log)
+}
+
+fn replay_within(memory: MemoryBudget, saved: &Tables, log: &[LogRecord]) -> (Digest, Vec<Tables>) {
     let (engine, mut steps) = (Engine(Mutex::new(saved.clone())), Vec::new());
-    let save = |save: Save| {
+    let mut save = |save: Save| {
+        let bytes: usize = save.changes.iter().flat_map(|it| &it.2).map(Bytes::len).sum();
+        assert!(bytes < FREE_BYTES, "a save of {bytes} bytes does not fit");
         let mut tables = engine.0.lock().expect("no holder panics");
         for (table, key, value) in save.changes {
             match value {
@@ -119,27 +125,30 @@ fn replay(saved: &Tables, log: &[LogRecord]) -> (Digest, Vec<Tables>) {
         steps.push(tables.clone());
         Ok(())
     };
-    let (cluster, rng) = (starting_cluster(Now::default()), SmallRng::seed_from_u64(0));
-    let (mut replay, _) = Replay::new(member(ME), &engine, save, rng).expect("its row is sound");
-    replay.set_free_bytes(FREE_BYTES as u64);
-    for (lsn, record) in (1..).zip(log) {
-        replay
-            .push(
-                Lsn(lsn),
-                decode(&encode(record)).expect("it was just encoded"),
-                0,
-                cluster.view(),
-            )
-            .expect("nothing is damaged");
+    let cluster = starting_cluster_within(memory, Now::default());
+    let started = Replay::new(member(ME), &engine, &mut save, SmallRng::seed_from_u64(0));
+    let shard = started.and_then(|(mut replay, _)| {
+        replay.set_free_bytes(FREE_BYTES as u64);
+        for (lsn, record) in (1..).zip(log) {
+            replay.push(Lsn(lsn), decode(&encode(record))?, 0, cluster.view())?;
+        }
+        let found = Position { boot: 1, synced: Lsn(log.len() as u64) };
+        replay.finish(found, 0, RUN_ID, cluster.view())
+    });
+    let mut shard = shard.expect("nothing is damaged");
+    // The slots of a small row are applied only as the shard starts.
+    while shard.flush(cluster.view()) {}
+    while let Some(step) = shard.disk_mut().poll_save() {
+        let id = step.id;
+        save(step).expect("the engine takes all");
+        shard.disk_mut().on_saved(id);
     }
-    let found = Position { boot: 1, synced: Lsn(log.len() as u64) };
-    let shard = replay.finish(found, 0, RUN_ID, cluster.view()).expect("nothing is damaged");
     (shard.replica(address().id()).expect("it has a row").acceptor().log().digest(), steps)
 }
 
 #[test]
 fn a_replay_that_is_cut_short_after_any_save_applies_each_write_once() {
-    let log: Vec<_> = scattered_writes().collect();
+    let log: Vec<_> = scattered_writes(5).collect();
     let (digest, steps) = replay(&saved(), &log);
     assert!(steps.len() > log.len(), "no save need have been made between the slots of a record");
     let contents = |tables: &Tables| {
@@ -161,11 +170,28 @@ fn a_replay_that_has_met_part_of_a_snapshot_keeps_that_and_still_fits_the_room()
     // The snapshot has this page in common with the state, until a write replaces it there.
     let (key, page) = saved.iter().max_by_key(|(_, page)| page.len()).unwrap();
     let arrived = LogRecord::Page(address().id(), page.clone());
-    let log: Vec<_> = [arrived].into_iter().chain(scattered_writes()).collect();
+    let log: Vec<_> = [arrived].into_iter().chain(scattered_writes(5)).collect();
     let steps = replay(&saved, &log).1;
     let grown = steps.iter().map(size).max().unwrap().saturating_sub(size(&saved));
     assert!(grown < FREE_BYTES / 2, "the engine grew by {grown} bytes");
     assert!(steps.iter().all(|it| has_its_pages(it) && it.contains_key(key)));
     let pages = saved_state(steps.last().unwrap()).page_ids();
     assert!(!pages.contains(&PageId::of(page)), "no write replaced the page");
+}
+
+/// One record commits more than the write backlog has room for in steps. The rest would be one save, which may not fit.
+#[test]
+fn a_replay_that_leaves_too_much_for_one_save_gets_further_with_each_start() {
+    let log: Vec<_> = scattered_writes(40).collect();
+    let (digest, all) = replay(&saved(), &log);
+    let version = |tables: &Tables| saved_state(tables).version();
+    let (mut tables, mut starts) = (saved(), 0);
+    while version(&tables) < version(all.last().unwrap()) {
+        let (again, mut steps) = replay_within(MemoryBudget::new(32 << 20), &tables, &log);
+        assert!(again == digest && steps.iter().all(has_its_pages));
+        let last = steps.pop().expect("a start saved nothing");
+        assert!(version(&last) > version(&tables));
+        (tables, starts) = (last, starts + 1);
+    }
+    assert!(starts > 1, "the backlog had room for every step");
 }

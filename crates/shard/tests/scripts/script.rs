@@ -297,10 +297,14 @@ impl Script {
 
 /// It has heard every peer and has passed its rollback check, but still waits for the agreed time.
 pub(crate) fn starting_cluster(now: Now) -> Cluster {
+    // Requests are then refused once 32 MiB wait for the log.
+    starting_cluster_within(MemoryBudget::new(2 << 30), now)
+}
+
+pub(crate) fn starting_cluster_within(memory: MemoryBudget, now: Now) -> Cluster {
     let file = TopologyFile::grid([1, 7, 1], |_, _| 0, |_| Default::default());
     let topology = Topology::new(TopologyFile { directory_partitions: 1, ..file });
-    // Requests are then refused once 32 MiB wait for the log.
-    let settings = Settings { memory: MemoryBudget::new(2 << 30), ..Settings::new(NodeId(ME)) };
+    let settings = Settings { memory, ..Settings::new(NodeId(ME)) };
     let disk = (Past::default(), Lsn(0));
     let mut cluster =
         Cluster::new(settings, member(ME), topology.expect("a grid is valid"), disk, RUN_ID, now);
