@@ -19,6 +19,8 @@ A page has 256 entries. Live matches that have yet to publish their repair are a
 
 **What stays.** `status` does not count an abandoned birth until the walk has reached it. That takes a second or two, plus 20 ms or more for each page and each live match that is asked for before it.
 A birth that loses its quorum sooner than that is lost like any partition beyond its tolerance, and its retry is refused retryably.
+That is an open bug, since an operator who waits for `status --check` between two disks has kept within the tolerance. `births::known_issues` shows it, and is expected to fail.
+The fix to try is to count a registry as at risk from the loss until its first walk has ended. It has not been attempted.
 
 ## While repairs come first
 
