@@ -48,6 +48,20 @@ It does not count as lost if a node gives no hashes, as for a log of over 150,00
 
 **Cost.** One more round of questions for each such partition, and two fields in `InspectPartitions`.
 
+## A value that no candidate tries hid it too
+
+**How it showed.** By review, and then in the protocol's story `outbid_value`. Three of five are damaged. One sound log has the committed value, and the other a value from a later ballot that never committed.
+No candidate wins, but the partition was not listed. Nor was one whose sound logs disagreed in nine slots or more.
+
+**Cause.** The command tried every value of a slot, and a candidate tries only that with the highest ballot.
+
+**Fix.** A node now gives the ballots of its slots too, and the command chooses as a candidate does. Values are combined only where their ballots look alike, which takes an old disk.
+Within the tolerance some sound replica has each committed value from the ballot that committed it or a later one, so this lists nothing that was not beyond it.
+
+**Test.** `damage::tests::a_committed_value_is_of_no_use_while_another_log_outbids_it`. No test of processes builds this state.
+
+**Cost.** One more field in `InspectPartitions`. The outbid value is given up with the partition, although a candidate that tried every combination could have saved it in small cases.
+
 ## Earlier salvages were picked up
 
 A run that was given only salvages also used every earlier salvage of that zone in the folder, which could be of an earlier loss. It now uses only those that were begun after the first that it is given.

@@ -25,8 +25,17 @@ A zone that is cut off has its own registry, and another zone's first attempt is
 
 The match cannot answer alone. It holds the same result whether this subject made it, or was first issued another name as a player and only then made the first write of another server's. Only the registry tells those apart.
 
+## A test of late nodes was weakened
+
+Somebody who did not write it checked the change to `nodes_that_are_late_for_every_turn_depose_and_replace_no_healthy_node`. The old test was right: it had found [a real bug](late-nodes-take-the-lead.md).
+Both the first replacement and the one that allows a second minute are weaker. The case that fails belongs among the expected failures as it was, until the bug is fixed.
+
 ## Nothing found
 
+- **[Repeated handoffs](repeated-handoffs.md) and [the pages kept for a snapshot](pages-kept-for-a-snapshot.md).** For one run, every repeat of a handoff left out its tail, and every change to a saved page was a step.
+  The protocol's walks and its models of handoffs passed, and so did the simulator's stories of moves, snapshots, saving and damage, and 2,000 seeds.
+  Of the 300 seeds that issue names, 1000146 then stalled, for a reason that seems unrelated: in a group of five with one node down, a second set its disk aside, and the other three, which had restarted earlier, abstained.
+  That was before [the survey](losses-between-reports.md) replaced the rule that we suspect, and has not been traced.
 - **`status --check`.** A new test replaces every disk in turn, and the check then passes with tokens for all keyspaces, for one, and for none that exists. Nodes list only the keyspaces that a token may read,
   and a player's token could never ask for the status. Every read has a deadline. A partition that is slow to answer fails one check, and not the next.
 - **`layout_version`**, by reading. Only a change to nothing but the extras leaves it alone, and placement does not read those. So a removal takes no count that it would not have taken in a cluster with no revocations.

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use edgeward_client::api::Ballot;
 use edgeward_client::api::inspect_partitions_response::{Hashes, Health, Record};
 use edgeward_paxos::Digest;
 use serde::{Deserialize, Serialize};
 
-/// How many ways to combine logs that disagree are followed. With more, any might be the right one.
+/// How many ways to combine logs that disagree in ballots of one rank are followed. With more, any might be the right one.
 const MOST_COMBINATIONS: usize = 256;
 
 /// A replica whose state is damaged. Writing its partition off deletes what is left of it.
@@ -86,7 +87,7 @@ impl Replicas {
     }
 
     /// Whether the logs can bring some sound state to the digest of the one that is ahead, as a candidate
-    /// must. `None` if that cannot be told.
+    /// must. That tries only the value with the highest ballot. `None` if it cannot be told.
     fn can_rebuild(&self, generation: u32) -> Option<bool> {
         let goal = self.ahead(generation)?;
         let all = self.of(generation).map(|it| Some((it, it.hashes.as_ref()?)));
@@ -94,11 +95,11 @@ impl Replicas {
         for (sound, own) in all.iter().filter(|(it, _)| !it.is_damaged()) {
             let mut digests = BTreeSet::from([own.digest]);
             for slot in sound.applied + 1..=goal.applied {
-                let held =
-                    |it: &Hashes| it.values.get(it.slots.binary_search(&slot).ok()?).copied();
-                let values = all.iter().filter_map(|(_, hashes)| held(hashes));
-                digests = values
-                    .flat_map(|value| {
+                let held = || all.iter().filter_map(|(_, hashes)| entry(hashes, slot));
+                let highest = held().map(|(rank, _)| rank).max();
+                digests = held()
+                    .filter(|(rank, _)| Some(*rank) == highest)
+                    .flat_map(|(_, value)| {
                         digests.iter().map(move |it| Digest(*it).then_hashed(value).0)
                     })
                     .collect();
@@ -126,8 +127,20 @@ impl Replica {
     }
 }
 
+/// The rank of the ballot in which a log accepted the slot, and the hash of its value.
+fn entry(log: &Hashes, slot: u64) -> Option<([u32; 3], u64)> {
+    let value = *log.values.get(log.slots.binary_search(&slot).ok()?)?;
+    let stretch = log.stretches.iter().rfind(|it| it.first <= slot);
+    // The candidate's run is not shown, and counts for more than the hop.
+    let Ballot { generation, round, candidate, .. } =
+        stretch.and_then(|it| it.ballot).unwrap_or_default();
+    Some(([generation, round, candidate], value))
+}
+
 #[cfg(test)]
 mod tests {
+    use edgeward_client::api::inspect_partitions_response::Stretch;
+
     use super::*;
 
     /// Slot n was committed with a value whose hash is n. Each log has these slots and hashes.
@@ -136,7 +149,8 @@ mod tests {
         let (slots, values): (Vec<_>, _) = log.iter().copied().unzip();
         let [first_logged, last_logged] =
             [slots.first(), slots.last()].map(|it| it.copied().unwrap_or_default());
-        let (health, hashes) = (health.into(), Some(Hashes { digest, slots, values }));
+        let (health, hashes) =
+            (health.into(), Some(Hashes { digest, slots, values, stretches: Vec::new() }));
         Record { health, applied, first_logged, last_logged, hashes, ..Record::default() }
     }
 
@@ -166,6 +180,33 @@ mod tests {
             records[2].hashes = None;
             let unknown = replicas(records);
             assert!(!unknown.lack_a_sound_state(0) && unknown.need_hashes(0), "{why}");
+        }
+    }
+
+    /// The first log has the committed values from round 2, and the second other values from these rounds.
+    #[test]
+    fn a_committed_value_is_of_no_use_while_another_log_outbids_it() {
+        let sound = |log: Vec<(u64, u64)>, rounds: &[(u64, u32)]| {
+            let mut record = record(Health::Sound, 6, &log);
+            let stretch = |&(first, round): &(u64, u32)| Stretch {
+                first,
+                ballot: Some(Ballot { round, ..Ballot::default() }),
+            };
+            record.hashes.as_mut().unwrap().stretches = rounds.iter().map(stretch).collect();
+            record
+        };
+        // With the longer logs there are too many combinations to try them all.
+        for last in [8, 30] {
+            let cases: [(&[_], _); 3] =
+                [(&[(7, 1)], false), (&[(7, 3)], true), (&[(7, 1), (last, 3)], true)];
+            for (rounds, is_lost) in cases {
+                let replicas = replicas([
+                    sound((7..=last).map(|it| (it, it)).collect(), &[(7, 2)]),
+                    record(Health::Damaged, last, &[]),
+                    sound((7..=last).map(|it| (it, 0)).collect(), rounds),
+                ]);
+                assert_eq!(replicas.lack_a_sound_state(0), is_lost, "{last} {rounds:?}");
+            }
         }
     }
 

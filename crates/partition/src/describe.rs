@@ -4,7 +4,7 @@ use bytes::Bytes;
 use edgeward_cluster::View;
 use edgeward_paxos::{Ballot, Configuration, Digest, Log, Slot};
 use edgeward_schema::{
-    Answer, Exported, Fragment, Inspection, IntentView, Location, Note, Remnant,
+    Answer, Exported, Fragment, HashedEntry, Inspection, IntentView, Location, Note, Remnant,
     is_directory_tombstone,
 };
 use edgeward_store::{Export, Rejection, Stage, State};
@@ -139,8 +139,8 @@ pub(crate) fn inspect(
     }))
 }
 
-fn hashes(log: &Log) -> Option<(Digest, Vec<(Slot, u64)>)> {
-    let all = || log.from(Slot(1)).map(|it| (it.slot, Digest::hash(&it.value)));
+fn hashes(log: &Log) -> Option<(Digest, Vec<HashedEntry>)> {
+    let all = || log.from(Slot(1)).map(|it| (it.slot, it.ballot, Digest::hash(&it.value)));
     (log.from(Slot(1)).count() <= MOST_HASHES).then(|| (log.digest(), all().collect()))
 }
 

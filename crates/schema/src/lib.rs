@@ -29,7 +29,8 @@ pub use frame::{
 };
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{
-    Address, Answer, Client, Exported, Failure, Fate, Fragment, Inspection, IntentView, Location,
-    MoveRecord, Operation, Reason, Remnant, Request, Response, Soundness, Ticket,
+    Address, Answer, Client, Exported, Failure, Fate, Fragment, HashedEntry, Inspection,
+    IntentView, Location, MoveRecord, Operation, Reason, Remnant, Request, Response, Soundness,
+    Ticket,
 };
 pub use timing::{Stage, SyncWait, Timing};

@@ -240,10 +240,13 @@ pub struct Inspection {
     pub applied: Slot,
     /// The first and the last slot of which its log has the value, if it has any.
     pub logged: Option<(Slot, Slot)>,
-    /// The digest of the applied slots, and the hash of each value in its log. Only if they were asked
+    /// The digest of the applied slots, and what its log holds. Only if they were asked
     /// for, can be read and are not too many.
-    pub hashes: Option<(Digest, Vec<(Slot, u64)>)>,
+    pub hashes: Option<(Digest, Vec<HashedEntry>)>,
 }
+
+/// A slot of a log, with the ballot in which it was accepted and the hash of its value.
+pub type HashedEntry = (Slot, Ballot, u64);
 
 /// All that one replica holds of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

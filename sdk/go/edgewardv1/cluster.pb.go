@@ -4383,7 +4383,9 @@ type InspectPartitionsResponse_Hashes struct {
 	// The slots of which its log has the value, in order.
 	Slots []uint64 `protobuf:"varint,2,rep,packed,name=slots,proto3" json:"slots,omitempty"`
 	// A hash of each of those values.
-	Values        []uint64 `protobuf:"fixed64,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	Values []uint64 `protobuf:"fixed64,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	// The ballots in which it accepted them, in order of slot.
+	Stretches     []*InspectPartitionsResponse_Stretch `protobuf:"bytes,4,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4439,6 +4441,66 @@ func (x *InspectPartitionsResponse_Hashes) GetValues() []uint64 {
 	return nil
 }
 
+func (x *InspectPartitionsResponse_Hashes) GetStretches() []*InspectPartitionsResponse_Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// Slots of one log that were accepted in one ballot. They last until the next stretch.
+type InspectPartitionsResponse_Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse_Stretch) Reset() {
+	*x = InspectPartitionsResponse_Stretch{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse_Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 2}
+}
+
+func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse_Stretch) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
 // All that one replica holds.
 type InspectPartitionsResponse_Remnant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4454,7 +4516,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4528,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4541,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -4513,7 +4575,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4587,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4600,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -4878,8 +4940,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rstop_retrying\x18\x04 \x01(\bR\fstopRetrying\x12\x12\n" +
 	"\x04ends\x18\x05 \x03(\fR\x04ends\x12\x1f\n" +
 	"\vwith_hashes\x18\x06 \x01(\bR\n" +
-	"withHashes\"\x93\n" +
-	"\n" +
+	"withHashes\"\xb0\v\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
@@ -4904,11 +4965,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vlast_logged\x18\r \x01(\x04R\n" +
 	"lastLogged\x12E\n" +
 	"\x06hashes\x18\x0e \x01(\v2-.edgeward.v1.InspectPartitionsResponse.HashesR\x06hashesB\a\n" +
-	"\x05_copy\x1aN\n" +
+	"\x05_copy\x1a\x9c\x01\n" +
 	"\x06Hashes\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\x04R\x05slots\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\x06R\x06values\x1al\n" +
+	"\x06values\x18\x03 \x03(\x06R\x06values\x12L\n" +
+	"\tstretches\x18\x04 \x03(\v2..edgeward.v1.InspectPartitionsResponse.StretchR\tstretches\x1aL\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12+\n" +
+	"\x06ballot\x18\x02 \x01(\v2\x13.edgeward.v1.BallotR\x06ballot\x1al\n" +
 	"\aRemnant\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -4993,7 +5058,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -5059,13 +5124,14 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	nil,                                       // 61: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	(*InspectPartitionsResponse_Record)(nil),  // 62: edgeward.v1.InspectPartitionsResponse.Record
 	(*InspectPartitionsResponse_Hashes)(nil),  // 63: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Remnant)(nil), // 64: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 65: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 66: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 67: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 68: edgeward.v1.Item
-	(*Ballot)(nil), // 69: edgeward.v1.Ballot
-	(*Intent)(nil), // 70: edgeward.v1.Intent
+	(*InspectPartitionsResponse_Stretch)(nil), // 64: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 65: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 66: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 67: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 68: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 69: edgeward.v1.Item
+	(*Ballot)(nil), // 70: edgeward.v1.Ballot
+	(*Intent)(nil), // 71: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	55, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
@@ -5087,80 +5153,82 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	37, // 16: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	3,  // 17: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	36, // 18: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	68, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	69, // 19: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
 	60, // 20: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	69, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	70, // 21: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
 	41, // 22: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
 	40, // 23: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
 	4,  // 24: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	36, // 25: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	68, // 26: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	69, // 26: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
 	61, // 27: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	43, // 28: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	5,  // 29: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	62, // 30: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	66, // 31: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	67, // 32: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	67, // 31: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	68, // 32: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
 	33, // 33: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
 	56, // 34: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
 	57, // 35: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	69, // 36: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	70, // 36: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
 	33, // 37: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	70, // 38: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	65, // 39: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	69, // 40: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	64, // 41: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	71, // 38: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	66, // 39: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	70, // 40: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	65, // 41: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
 	6,  // 42: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
 	63, // 43: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	69, // 44: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	33, // 45: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	7,  // 46: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	20, // 47: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	9,  // 48: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	11, // 49: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	31, // 50: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	15, // 51: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	14, // 52: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	17, // 53: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	18, // 54: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	26, // 55: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	27, // 56: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	28, // 57: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	29, // 58: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	34, // 59: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	38, // 60: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	42, // 61: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	45, // 62: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	47, // 63: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	49, // 64: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	51, // 65: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	53, // 66: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	8,  // 67: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	21, // 68: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	10, // 69: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	11, // 70: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	32, // 71: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	16, // 72: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	14, // 73: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	14, // 74: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	19, // 75: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	27, // 76: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 77: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	27, // 78: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	30, // 79: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	35, // 80: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	39, // 81: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	44, // 82: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	46, // 83: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	48, // 84: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	50, // 85: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	52, // 86: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	54, // 87: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	64, // 44: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	70, // 45: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	70, // 46: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	33, // 47: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	7,  // 48: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	20, // 49: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	9,  // 50: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	11, // 51: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	31, // 52: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	15, // 53: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	14, // 54: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	17, // 55: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	18, // 56: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	26, // 57: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	27, // 58: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	28, // 59: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	29, // 60: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	34, // 61: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	38, // 62: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	42, // 63: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	45, // 64: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	47, // 65: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	49, // 66: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	51, // 67: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	53, // 68: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	8,  // 69: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	21, // 70: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	10, // 71: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	11, // 72: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	32, // 73: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	16, // 74: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	14, // 75: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	14, // 76: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	19, // 77: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	27, // 78: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 79: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	27, // 80: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	30, // 81: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	35, // 82: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	39, // 83: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	44, // 84: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	46, // 85: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	48, // 86: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	50, // 87: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	52, // 88: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	54, // 89: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	69, // [69:90] is the sub-list for method output_type
+	48, // [48:69] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -5184,7 +5252,7 @@ func file_edgeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,8 +15,9 @@ use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, CATALOG_KEY, Catalog, Descriptor, Failure, Inspection, IssuedName, Listing,
-    Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, is_registry,
+    Address, Answer, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
+    IssuedName, Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness,
+    WriteOff, is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
@@ -298,6 +299,10 @@ impl Recovery {
     ) -> api::inspect_partitions_response::Record {
         let members =
             |it: &Vec<_>| api::inspect_partitions_response::Members { members: self.members(it) };
+        let stretch = |(first, ballot, _): HashedEntry| api::inspect_partitions_response::Stretch {
+            first: first.0,
+            ballot: Some(answers::ballot(ballot)),
+        };
         let (encoded_floor, written_off) = Listing::encode_record(&seen.floor);
         let (first_logged, last_logged) = seen.logged.unwrap_or_default();
         let health = match seen.soundness {
@@ -325,8 +330,9 @@ impl Recovery {
             last_logged: last_logged.0,
             hashes: seen.hashes.map(|(digest, all)| api::inspect_partitions_response::Hashes {
                 digest: digest.0,
-                slots: all.iter().map(|(slot, _)| slot.0).collect(),
-                values: all.iter().map(|(_, hash)| *hash).collect(),
+                slots: all.iter().map(|(slot, ..)| slot.0).collect(),
+                values: all.iter().map(|(.., hash)| *hash).collect(),
+                stretches: all.chunk_by(|a, b| a.1 == b.1).map(|it| stretch(it[0])).collect(),
             }),
         }
     }
