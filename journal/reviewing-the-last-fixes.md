@@ -34,8 +34,7 @@ Both the first replacement and the one that allows a second minute are weaker. T
 
 - **[Repeated handoffs](repeated-handoffs.md) and [the pages kept for a snapshot](pages-kept-for-a-snapshot.md).** For one run, every repeat of a handoff left out its tail, and every change to a saved page was a step.
   The protocol's walks and its models of handoffs passed, and so did the simulator's stories of moves, snapshots, saving and damage, and 2,000 seeds.
-  Of the 300 seeds that issue names, 1000146 then stalled, for a reason that seems unrelated: in a group of five with one node down, a second set its disk aside, and the other three, which had restarted earlier, abstained.
-  That was before [the survey](losses-between-reports.md) replaced the rule that we suspect, and has not been traced.
+  One of the 300 seeds that issue names then met [an unrelated bug](five-with-a-new-disk.md).
 - **`status --check`.** A new test replaces every disk in turn, and the check then passes with tokens for all keyspaces, for one, and for none that exists. Nodes list only the keyspaces that a token may read,
   and a player's token could never ask for the status. Every read has a deadline. A partition that is slow to answer fails one check, and not the next.
 - **`layout_version`**, by reading. Only a change to nothing but the extras leaves it alone, and placement does not read those. So a removal takes no count that it would not have taken in a cluster with no revocations.
