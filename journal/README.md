@@ -174,6 +174,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [Disks that were lost between reports](losses-between-reports.md): two more that are fixed, and three that were not at first.
 - [A quorum of runs that did not overlap](runs-that-did-not-overlap.md): a forgotten vote was counted when nobody was left to tell of the restart.
 - [An old disk revived a group that its partition had left](former-groups.md).
+- [Reports from different times](reports-from-different-times.md): disks that failed in turn all said that they lacked a write.
 - [A new disk kept its mates from voting](new-disks-in-debt.md) while another zone was dark.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
@@ -193,6 +194,7 @@ Partitions that stopped serving although their disks were there.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Repairs still lose that race](repairs-and-slow-starts.md), since they wait for mates that are slow to start. It is open.
 - [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
+- [A late node gave up on its registrars](late-registrars.md), and failed a request when the directory was out of reach.
 - [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
 - [Watches stood still while repairs came first](watches-during-repairs.md), and two promises that starved nodes still break.
 - [One new partition put a stalled repair first again](stalled-repair-begun-again.md), and the rest of a review of eight fixes for starved nodes.

@@ -1,7 +1,7 @@
 # Disks that were lost between reports
 
 **How it showed.** By a third reading of the Restart rule, this time for lost disks and changes of members, which the walks do not combine with old disks. Seven stories of `paxos` lost a committed write.
-Four causes are fixed. **Two stories still fail**, as `old_disks::known_issues`.
+All five causes are fixed.
 
 ## Fixed
 
@@ -17,7 +17,7 @@ A debt to a lost disk waits for that disk's silent mate, as it did while the dis
 
 ## What is left
 
-Neither of the two proposed fixes has been tried. Each changes what goes on the wire, or when.
+Nothing. These three were fixed later.
 
 ### A group that the partition has left altogether
 
@@ -25,15 +25,7 @@ This is [fixed by a survey of every node](former-groups.md), which also replaces
 
 ### Reports from different times
 
-`disks_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write` and `a_report_from_before_a_loss_does_not_stand_for_the_lost_disk`. A whole group's reports are enough, because at most f_d of it are old *at one time*.
-But one holder can report while it is old, and catch up, and then the other goes back or is lost. The second question shows only that the first is alive, and not what it has since recovered. The asker must be an old zone, or an old disk in a group of five.
-
-**Proposed fix.** A reporter that was not sound answers the second question with its whole report.
-
-1. `Statement` gets `reported_at`, the moment at which the question for its latest whole report was put. `ReportWanted` and `ReportPage` carry that moment, so that a late page cannot pass for a new one.
-2. `set_lost` and `on_removed` begin a new moment for each disk that is newly gone, and keep it.
-3. The tests of *all* members (in `has_heard_group`, `had_heard_mates` above three, `has_heard_survivors` and `gaps_by_all`) count a statement at a moment only if it is sound there, or has `reported_at` no earlier. A lost member is left out only from its own moment on.
-4. `Reports::on_tick` calls `begin` instead of `confirm` for such a reporter. It should wait until no first report is arriving, or a cold start would repeat every report many times.
+This has since been [fixed](reports-from-different-times.md).
 
 ### News that nobody is left to bring
 

@@ -210,7 +210,7 @@ impl Cluster {
                 let runs = others.map(|run| (run, is_near(run.0))).collect();
                 self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
             }
-            PeerMessage::ReportWanted(_) => {
+            PeerMessage::ReportWanted(..) => {
                 self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
             }
             PeerMessage::RunWanted { run_id, question } => {

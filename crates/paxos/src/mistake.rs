@@ -75,6 +75,8 @@ pub enum Mistake {
     TakingAdoptedForNew,
     /// Votes count together although one voter's run may have begun after another's had ended.
     CountingRunsApart,
+    /// The report of a disk that had not caught up still counts after another of its group has failed.
+    CountingStaleReports,
     /// A candidate adopts the best reports of committed slots, although they do not have the voter's digest.
     TrustingAnyDigest,
     /// A router tells a request that its partition is absent, although the request arrived after the
@@ -89,7 +91,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 17] = [
+    pub const WITH_OLD_DISKS: [Self; 18] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -107,6 +109,7 @@ impl Mistake {
         Self::TakingReplacementForNew,
         Self::TakingAdoptedForNew,
         Self::CountingRunsApart,
+        Self::CountingStaleReports,
     ];
 
     /// Those that leave out the test that a quorum's runs overlapped. It would mask the last two.

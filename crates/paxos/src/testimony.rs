@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Member};
+use crate::{Configuration, Era, Member};
 
 /// A node is sound in every configuration that has none of these nodes. By default it is sound in none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,8 +20,12 @@ pub struct Gaps(Option<BTreeSet<NodeId>>);
 pub struct Testimony {
     /// The groups of more than three in which it had caught up.
     pub proven: BTreeSet<Vec<Member>>,
+    /// Whether it had yet to catch up in some other such group.
+    pub is_behind: bool,
     /// Where it was sound, before it began them.
     pub gaps: Gaps,
+    /// The asker's, when it put the earliest of the questions that they answer.
+    pub era: Era,
 }
 
 impl Gaps {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
-use edgeward_paxos::{Acceptor, Gaps, Intents, Member, Moment, Testimony};
+use edgeward_paxos::{Acceptor, Era, Gaps, Intents, Member, Moment, Testimony};
 use edgeward_schema::{Descriptor, Header, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
@@ -37,6 +37,8 @@ pub(crate) struct Reports {
     started_at: Instant,
     /// When a neighbour that is awaited last sent a page, or else when the node started.
     progress_at: Instant,
+    /// When a disk last finished its first report.
+    joined_at: Instant,
     /// Whether it has groups, and too few have reported for any of them. `None` after a change.
     is_stranded: Option<bool>,
     remind_at: Instant,
@@ -46,8 +48,8 @@ pub(crate) struct Reports {
     has_news: bool,
     /// Whether a reporter has shown that it is alive, since the last tick.
     has_confirmation: bool,
-    /// The run and the place of the last page that each node was sent, and when that was.
-    sent: BTreeMap<NodeId, ((u32, u32), Instant)>,
+    /// The run, place and era of the last page that each node was sent, and when that was.
+    sent: BTreeMap<NodeId, ((u32, u32, Era), Instant)>,
 }
 
 #[derive(Default)]
@@ -62,6 +64,8 @@ struct Progress {
     groups: BTreeMap<Vec<Member>, bool>,
     /// What its pages have said of where it is sound.
     gaps: Gaps,
+    /// The earliest in which one of them was asked for.
+    era: Option<Era>,
     ask_at: Instant,
     patience: Duration,
     /// When it may next be asked whether it is alive, and how long the last wait for that was.
@@ -112,7 +116,14 @@ impl Reports {
         let may_do_without = || {
             view.catalog().keyspaces.values().any(|it| it.tolerance.f_d > 1 || it.tolerance.f_z > 1)
         };
+        // While nodes are still starting, each that reports can make the others' reports stale again.
+        let is_settled = view.now() - self.progress_at.max(self.joined_at) >= timeouts::STALL / 2
+            || neighbours.unheard().next().is_none();
+        let stale =
+            if is_settled { neighbours.due_again(may_do_without()) } else { Default::default() };
+        let era = neighbours.era();
         for (node, progress) in &mut self.neighbours {
+            let is_stale = stale.contains(node);
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
             let may_say_more = |disk| {
@@ -120,13 +131,15 @@ impl Reports {
                     || neighbours.may_say_more(disk, is_held_up)
             };
             if progress.wanted.is_none()
-                && (has_other_disk || is_due && progress.reported.is_some_and(may_say_more))
+                && (has_other_disk
+                    || is_stale
+                    || is_due && progress.reported.is_some_and(may_say_more))
             {
                 progress.begin();
                 (progress.ask_at, progress.patience) = (view.now(), Duration::ZERO);
             }
             if view.now() >= progress.ask_at {
-                progress.ask(*node, traffic, view);
+                progress.ask(*node, era, traffic, view);
             }
         }
         for node in neighbours.unconfirmed() {
@@ -153,11 +166,16 @@ impl Reports {
     /// Notes a question, and returns whether it is to be answered. The asker repeats it every few hundred
     /// milliseconds. If either node is late, the repeats cross the answer, and each copy of that large page
     /// would make both later still. So a page is sent again only once their margin has passed.
-    pub(crate) fn admit_question(&mut self, header: &Header, start: u32, view: View) -> bool {
+    pub(crate) fn admit_question(
+        &mut self,
+        header: &Header,
+        (start, era): (u32, Era),
+        view: View,
+    ) -> bool {
         if start >= BEYOND_TABLE {
             return true;
         }
-        let (page, wait) = ((header.run_id, start), view.margin(&[header.from]));
+        let (page, wait) = ((header.run_id, start, era), view.margin(&[header.from]));
         let last = self.sent.get(&header.from.node);
         let is_on_its_way = last.is_some_and(|(sent, at)| *sent == page && view.now() - *at < wait);
         if !is_on_its_way {
@@ -175,7 +193,7 @@ impl Reports {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let from = header.from;
+        let (from, era) = (header.from, partitions.neighbours().era());
         if page.start >= BEYOND_TABLE && page.run_id == view.runs().own() {
             let moment = Moment(page.start - BEYOND_TABLE);
             partitions.outbox_mut().neighbours_mut().on_alive(from, moment);
@@ -191,7 +209,7 @@ impl Reports {
         if std::mem::replace(&mut progress.run_id, header.run_id) != header.run_id && page.start > 0
         {
             progress.begin();
-            progress.ask(from.node, traffic, view);
+            progress.ask(from.node, era, traffic, view);
             return false;
         }
         for (id, report) in page.reports {
@@ -201,21 +219,22 @@ impl Reports {
             *progress.groups.entry(group).or_insert(true) &= is_proven;
         }
         progress.gaps.add(&page.gaps);
+        let earliest = progress.era.map_or(page.era, |it| it.min(page.era));
+        progress.era = Some(earliest);
         (progress.wanted, progress.patience) = (page.next, Duration::ZERO);
         if page.next.is_some() {
             self.progress_at =
                 if progress.reported.is_none() { view.now() } else { self.progress_at };
-            progress.ask(from.node, traffic, view);
+            progress.ask(from.node, era, traffic, view);
             return false;
         }
         let waited = (view.now() - self.progress_at) / 4;
         progress.ask_at = view.now() + waited.clamp(timeouts::STALL / 2, SLOWEST_REPEAT);
-        progress.reported = Some(from);
+        if progress.reported.replace(from) != Some(from) {
+            self.joined_at = view.now();
+        }
         withhold_forgotten(partitions, from.node, page.forgotten);
-        let proven = std::mem::take(&mut progress.groups).into_iter().filter(|(_, it)| *it);
-        let (proven, gaps) =
-            (proven.map(|(it, _)| it).collect(), std::mem::take(&mut progress.gaps));
-        partitions.outbox_mut().neighbours_mut().on_reported(from, Testimony { proven, gaps });
+        partitions.outbox_mut().neighbours_mut().on_reported(from, progress.finish(earliest));
         self.reporters_catalog = self.reporters_catalog.max(header.catalog_version);
         self.has_news = true;
         self.remind(partitions, traffic, view);
@@ -278,6 +297,14 @@ impl Reports {
 impl Progress {
     fn begin(&mut self) {
         (self.wanted, self.groups, self.gaps) = (Some(0), BTreeMap::new(), Gaps::none());
+        self.era = None;
+    }
+
+    fn finish(&mut self, era: Era) -> Testimony {
+        let (groups, gaps) = (std::mem::take(&mut self.groups), std::mem::take(&mut self.gaps));
+        let is_behind = groups.values().any(|is_proven| !is_proven);
+        let proven = groups.into_iter().filter(|(_, it)| *it).map(|(it, _)| it).collect();
+        Testimony { proven, is_behind, gaps, era }
     }
 
     /// Reports count together only if their senders have answered again after the last of them came.
@@ -286,15 +313,16 @@ impl Progress {
         if view.now() >= *due {
             *patience = (*patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
             *due = view.now() + *patience;
-            traffic.send(node, PeerMessage::ReportWanted(BEYOND_TABLE + moment.0), view);
+            let question = PeerMessage::ReportWanted(BEYOND_TABLE + moment.0, Era::default());
+            traffic.send(node, question, view);
         }
     }
 
-    fn ask(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {
+    fn ask(&mut self, node: NodeId, era: Era, traffic: &mut Traffic, view: View) {
         let Some(start) = self.wanted else { return };
         self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
         self.ask_at = view.now() + self.patience + view.peers().margin([node], view.now());
-        traffic.send(node, PeerMessage::ReportWanted(start), view);
+        traffic.send(node, PeerMessage::ReportWanted(start, era), view);
     }
 }
 
@@ -302,14 +330,14 @@ impl Progress {
 /// It answers whatever its own state, since after a power cut all are waiting for each other.
 pub(crate) fn send_page(
     header: &Header,
-    start: u32,
+    (start, era): (u32, Era),
     partitions: &Partitions,
     traffic: &mut Traffic,
     view: View,
 ) {
     let (to, table, neighbours) = (header.from, partitions.table(), partitions.neighbours());
     let (mut reports, mut groups, mut at) = (Vec::new(), BTreeMap::new(), start as usize);
-    let (mut gaps, is_neighbour) = (neighbours.gaps().clone(), view.is_neighbour(to.node));
+    let (mut gaps, is_neighbour) = (neighbours.gaps_for(to).clone(), view.is_neighbour(to.node));
     // It has no record of those names yet, so it may have forgotten votes in them.
     let is_shared =
         |it: &Intents| it.span_zones() && it.live().any(|it| it.members().contains(&to));
@@ -342,6 +370,7 @@ pub(crate) fn send_page(
     let page = ReportPage {
         run_id: header.run_id,
         start,
+        era,
         next,
         reports,
         groups,

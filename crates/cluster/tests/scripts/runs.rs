@@ -89,10 +89,10 @@ fn restart(script: &mut Script, node: usize) {
 #[test]
 fn the_restart_of_a_far_node_is_passed_on_although_its_earlier_run_had_asked_for_reports_too() {
     let mut script = Script::serving();
-    script.hear(4, [PeerMessage::ReportWanted(0)]);
+    script.hear(4, [PeerMessage::ReportWanted(0, Default::default())]);
     let news = news_after(&mut script, |script| {
         restart(script, 4);
-        script.hear(4, [PeerMessage::ReportWanted(0)]);
+        script.hear(4, [PeerMessage::ReportWanted(0, Default::default())]);
     });
     assert!(news.contains(&(NodeId(4), 2)));
 }
@@ -104,8 +104,16 @@ fn a_node_that_has_a_report_from_another_zone_passes_on_its_run_and_those_that_i
     restart(&mut script, 4);
     script.hear(4, [PeerMessage::Runs { version: 9, runs: vec![(NodeId(6), 3)] }]);
     let (reports, groups, gaps, forgotten) = Default::default();
-    let page =
-        ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+    let page = ReportPage {
+        run_id: RUN_ID,
+        start: 0,
+        era: Default::default(),
+        next: None,
+        reports,
+        groups,
+        gaps,
+        forgotten,
+    };
     let news = news_after(&mut script, |script| {
         let header = Header { sequence: script.headers[4].sequence + 1, ..script.headers[4] };
         script.cluster.on_frame(&header, &[PeerMessage::Reports(Box::new(page))], Route::Direct);

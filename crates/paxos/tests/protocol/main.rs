@@ -11,4 +11,5 @@ mod quorums;
 mod repeats;
 mod reporters;
 mod stories;
+mod turns;
 mod walks;

@@ -491,7 +491,7 @@ fn a_reporter_restarts() -> Scenario {
                   campaign n1 n1,n2,n3/n4,n5,n6/n7,n8,n9 \n run \n each back-up n2,n4,n5 \n \
                   propose n1 x \n run n1,n4,n5 \n each roll-back n4,n5 \n consult n4 n5,n6,n7,n8",
         moves: "consult n4 n2; consult n4 n2; consult n4 n3; crash n2; consult n2 n1,n3; \
-                roll-back n2; campaign n6 n4,n5,n6/n7,n8,n9/n1,n2,n3",
+                roll-back n2; consult n4 n5,n6,n7,n8; campaign n6 n4,n5,n6/n7,n8,n9/n1,n2,n3",
         repeats: false,
         lost: &["collect", "refused", "n1>n3,n4,n5,n6", "n6>n1,n2,n3,n5,n9", "n6>* accept"],
         outcomes: vec![

@@ -100,7 +100,7 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
         Mistake::TrustingIndebtedCreditor => {
             "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
              run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; roll-back n5; \
-             consult n5 n1,n2,n4,n6,n7,n8; campaign n6 ABC; run n4,n5,n6,n7,n8"
+             consult n5 n1,n2,n4,n6,n7,n8; refresh n5; campaign n6 ABC; run n4,n5,n6,n7,n8"
         }
         // n2 reports and restarts, and so votes for x with no news that n4 and n5 have forgotten it.
         Mistake::CountingEndedReporters => {
@@ -114,7 +114,7 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
             "found 15 ABC; old-disks 3; campaign n1 ABC; run; declare n1 n10 DEC; run -handoff; \
              each back-up n10,n11; run handoff; run n10,n11; lose; declare n10 n13 DEC; \
              each roll-back n10,n11; each consult n10,n11 n1,n2,n7,n8,n10,n11,n12,n13,n14; \
-             run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
+             each refresh n10,n11; run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
              run n1,n2,n7,n8,n10"
         }
         // Of their zone only n4 and n5 have x. n4 forgets it, while n5's node runs on an empty disk for a time.
@@ -134,6 +134,13 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
             "found 9 ABC; old-disks 3; campaign n1 ABC; run; back-up n4; propose n1 x; \
              run n1,n2,n4; hold n1>n5; lose; roll-back n4; consult n4 n5,n6; crash n5; adopt n5; \
              stop-waiting n5; release; run n1,n5; lose; campaign n6 ABC; run n4,n6,n7,n8"
+        }
+        // n2 reports while it is old, and catches up. Then n1 reports, and its disk is lost.
+        Mistake::CountingStaleReports => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n2,n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; each roll-back n2,n4,n5; each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; \
+             consult n2 n1,n3; ask-for-slots n2 n1; run n1,n2; lose; each consult n4,n5 n1; \
+             each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8"
         }
         other => unreachable!("{other:?} needs no old disk"),
     }
@@ -351,7 +358,7 @@ fn a_debt_to_a_lost_disk_of_another_zone_stands_until_its_mates_have_reported() 
     waits_for_last_holder(
         "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
          run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; \
-         each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8",
+         each hear-replaced n4,n5 n1; each refresh n4,n5; campaign n4 ABC; run n4,n5,n7,n8",
         "each consult n4,n5 n2; campaign n4 ABC; run n2,n4,n5,n7,n8",
     );
 }
@@ -370,7 +377,8 @@ fn a_debt_to_a_lost_mate_stands_until_enough_of_the_others_have_reported() {
 #[test]
 fn a_debt_to_a_lost_disk_ends_once_its_mates_have_reported() {
     let script = "found 9 ABC; old-disks 3; campaign n1 ABC; run; propose n1 x; lose; \
-                  each crash n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; hear-replaced n4 n1";
+                  each crash n4,n5; each consult n4,n5 n4,n5,n6,n1,n3,n7,n8; hear-replaced n4 n1; \
+                  refresh n4";
     for (rest, missing) in [("", vec![member(2).node]), ("consult n4 n2", vec![])] {
         let story = Story::new(&expand(&format!("{script}; {rest}")), None);
         let node = story.world.node(member(4));
@@ -551,6 +559,96 @@ fn needs_overlap(script: &str) {
     assert!(mistaken.world.ledger.violation.is_some());
 }
 
+/// n2 reports while it is old, and catches up. Only then does n1 go back, and report.
+#[test]
+fn disks_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write() {
+    play(&format!(
+        "{REPORTED_WHILE_OLD}; roll-back n1; each consult n4,n5 n1; campaign n4 ABC; \
+         run n4,n5,n7,n8"
+    ));
+}
+
+/// The same, but n1's disk is lost.
+#[test]
+fn a_report_from_before_a_loss_does_not_stand_for_the_lost_disk() {
+    play(&format!(
+        "{REPORTED_WHILE_OLD}; each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8"
+    ));
+}
+
+#[test]
+fn a_zone_that_has_had_stale_reports_again_elects_with_the_write() {
+    waits_for_last_holder(
+        &format!("{REPORTED_WHILE_OLD}; each hear-replaced n4,n5 n1; campaign n4 ABC; run"),
+        "each refresh n4,n5; campaign n4 ABC; run n2,n4,n5,n7,n8",
+    );
+}
+
+const REPORTED_WHILE_OLD: &str = "found 9 ABC; old-disks 3; campaign n1 ABC; run; \
+    each back-up n1,n2,n4,n5; propose n1 x; run n1,n2,n4,n5; lose; each roll-back n2,n4,n5; \
+    each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; consult n2 n1,n3; ask-for-slots n2 n1; run n1,n2; lose";
+
+/// n5 reports to n4 while it is old, and catches up. Only then do both holders in the other zone go back.
+#[test]
+fn zones_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write() {
+    needs_fresh_reports(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n1,n2,n4,n5; propose n1 x; \
+         run n1,n2,n4,n5; lose; each roll-back n4,n5; consult n4 n5,n6; \
+         consult n5 n1,n2,n3,n4,n6,n7,n8,n9; ask-for-slots n5 n1; run n1,n5; lose; \
+         each roll-back n1,n2; consult n4 n1,n2,n3,n7,n8,n9; campaign n6 ABC; run n4,n6,n7,n8",
+    );
+}
+
+/// n1 is old beside a lost mate when it reports. It catches up, and only then does n5 go back.
+#[test]
+fn a_report_from_another_zone_can_be_stale_although_it_says_that_it_is_sound() {
+    play(
+        "found 9 ABC; old-disks 3; campaign n5 ABC; run; each back-up n1,n4,n5; propose n5 x; \
+         run n1,n2,n4,n5; lose; each roll-back n1,n4; hear-replaced n1 n2; consult n1 n3; \
+         consult n4 n1,n3,n7,n8,n9; consult n1 n5,n6,n4,n7,n8,n9; ask-for-slots n1 n5; run n1,n5; \
+         lose; roll-back n5; consult n4 n5,n6; campaign n6 ABC; run n4,n6,n7,n8",
+    );
+}
+
+/// n4 is old throughout. n5 reports while it is old too, and catches up. Only then is n2 lost.
+#[test]
+fn a_group_of_five_does_not_count_a_report_from_before_a_loss() {
+    needs_fresh_reports(
+        "found 5 FIVE; old-disks; campaign n2 FIVE; run; each back-up n4,n5; propose n2 x; \
+         run n2,n4,n5; lose; each roll-back n4,n5; consult n4 n1,n3,n5; consult n5 n1,n2,n3; \
+         ask-for-slots n5 n2; run n2,n5; lose; hear-replaced n4 n2; campaign n4 FIVE; run n1,n3,n4",
+    );
+}
+
+/// n1's node runs on an empty disk for a time. Only when it has its own again does n2 go back.
+#[test]
+fn a_disk_that_was_away_counts_as_lost_only_for_that_time() {
+    needs_fresh_reports(
+        "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n2,n4,n5; propose n1 x; \
+         run n1,n2,n4,n5; lose; each roll-back n4,n5; consult n4 n5; hear-replaced n4 n1; \
+         hear-returned n4 n1; roll-back n2; consult n4 n2,n3,n5,n6,n7,n8,n9; refresh n4; \
+         campaign n6 ABC; run n4,n6,n7,n8",
+    );
+}
+
+/// n4 is old, and takes itself for sound while n5's node runs on an empty disk. Then n5 returns on an old one.
+#[test]
+fn a_disk_that_was_left_out_as_lost_is_not_vouched_for_when_it_returns() {
+    for news in ["", "hear-returned n4 n5;"] {
+        play(&format!(
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n6; hear-replaced n4 n5; roll-back n5; \
+             {news} consult n5 n4,n6; campaign n6 ABC; run n5,n6,n7,n8"
+        ));
+    }
+}
+
+fn needs_fresh_reports(script: &str) {
+    play(script);
+    let mistaken = Story::new(&expand(script), Some(Mistake::CountingStaleReports));
+    assert!(mistaken.world.ledger.violation.is_some());
+}
+
 /// n4 does not lead after `script`, and does after `rest`.
 fn waits_for_last_holder(script: &str, rest: &str) {
     for (rest, leads) in [("", false), (rest, true)] {
@@ -570,31 +668,4 @@ fn expand(script: &str) -> String {
         .replace("ABC", "n1,n2,n3/n4,n5,n6/n7,n8,n9")
         .replace("FIVE", "n1,n2,n3,n4,n5")
         .replace("DEC", "n10,n11,n12/n13,n14,n15/n7,n8,n9")
-}
-
-mod known_issues {
-    use super::*;
-
-    /// n2 reports while it is old, and catches up. Only then does n1 go back, and report.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn disks_that_go_back_in_turn_do_not_both_report_that_they_lack_a_write() {
-        play(&format!(
-            "{REPORTED_WHILE_OLD}; roll-back n1; each consult n4,n5 n1; campaign n4 ABC; \
-             run n4,n5,n7,n8"
-        ));
-    }
-
-    /// The same, but n1's disk is lost.
-    #[test]
-    #[should_panic(expected = "LeaderLacksCommittedValue")]
-    fn a_report_from_before_a_loss_does_not_stand_for_the_lost_disk() {
-        play(&format!(
-            "{REPORTED_WHILE_OLD}; each hear-replaced n4,n5 n1; campaign n4 ABC; run n4,n5,n7,n8"
-        ));
-    }
-
-    const REPORTED_WHILE_OLD: &str = "found 9 ABC; old-disks 3; campaign n1 ABC; run; \
-        each back-up n1,n2,n4,n5; propose n1 x; run n1,n2,n4,n5; lose; each roll-back n2,n4,n5; \
-        each consult n4,n5 n2,n3,n4,n5,n6,n7,n8; consult n2 n1,n3; ask-for-slots n2 n1; run n1,n2; lose";
 }

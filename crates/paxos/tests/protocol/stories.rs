@@ -14,6 +14,9 @@
 //! | `hear-removed n1 n2`, `stop-waiting n1` | n1 hears that n2 was removed; an adopted n1 does without the silent |
 //! | `doubt n1` | n1 shows candidates its slots, as a disk in doubt does |
 //! | `consult n1 n2`, `ask-for-slots n1 n2` | n1 takes a report from n2; it tells the leader n2 of its debts |
+//! | `tell n2 n1`, `hear n1 n2` | the two halves of `consult n1 n2` |
+//! | `lose-disk n1` | n1 no longer shows that it is alive |
+//! | `refresh n1` | n1 takes again the reports that are stale |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
@@ -107,6 +110,10 @@ impl Story {
             ("back-up", []) => Action::BackUp,
             ("roll-back", []) => Action::RollBack,
             ("consult", [others]) => Action::ConsultEach(members(others)),
+            ("tell", [asker]) => Action::Tell(members(asker)[0]),
+            ("hear", [reporter]) => Action::Hear(members(reporter)[0]),
+            ("lose-disk", []) => Action::LoseDisk,
+            ("refresh", []) => Action::Refresh,
             ("hear-replaced", [lost]) => Action::HearReplaced(members(lost)[0]),
             ("hear-returned", [member]) => Action::HearReturned(members(member)[0]),
             ("hear-removed", [member]) => Action::HearRemoved(members(member)[0]),

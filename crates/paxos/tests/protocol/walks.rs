@@ -34,6 +34,8 @@ struct Search {
     zone_size: u16,
     /// Whether each first run knows that it made its disk, and may be asked for reports or take them at any time.
     has_new_disks: bool,
+    /// Whether disks are also lost for good, within the same limits. Nothing replaces them, so it need not recover.
+    has_lost_disks: bool,
     /// Whether owners offload values, and have states that are damaged and reinstalled.
     has_worn_states: bool,
 }
@@ -56,6 +58,7 @@ const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Sea
         has_doubts: false,
         zone_size: 0,
         has_new_disks: false,
+        has_lost_disks: false,
         has_worn_states: false,
     }
 }
@@ -146,6 +149,16 @@ fn new_disks_that_vouch_in_debt_do_no_harm() {
     for (zone_size, search) in WITH_OLD_ZONES {
         let search = Search { seeds: search.seeds / 2, zone_size, ..search };
         check(Search { has_old_disks: true, has_new_disks: true, ..search });
+    }
+}
+
+#[test]
+fn old_disks_beside_lost_ones_do_no_harm() {
+    let in_one_zone =
+        WITH_OLD_DISKS.into_iter().filter(|it| it.tolerance.f_d > 1).map(|it| (0, it));
+    for (zone_size, search) in in_one_zone.chain(WITH_OLD_ZONES) {
+        let search = Search { seeds: search.seeds / 2, zone_size, ..search };
+        check(Search { has_old_disks: true, has_lost_disks: true, ..search });
     }
 }
 
@@ -280,6 +293,8 @@ enum Urge {
     Reinstall,
     Report,
     Consult,
+    LoseDisk,
+    HearOfLoss,
 }
 
 struct Walk {
@@ -355,6 +370,9 @@ impl Walk {
             all.iter().for_each(|node| drop(world.step(*node, Action::BeNew)));
             mix.weights.push((Urge::Consult, 12));
         }
+        if search.has_lost_disks {
+            mix.weights.extend([(Urge::LoseDisk, 1), (Urge::HearOfLoss, 6), (Urge::Consult, 6)]);
+        }
         if search.has_worn_states {
             mix.weights.extend([(Urge::Offload, 3), (Urge::Damage, 1), (Urge::Reinstall, 3)]);
         }
@@ -375,6 +393,9 @@ impl Walk {
 
     /// With the trouble over, one election must commit, read, collect and leave nothing behind.
     fn recover(&mut self) -> Result<(), Violation> {
+        if self.world.nodes().any(|it| it.is_lost) {
+            return Ok(());
+        }
         let all: Vec<_> = (1..=self.search.nodes).map(member).collect();
         (self.mix.loss, self.mix.duplication, self.mix.lateness) = (0.0, 0.0, 0.0);
         self.mix.loses_refusals = false;
@@ -388,6 +409,7 @@ impl Walk {
         self.drain()?;
         for node in all.iter().filter(|_| self.search.has_old_disks).collect::<Vec<_>>() {
             all.iter().try_for_each(|other| self.step(*node, Action::Consult(*other)))?;
+            self.step(*node, Action::Refresh)?;
         }
         self.drain()?;
         let (leader, place) = self.pick_place();
@@ -456,6 +478,10 @@ impl Walk {
             Urge::RollBack if self.may_go_back(either) => (either, Action::RollBack),
             Urge::RollBack => (either, Action::BackUp),
             Urge::BackUpZone | Urge::RollBackZone => return self.indulge_in_zone(urge, either),
+            Urge::LoseDisk if self.may_go_back(either) && self.random.random_ratio(1, 3) => {
+                (either, Action::LoseDisk)
+            }
+            Urge::LoseDisk | Urge::HearOfLoss => return self.hear_of_losses(either),
             Urge::Report => return self.pass_reports(leader),
             Urge::Rare => match self.random.random_range(0..8) {
                 0 | 1 if self.search.recreates => (transferee, Action::Recreate(place)),
@@ -473,11 +499,16 @@ impl Walk {
     fn may_go_back(&self, node: Member) -> bool {
         let Tolerance { f_d, f_z } = self.search.tolerance;
         let mut counts = vec![0; self.search.nodes.into()];
-        for old in self.world.nodes().filter(|it| it.is_old() || it.me == node) {
+        for old in self.world.nodes().filter(|it| it.is_old() || it.is_lost || it.me == node) {
             counts[usize::from(self.zone_of(old.me))] += 1;
         }
         let beyond = counts.iter().filter(|it| **it > if f_d == 0 { f_z } else { f_d }).count();
         beyond <= if self.search.zone_size == 0 { 0 } else { f_z.into() }
+    }
+
+    fn hear_of_losses(&mut self, at: Member) -> Result<(), Violation> {
+        let lost = Vec::from_iter(self.world.nodes().filter(|it| it.is_lost).map(|it| it.me));
+        lost.into_iter().try_for_each(|it| self.step(at, Action::HearRemoved(it)))
     }
 
     /// A zone that goes back hears from itself at once, and often from nobody else for a while.
@@ -557,6 +588,13 @@ impl Walk {
     }
 
     fn step(&mut self, at: Member, action: Action) -> Result<(), Violation> {
+        let asked = match action {
+            Action::Consult(other) | Action::Ask(other) => other,
+            _ => at,
+        };
+        if self.world.node(at).is_lost || self.world.node(asked).is_lost {
+            return Ok(());
+        }
         self.trace.push((at, action.clone()));
         for event in self.world.step(at, action) {
             match event {

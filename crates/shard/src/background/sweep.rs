@@ -355,7 +355,9 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
     if !is_withheld && acceptor.has_caught_up(neighbours) {
         return;
     }
-    let missing = neighbours.missing(acceptor.intents(), acceptor.owes_lost_disk(neighbours));
+    let debts_to_lost = acceptor.owes_lost_disk(neighbours);
+    let missing = neighbours.missing(acceptor.intents(), debts_to_lost);
+    let stale = neighbours.stale_for(acceptor.intents(), debts_to_lost);
     // Its mates' reports may spare it the survey. Those of an intent that is never led may not come.
     let is_due = acceptor.needs_survey(neighbours)
         && neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()));
@@ -366,6 +368,7 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
     }
     partitions.queues_mut().surveys().extend(to_survey);
     missing.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask(*node));
+    stale.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask_again(*node));
     if is_withheld {
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }

@@ -348,6 +348,8 @@ impl Locator {
             traffic.send(*node, PeerMessage::Where(id), view);
             unanswered += 1;
         }
+        // An answer that comes too late is dropped, although the directory may be out of reach.
+        let within = within + view.peers().margin(nodes.iter().copied(), view.now());
         self.set_stage(id, Stage::Zone { unanswered, until: view.now() + within });
         if unanswered == 0 {
             self.ask_directory(id, traffic, view);

@@ -47,6 +47,34 @@ fn a_node_votes_in_a_group_of_five_once_its_mates_have_answered_again_after_the_
     assert!(promises(&mut script, &floor, 1));
 }
 
+/// The others had not caught up when they reported. They may have done so before node 4 went back.
+#[test]
+fn mates_report_again_if_another_has_restarted_since_and_a_late_page_does_not_pass_for_that() {
+    let mut script = Script::unreported();
+    let configuration = Configuration::new(vec![[1, 2, 3, 4, ME].map(member).to_vec()]);
+    let (floor, early) = (Floor { configuration, ..floor([1, 2, ME]) }, script.era);
+    (1..4).for_each(|node| script.hear_report(node, Forgotten::default()));
+    script.shard.on_run(NodeId(4), Some(2), script.cluster.view().now());
+    script.take_questions();
+    script.hear_report(4, Forgotten::default());
+    script.run(ms(400));
+    let confirmations = script.take_questions().into_iter().filter(|it| it.1 > 0);
+    confirmations.for_each(|it| script.hear_empty_page(it));
+    assert!(!promises(&mut script, &floor, 1));
+    for is_late in [true, false] {
+        for node in 1..4 {
+            let asks = |(to, it): &(u16, PeerMessage)| {
+                *to == node && matches!(it, PeerMessage::ReportWanted(0, _))
+            };
+            script.run(ms(3000));
+            assert!(script.sent().iter().any(asks));
+            script.era = if is_late { early } else { script.era };
+            script.hear_report(node, Forgotten::default());
+        }
+        assert_eq!(promises(&mut script, &floor, 1), !is_late);
+    }
+}
+
 /// The neighbour may have seen it finish, with a vote that this disk has forgotten.
 #[test]
 fn a_name_that_a_neighbour_has_forgotten_gets_no_vote_before_the_registry_is_asked() {
@@ -93,13 +121,21 @@ fn has_only_a_report_of_a_regional_name(is_new: bool) {
     forgotten.insert(&name);
     script.hear_report(3, forgotten);
     let (reports, (groups, gaps, forgotten)) = (vec![(address.id(), report)], Default::default());
-    let page =
-        ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+    let page = ReportPage {
+        run_id: RUN_ID,
+        start: 0,
+        era: Default::default(),
+        next: None,
+        reports,
+        groups,
+        gaps,
+        forgotten,
+    };
     script.shard.on_reports(&header(1), page, script.cluster.view());
     // Its gaps are then none.
     script.shard.trust_disk(is_new);
     for (asker, is_sound) in [(2, is_new), (4, true)] {
-        script.shard.on_report_wanted(&header(asker), 0, script.cluster.view());
+        script.shard.on_report_wanted(&header(asker), Default::default(), script.cluster.view());
         script.turn();
         let says = script.sent().into_iter().find_map(|(_, it)| match it {
             PeerMessage::Reports(page) => Some(page.gaps.is_empty()),
@@ -154,7 +190,7 @@ fn a_node_that_has_heard_all_it_knows_of_still_waits_for_a_mate_that_it_did_not_
 fn a_late_node_sends_a_page_again_only_once_its_margin_has_passed() {
     let mut script = Script::new();
     let count_pages = |script: &mut Script| {
-        script.shard.on_report_wanted(&header(1), 0, script.cluster.view());
+        script.shard.on_report_wanted(&header(1), Default::default(), script.cluster.view());
         script.turn();
         script.sent().iter().filter(|(_, it)| matches!(it, PeerMessage::Reports(_))).count()
     };

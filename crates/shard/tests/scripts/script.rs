@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_cluster::{
     Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
 };
-use edgeward_paxos::{Ballot, Configuration, Floor, Member};
+use edgeward_paxos::{Ballot, Configuration, Era, Floor, Member};
 use edgeward_schema::issued::Forgotten;
 use edgeward_schema::{
     Address, Answer, Client, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome,
@@ -81,6 +81,8 @@ pub(crate) struct Script {
     sent: Vec<(u16, PeerMessage)>,
     /// Of the last frame that it sent.
     pub(crate) acknowledged: Delivery,
+    /// That of its last question for a report, which is the one that its neighbours answer.
+    pub(crate) era: Era,
     /// The number of the last frame that each peer has sent.
     numbers: [u64; ME as usize],
     now: Now,
@@ -108,21 +110,33 @@ impl Script {
             sent: Vec::new(),
             numbers: Default::default(),
             acknowledged: Delivery::default(),
+            era: Era::default(),
             now,
         };
+        (0..ME).for_each(|node| {
+            script.shard.on_run(NodeId(node), Some(header(node).run_id), now.instant);
+        });
         script.run(ms(2000));
         script.cluster.advance_start(std::iter::empty(), false);
         script.check_health();
         assert!(script.cluster.view().takes_requests());
-        script.sent.retain(|(_, it)| !matches!(it, PeerMessage::ReportWanted(_)));
+        script.sent.retain(|(_, it)| !matches!(it, PeerMessage::ReportWanted(..)));
         script
     }
 
     /// A neighbour says that it has no record which concerns this node.
     pub(crate) fn hear_report(&mut self, from: u16, forgotten: Forgotten) {
         let (reports, groups, gaps) = Default::default();
-        let page =
-            ReportPage { run_id: RUN_ID, start: 0, next: None, reports, groups, gaps, forgotten };
+        let page = ReportPage {
+            run_id: RUN_ID,
+            start: 0,
+            era: self.era,
+            next: None,
+            reports,
+            groups,
+            gaps,
+            forgotten,
+        };
         self.shard.on_reports(&header(from), page, self.cluster.view());
         self.turn();
     }
@@ -132,7 +146,7 @@ impl Script {
         self.shard.on_tick(Duration::ZERO, self.cluster.view());
         self.turn();
         let question = |(to, message)| match message {
-            PeerMessage::ReportWanted(start) => Some((to, start)),
+            PeerMessage::ReportWanted(start, _) => Some((to, start)),
             _ => None,
         };
         self.sent().into_iter().filter_map(question).collect()
@@ -140,8 +154,16 @@ impl Script {
 
     pub(crate) fn hear_empty_page(&mut self, (from, start): (u16, u32)) {
         let (reports, groups, gaps, forgotten) = Default::default();
-        let page =
-            ReportPage { run_id: RUN_ID, start, next: None, reports, groups, gaps, forgotten };
+        let page = ReportPage {
+            run_id: RUN_ID,
+            start,
+            era: Default::default(),
+            next: None,
+            reports,
+            groups,
+            gaps,
+            forgotten,
+        };
         self.shard.on_reports(&header(from), page, self.cluster.view());
         self.turn();
     }
@@ -286,6 +308,11 @@ impl Script {
         shard.traffic_mut().seal_frames(header(ME), view);
         while let Some((to, _, frame)) = shard.traffic_mut().poll_frame() {
             self.acknowledged = frame.delivery;
+            for message in &frame.messages {
+                if let PeerMessage::ReportWanted(0, era) = message {
+                    self.era = *era;
+                }
+            }
             let told =
                 frame.messages.into_iter().filter(|it| !matches!(it, PeerMessage::Runs { .. }));
             self.sent.extend(told.map(|message| (to.0, message)));

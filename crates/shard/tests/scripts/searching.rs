@@ -48,6 +48,19 @@ fn silent_registrars_are_passed_over_for_the_directory() {
     assert_eq!(script.forwarded().1.request.address, Address::directory(0));
 }
 
+/// The directory may be out of reach, and between late nodes an answer takes several turns.
+#[test]
+fn a_late_node_waits_longer_for_its_registrars() {
+    let mut script = Script::new();
+    (0..8).for_each(|_| script.stand_still(ms(500)));
+    script.ask(1, read());
+    let registrars = asked_where(&mut script);
+    script.run(ms(200));
+    let found = Some(Box::new(hint(1, [4, 5, 0])));
+    script.hear(registrars[0], PeerMessage::There(address().id(), found));
+    assert_eq!(script.forwarded().1.request.address, address());
+}
+
 #[test]
 fn a_read_is_told_of_absence_only_by_a_lookup_that_began_after_it() {
     let mut script = Script::new();

@@ -80,6 +80,10 @@ pub(crate) enum Action {
     Consult(Member),
     /// The same with each of these, in one step.
     ConsultEach(Vec<Member>),
+    /// The same with each whose report is stale, of those that it would ask again.
+    Refresh,
+    /// Its disk is lost, and it answers no more. The test must give it nothing more to do.
+    LoseDisk,
     /// Hears that this member's disk is lost, from the empty one that its node now has.
     HearReplaced(Member),
     /// Hears that the node has given that empty disk up, and has this one again.
@@ -141,6 +145,7 @@ impl World {
         for (at, other) in all.iter().flat_map(|at| all.iter().map(move |other| (*at, *other))) {
             self.step(at, Action::Consult(other));
         }
+        all.iter().for_each(|at| drop(self.step(*at, Action::Refresh)));
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -161,6 +166,9 @@ impl World {
     pub(crate) fn step(&mut self, at: Member, action: Action) -> Vec<Event> {
         if let Action::ConsultEach(others) = action {
             return others.into_iter().flat_map(|it| self.step(at, Action::Consult(it))).collect();
+        }
+        if action == Action::Refresh {
+            return self.step(at, Action::ConsultEach(self.node(at).stale()));
         }
         if let Action::Recreate(configuration) = &action {
             self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
@@ -185,7 +193,8 @@ impl World {
         };
         let hears =
             matches!(action, Action::Hear(_) | Action::Consult(_) | Action::HearReplaced(_));
-        let living = Vec::from_iter(self.nodes().filter(|_| hears).map(|it| (it.me, it.run())));
+        let living = self.nodes().filter(|it| hears && !it.is_lost);
+        let living = Vec::from_iter(living.map(|it| (it.me, it.run())));
         let node = Arc::make_mut(&mut self.nodes[at.node.index() - 1]);
         let mut events = Vec::new();
         snapshot.inspect(|it| node.reinstall(it));
@@ -195,7 +204,7 @@ impl World {
         if let Action::Hear(from) | Action::Consult(from) = action
             && let Some(testimony) = self.testimonies.remove(&(from, at))
         {
-            node.hear(from, testimony);
+            node.hear(from, testimony, matches!(action, Action::Consult(_)));
         }
         node.act(action, &self.origin, &mut self.ledger);
         if hears {
@@ -224,8 +233,9 @@ impl World {
 
     fn tell(&mut self, from: Member, to: Member) {
         if from != to {
-            let run = self.node(to).run();
-            let testimony = Arc::make_mut(&mut self.nodes[from.node.index() - 1]).testify(to, run);
+            let (run, era) = (self.node(to).run(), self.node(to).neighbours().era());
+            let reporter = Arc::make_mut(&mut self.nodes[from.node.index() - 1]);
+            let testimony = reporter.testify(to, run, era);
             self.testimonies.insert((from, to), testimony);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use edgeward_paxos::Value;
 use edgeward_paxos::{
-    Acceptor, Ballot, Floor, Gaps, Incarnation, Intents, Leader, Member, Message, Mistake,
+    Acceptor, Ballot, Era, Floor, Gaps, Incarnation, Intents, Leader, Member, Message, Mistake,
     Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Report, Slot, Snapshot,
     Testimony, WriteId,
 };
@@ -15,6 +15,7 @@ use super::{Action, Event, Holding, Ledger, PARTITION, Packet, Page, Runs, Viola
 pub(crate) struct Node {
     pub(crate) me: Member,
     pub(super) has_slow_disk: bool,
+    pub(crate) is_lost: bool,
     shows_slots: bool,
     mistake: Option<Mistake>,
     outbox: Outbox,
@@ -29,6 +30,8 @@ pub(crate) struct Node {
     runs: Runs,
     /// The nodes whose runs it passes on, by the rules of a real node.
     passed_on: BTreeSet<Member>,
+    /// The disks that this run has heard to be lost.
+    lost: BTreeSet<Member>,
     backup: Option<Holding>,
     /// The disks that it lost by going back. They count for durability until it has caught up.
     forgotten: Vec<Option<Holding>>,
@@ -51,6 +54,7 @@ impl Node {
         Self {
             me,
             has_slow_disk,
+            is_lost: false,
             shows_slots: false,
             mistake,
             outbox,
@@ -62,6 +66,7 @@ impl Node {
             all,
             runs,
             passed_on,
+            lost: BTreeSet::new(),
             backup,
             forgotten,
         }
@@ -91,23 +96,39 @@ impl Node {
             && self.acceptor().is_none_or(|it| it.has_caught_up(neighbours))
     }
 
-    pub(super) fn testify(&mut self, to: Member, run: u32) -> Page {
+    /// Those that it would ask for another report.
+    pub(crate) fn stale(&self) -> Vec<Member> {
+        let neighbours = self.neighbours();
+        let mut stale = neighbours.due_again(self.zone.len() > 4);
+        if let Some(acceptor) = self.acceptor() {
+            stale.extend(
+                neighbours.stale_for(acceptor.intents(), acceptor.owes_lost_disk(neighbours)),
+            );
+        }
+        let is_there = |it: &Member| self.lost.iter().all(|lost| lost.node != it.node);
+        stale.into_iter().map(Member::founding).filter(is_there).collect()
+    }
+
+    pub(super) fn testify(&mut self, to: Member, run: u32, era: Era) -> Page {
         self.runs.merge(&Runs::only(to, run), self.outbox.neighbours_mut());
         self.passed_on.insert(to);
         let (neighbours, acceptor) = (self.outbox.neighbours(), self.acceptor());
-        let proven = acceptor.filter(|it| it.has_caught_up(neighbours));
-        let proven = proven.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
-        let proven = proven.filter(|group| group.len() > 3).map(<[_]>::to_vec).collect();
+        let groups = acceptor.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
+        let mut proven = BTreeSet::from_iter(groups.filter(|it| it.len() > 3).map(<[_]>::to_vec));
+        let is_behind = !proven.is_empty() && !acceptor.unwrap().has_caught_up(neighbours);
+        proven.retain(|_| !is_behind);
         let may_vouch = acceptor.is_none_or(|it| it.may_vouch(neighbours));
-        let gaps = if may_vouch { neighbours.gaps().clone() } else { Default::default() };
+        let gaps = if may_vouch { neighbours.gaps_for(to).clone() } else { Default::default() };
         Page {
             runs: self.runs.among(&self.passed_on),
             report: acceptor.and_then(|it| it.report_for(to, neighbours)),
-            testimony: Testimony { proven, gaps },
+            testimony: Testimony { proven, is_behind, gaps, era },
         }
     }
 
-    pub(super) fn hear(&mut self, from: Member, Page { runs, report, testimony }: Page) {
+    /// A page that `is_instant` was made after all that it tells of, and all that this node has heard of.
+    pub(super) fn hear(&mut self, from: Member, page: Page, is_instant: bool) {
+        let Page { runs, report, mut testimony } = page;
         if runs.of(self.me) != self.run() || runs.of(from) < self.runs.of(from) {
             return;
         }
@@ -118,6 +139,9 @@ impl Node {
         if let Some(report) = report {
             self.open(report.intents().floor());
             self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
+        }
+        if is_instant {
+            testimony.era = self.neighbours().era();
         }
         self.outbox.neighbours_mut().on_reported(from, testimony);
     }
@@ -207,17 +231,24 @@ impl Node {
             }
             Action::HearReplaced(lost) => {
                 let neighbours = self.outbox.neighbours_mut();
-                let testimony = Testimony { gaps: Gaps::none(), ..Testimony::default() };
-                neighbours.set_lost([lost].into());
+                // The empty disk has a run of its own.
+                neighbours.on_run(lost.node, u32::MAX);
+                self.lost.insert(lost);
+                neighbours.set_lost(self.lost.clone());
+                let (gaps, era) = (Gaps::none(), neighbours.era());
+                let testimony = Testimony { gaps, era, ..Testimony::default() };
                 let new = Member { incarnation: Incarnation(1), ..lost };
                 neighbours.on_reported(new, testimony);
                 neighbours.on_alive(new, neighbours.moment());
             }
             Action::HearReturned(member) => {
                 let empty = Member { incarnation: Incarnation(1), ..member };
-                self.outbox.neighbours_mut().set_lost([empty].into());
+                self.lost.remove(&member);
+                self.lost.insert(empty);
+                self.outbox.neighbours_mut().set_lost(self.lost.clone());
             }
             Action::HearRemoved(member) => self.outbox.neighbours_mut().on_removed(member.node),
+            Action::LoseDisk => self.is_lost = true,
             Action::StopWaiting => self.outbox.neighbours_mut().stop_waiting(),
             Action::Adopt => self.outbox.neighbours_mut().trust(),
             Action::BeNew => {
@@ -446,6 +477,7 @@ impl Node {
         }
         self.unsynced.clear();
         self.reads.clear();
+        self.lost.clear();
         self.memory = self.disk.clone();
         if let Some(memory) = &mut self.memory {
             memory.replica.finish_replay(&mut self.outbox);

@@ -7,12 +7,18 @@
 //! they say of one partition. The other half of the rule is that nobody goes on counting the votes
 //! of a run that may have ended, since the next run may have forgotten them.
 
+mod stale;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority};
+use self::stale::Freshness;
+use crate::eras::Eras;
+use crate::{
+    Configuration, Era, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority,
+};
 
 /// For each disk. One is asked again only while something waits, so it seldom has more than one.
 const STATEMENTS_KEPT: usize = 8;
@@ -34,6 +40,10 @@ pub struct Neighbours {
     reporters: BTreeMap<Member, Vec<Statement>>,
     /// When the last of those began.
     moment: Moment,
+    /// When it heard of each peer's present run, and of each disk that is gone.
+    eras: Eras,
+    /// The nodes whose last reports some partition has found to be stale.
+    asked_again: BTreeSet<NodeId>,
     /// Where it is sound itself, once its debts are paid.
     gaps: Gaps,
     /// The same, going only by whom it has heard out of the whole cluster.
@@ -87,6 +97,8 @@ struct Statement {
     heard_at: Moment,
     /// When the last question was put that it has answered. Nobody need be left to tell of its end.
     alive_at: Moment,
+    /// When the run was first heard of. It has reported all that it held from then to `testimony.era`.
+    since: Era,
 }
 
 impl Statement {
@@ -108,6 +120,8 @@ impl Neighbours {
             asks_everybody: false,
             reporters,
             moment,
+            eras: Eras::default(),
+            asked_again: BTreeSet::new(),
             gaps,
             gaps_by_all,
             is_trusted: false,
@@ -184,18 +198,29 @@ impl Neighbours {
 
     /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
     /// heard of this run, and no later run of it is known.
-    pub fn on_reported(&mut self, from: Member, Testimony { mut proven, gaps }: Testimony) {
+    pub fn on_reported(&mut self, from: Member, testimony: Testimony) {
+        let Testimony { mut proven, is_behind, gaps, era } = testimony;
         let run = self.runs.get(&from.node).copied();
         let statements = self.reporters.entry(from).or_default();
         if statements.last().is_none_or(|it| it.run != run) {
             self.moment.0 += 1;
             statements.drain(..statements.len().saturating_sub(STATEMENTS_KEPT - 1));
-            statements.push(Statement { run, heard_at: self.moment, ..Statement::default() });
+            let (heard_at, since) = (self.moment, self.eras.of_run(from.node));
+            let testimony = Testimony { is_behind, ..Testimony::default() };
+            statements.push(Statement { testimony, run, heard_at, since, ..Statement::default() });
         }
         let statement = statements.last_mut().expect("there is one for this run");
         statement.testimony.proven.append(&mut proven);
         statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
+        statement.testimony.is_behind = is_behind;
+        statement.testimony.era = statement.testimony.era.max(era);
         self.asked.insert(from.node, Heard::Enough);
+        self.asked_again.remove(&from.node);
+    }
+
+    /// The present era, which is to go with each question for a report, and come back with the answer.
+    pub fn era(&self) -> Era {
+        self.eras.present()
     }
 
     /// The present moment, which is to go with a question for those that are [unconfirmed](Self::unconfirmed).
@@ -225,7 +250,8 @@ impl Neighbours {
         let is_costly = |node| self.near.contains(&node) && self.has_reported(node);
         gaps.keep_better(self.gaps_by_zone(), is_costly);
         if self.asks_everybody {
-            let by_all = Gaps::of(self.unheard().chain(self.outdated()));
+            let silent = self.silent();
+            let by_all = Gaps::of(self.freshness().stale(&silent).into_iter().chain(silent));
             gaps.keep_better(by_all.clone(), is_costly);
             self.gaps_by_all.keep_better(by_all, |_| false);
         }
@@ -235,6 +261,11 @@ impl Neighbours {
     /// Where it is sound, in the partitions that [say so too](crate::Acceptor::may_vouch).
     pub fn gaps(&self) -> &Gaps {
         &self.gaps
+    }
+
+    /// What it may tell `asker` of that. It has left out a disk that it takes for lost, and may share a vote with it.
+    pub fn gaps_for(&self, asker: Member) -> &Gaps {
+        if self.lost.contains(&asker) && !self.is_trusted { &self.gaps_by_all } else { &self.gaps }
     }
 
     /// Whether another report from this disk might let it do without the silent. If it is not `held_up`
@@ -260,10 +291,18 @@ impl Neighbours {
     /// `node` has been removed from the cluster.
     pub fn on_removed(&mut self, node: NodeId) {
         self.asked.insert(node, Heard::Removed);
+        self.eras.on_removed(node);
+        self.asked_again.remove(&node);
     }
 
     /// These disks have been replaced. Nothing can be learned from them, so nothing waits for them.
     pub fn set_lost(&mut self, disks: BTreeSet<Member>) {
+        // Its zone may have seemed to agree only because the disk that has returned was left out.
+        let has_returned = self.lost.difference(&disks).any(|it| self.near.contains(&it.node));
+        if has_returned && !self.is_trusted {
+            self.gaps = self.gaps_by_all.clone();
+        }
+        self.eras.set_lost(&disks);
         self.lost = disks;
     }
 
@@ -294,6 +333,7 @@ impl Neighbours {
         if self.runs.insert(node, run) != Some(run) {
             self.epoch.0 += 1;
             self.met_at.insert(node, self.epoch);
+            self.eras.on_run(node);
         }
     }
 
@@ -319,13 +359,13 @@ impl Neighbours {
         let (mut groups, now) = (Vec::new(), self.moment);
         for configuration in intents.live() {
             let Some(own) = configuration.mates_of(self.me) else { continue };
-            groups.extend(Some(own).filter(|it| !self.has_heard_mates(it)));
-            if (debts_to_lost || !self.is_vouched_for(own, configuration))
-                && !self.has_heard_other_groups(configuration)
-            {
-                groups.extend(Some(own).filter(|it| !self.had_heard_mates(it, now)));
+            groups.extend(Some(own).filter(|it| !self.has_heard_mates(it, configuration)));
+            if self.awaits_other_groups(own, configuration, debts_to_lost) {
+                groups.extend(Some(own).filter(|it| !self.had_heard_mates(it, configuration, now)));
                 let others = configuration.groups().filter(|it| !it.contains(&self.me));
-                groups.extend(others.filter(|it| !self.has_heard_group(it, configuration, now)));
+                groups.extend(
+                    others.filter(|it| !self.has_heard_group(it, configuration, now, None)),
+                );
             }
             let lost =
                 configuration.members().iter().filter(|it| debts_to_lost && self.is_lost(**it));
@@ -334,7 +374,24 @@ impl Neighbours {
         }
         let members = groups.into_iter().flat_map(|group| self.others(group));
         let is_missing = |it: &Member| !self.has_reported(it.node) || self.is_outdated(*it);
-        members.filter(is_missing).map(|it| it.node).collect()
+        let stale = self.stale_for(intents, debts_to_lost);
+        members.filter(is_missing).map(|it| it.node).chain(stale).collect()
+    }
+
+    /// Those of the [missing](Self::missing) that have reported, and must do so again.
+    pub fn stale_for(&self, intents: &Intents, debts_to_lost: bool) -> BTreeSet<NodeId> {
+        self.freshness().stale_for(intents, debts_to_lost)
+    }
+
+    /// Some partition cannot do without another report from `node`.
+    pub fn ask_again(&mut self, node: NodeId) {
+        self.asked_again.insert(node);
+    }
+
+    /// The nodes whose reports are stale, and are needed by a partition or to make this node sound. If groups
+    /// `may_be_large`, those of its zone do not wait to be needed: a mate may be dead by then.
+    pub fn due_again(&self, may_be_large: bool) -> BTreeSet<NodeId> {
+        self.freshness().due_again(may_be_large)
     }
 
     /// The nodes whose requests for votes have gone unanswered since the last call.
@@ -346,8 +403,8 @@ impl Neighbours {
     pub fn may_vote(&self, intents: &Intents) -> bool {
         let has_heard = |it: &Configuration| {
             it.mates_of(self.me).is_none_or(|own| {
-                self.has_heard_mates(own)
-                    && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it))
+                self.has_heard_mates(own, it)
+                    && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it, None))
             })
         };
         !self.may_be_old || intents.live().all(has_heard)
@@ -369,7 +426,8 @@ impl Neighbours {
 
     /// Whether other reports show all that it may have forgotten of what the `lost` disk reported.
     pub(crate) fn can_do_without(&self, lost: Member, of: &Configuration) -> bool {
-        self.has_heard_other_groups(of) && self.has_heard_survivors(lost, of)
+        self.has_heard_other_groups(of, self.eras.of_loss(lost))
+            && self.has_heard_survivors(lost, of)
     }
 
     /// Whether enough of the group of `lost` have reported, not counting the disks that are gone. It may
@@ -381,9 +439,12 @@ impl Neighbours {
             false => it.gaps.spare(of),
         };
         let counts = |it, at| !self.is_lost(it) && self.report_at(it, at).is_some_and(suffices);
+        let loss = self.eras.of_loss(lost).unwrap_or_default();
+        let is_after_loss = |at| self.freshness().shows_mates_alone(group, of, (at, loss));
         self.is_trusted
             || !of.members().contains(&self.me)
             || self.others(group).all(|it| self.has_reported(it.node))
+                && (!group.contains(&self.me) || self.moments(group).any(is_after_loss))
             || self.moments(group).any(|at| is_majority(group, |it| counts(it, at)))
     }
 
@@ -393,22 +454,41 @@ impl Neighbours {
     ///
     /// They must all have been alive at a moment when its mates had reported. A group that restarts as
     /// a whole forgets this run, and hears of it again only from those.
-    fn has_heard_other_groups(&self, of: &Configuration) -> bool {
+    ///
+    /// With all the groups it counts on one being within f_d, so their reports and its mates' must be of one era.
+    /// To end a debt, that must not be before the creditor's `loss`.
+    fn has_heard_other_groups(&self, of: &Configuration, loss: Option<Era>) -> bool {
+        let Some(own) = of.mates_of(self.me) else { return true };
         let others = || of.groups().filter(|it| !it.contains(&self.me));
+        let earliest = loss.unwrap_or_default();
         let is_enough = |at| {
-            let is_sound =
-                |it: &Member| self.report_at(*it, at).is_some_and(|it| it.gaps.spare(of));
+            let is_sound = |it: &Member| {
+                self.report_at(*it, at).is_some_and(|it| it.gaps.spare(of))
+                    && !self.freshness().was_lost(*it, earliest)
+            };
             let wholly_sound = others().filter(|group| group.iter().all(is_sound));
-            of.mates_of(self.me).is_some_and(|own| self.had_heard_mates(own, at))
-                && (others().all(|group| self.has_heard_group(group, of, at))
-                    || wholly_sound.count() > of.tolerance().f_z.into())
+            let shows_all = |era| {
+                others().all(|group| self.has_heard_group(group, of, at, Some(era)))
+                    && self.freshness().shows_mates(own, of, (at, era))
+            };
+            self.had_heard_mates(own, of, at)
+                && (own.len() == of.members().len()
+                    || wholly_sound.count() > of.tolerance().f_z.into()
+                    || others().all(|group| self.has_heard_group(group, of, at, None))
+                        && self.freshness().candidates(of.members(), earliest).any(shows_all))
         };
         self.is_trusted
-            || self.gaps_by_all.spare(of)
-            || !of.members().contains(&self.me)
+            || loss.is_none() && self.gaps_by_all.spare(of)
             || of.tolerance().f_d == 0
             || self.makes(Mistake::TrustingOwnZone)
             || self.moments(of.members()).any(is_enough)
+    }
+
+    /// Whether it lacks their reports, either to vote or to end its `debts_to_lost`.
+    fn awaits_other_groups(&self, own: &[Member], of: &Configuration, debts_to_lost: bool) -> bool {
+        let loss = self.eras.last_loss().filter(|_| debts_to_lost);
+        !self.is_vouched_for(own, of) && !self.has_heard_other_groups(of, None)
+            || loss.is_some() && !self.has_heard_other_groups(of, loss)
     }
 
     pub(crate) fn me(&self) -> Member {
@@ -453,6 +533,10 @@ impl Neighbours {
         false
     }
 
+    fn freshness(&self) -> Freshness<'_> {
+        Freshness { heard: self }
+    }
+
     fn has_reported(&self, node: NodeId) -> bool {
         self.asked.get(&node).is_some_and(|it| *it != Heard::Nothing)
     }
@@ -463,21 +547,22 @@ impl Neighbours {
 
     /// A majority that had this node in it had f_d others, and with up to f_d old disks one of those
     /// remembers. So all the others will do, and so will any f_d + 1 that are known not to be old.
-    fn has_heard_mates(&self, group: &[Member]) -> bool {
+    fn has_heard_mates(&self, group: &[Member], of: &Configuration) -> bool {
         // A mate that restarts must hear from this node, unless the group is larger.
         self.others(group).all(|it| self.has_reported(it.node))
             && (group.len() <= 3 || self.is_trusted)
-            || self.moments(group).any(|at| self.had_heard_mates(group, at))
+            || self.moments(group).any(|at| self.had_heard_mates(group, of, at))
     }
 
     /// The same, at a moment in this run.
-    fn had_heard_mates(&self, group: &[Member], at: Moment) -> bool {
+    fn had_heard_mates(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
         let counts = |mate: Member| match self.statements(mate).first() {
             Some(first) if group.len() <= 3 => first.heard_at <= at,
             Some(_) => self.report_at(mate, at).is_some(),
             None => self.has_reported(mate.node),
         };
         self.others(group).all(counts)
+            && self.freshness().shows_mates_alone(group, of, (at, Era::default()))
             || self.has_majority(group, at, |it| it.proven.contains(group))
     }
 
@@ -522,14 +607,31 @@ impl Neighbours {
             }
     }
 
-    /// The same test as for its mates, of a group that it is not in.
-    fn has_heard_group(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
-        let has_reported = |it: Member| match self.reporters.contains_key(&it) {
-            true => self.report_at(it, at).is_some(),
-            // It has replaced a disk that reported, and so is younger than this run.
-            false => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
+    /// The same test as for its mates, of a group that it is not in. With an `era`, by reports that show that.
+    fn has_heard_group(
+        &self,
+        group: &[Member],
+        of: &Configuration,
+        at: Moment,
+        era: Option<Era>,
+    ) -> bool {
+        let is_lost = |it| self.freshness().was_lost(it, era.unwrap_or(self.era()));
+        let report = |disk| {
+            let shows = |it: &&Statement| {
+                era.is_none_or(|era| self.freshness().covers(it, era) && !is_lost(disk))
+            };
+            self.statement_at(disk, at).filter(shows)
         };
-        self.others(group).all(has_reported) || self.is_sound(group, of, at)
+        let has_reported = |it: &Member| match self.reporters.contains_key(it) {
+            true => report(*it).is_some(),
+            // It has replaced a disk that reported.
+            false => match era {
+                Some(era) => self.freshness().was_away(*it, era),
+                None => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
+            },
+        };
+        group.iter().all(|it| is_lost(*it) || has_reported(it))
+            || is_majority(group, |it| report(it).is_some_and(|it| it.testimony.gaps.spare(of)))
     }
 
     fn is_sound(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
@@ -558,9 +660,13 @@ impl Neighbours {
     /// Reports count together only if their runs were all alive at one moment. A reporter that restarted
     /// before its mates had heard of this run may vote with no news of it.
     fn report_at(&self, disk: Member, moment: Moment) -> Option<&Testimony> {
+        self.statement_at(disk, moment).map(|it| &it.testimony)
+    }
+
+    fn statement_at(&self, disk: Member, moment: Moment) -> Option<&Statement> {
         let counts =
             |it: &&Statement| it.is_alive_at(moment) || self.makes(Mistake::CountingEndedReporters);
-        self.statements(disk).iter().find(counts).map(|it| &it.testimony)
+        self.statements(disk).iter().find(counts)
     }
 
     /// Whether the run that reported last is not known to have been alive when the last report came.
@@ -572,6 +678,20 @@ impl Neighbours {
         self.statements(disk).last().is_some_and(|it| it.run != self.runs.get(&disk.node).copied())
     }
 
+    /// The nodes that have not reported, or not shown that they are alive.
+    fn silent(&self) -> BTreeSet<NodeId> {
+        self.unheard().chain(self.outdated()).chain(self.changed()).collect()
+    }
+
+    /// The nodes that have reported only from disks which they no longer have.
+    fn changed(&self) -> impl Iterator<Item = NodeId> {
+        let has_present =
+            |node| self.reporters.keys().any(|it| it.node == node && !self.is_lost(*it));
+        let reported = self.lost.iter().filter(|it| self.reporters.contains_key(it));
+        let nodes = reported.map(|it| it.node).filter(move |node| !has_present(*node));
+        nodes.filter(|node| self.asked.get(node) != Some(&Heard::Removed))
+    }
+
     /// Whether a group in its zone may have five members.
     fn has_large_zone(&self) -> bool {
         self.near.len() >= 4
@@ -579,7 +699,8 @@ impl Neighbours {
 
     /// It is sound wherever the rest of its group is. If that may have five members, they must count together.
     fn gaps_by_zone(&self) -> Gaps {
-        let mut gaps = Gaps::of(self.awaited());
+        let changed = self.changed().filter(|it| self.near.contains(it));
+        let mut gaps = Gaps::of(self.awaited().chain(changed));
         let is_mate = |disk: &Member| self.near.contains(&disk.node) && !self.is_lost(*disk);
         let mates = self.reporters.iter().filter(|(disk, _)| is_mate(disk));
         let latest =
