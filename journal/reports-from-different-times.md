@@ -33,3 +33,5 @@ A debt to a lost disk in a `regional` partition now needs reports from after the
 **Tests that changed.** The harness's owner must now ask again, as a real one does: `refresh` follows the first round of reports in its opening and at the end of a walk.
 Two stories of debts to lost disks, and those of `TrustingIndebtedCreditor` and `HandingOffWithinZone`, have a `refresh` too, since their nodes would otherwise abstain. The model of a reporter that restarts has one more move, for the same reason. No assertion, limit or seed changed.
 `CountingEndedReporters` also leaves this step out, which would otherwise stop two of its stories. The shard's scripts are told their neighbours' runs, as a real shard is.
+
+The simulator's stories in `former_groups` now stop a node 200 ms before its disk is put back. In the new schedule its last heartbeat reached the mate that had been away, the disk was rightly set aside, and the story had no old disk left to test.

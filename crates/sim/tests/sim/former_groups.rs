@@ -46,6 +46,9 @@ fn leave_and_forget(cluster: &mut Cluster, away: Nodes, old: Nodes) -> Result<()
     cluster.wait(3000)?;
     assert!((cluster.members(0) & former).is_empty());
     cluster.put(0)?;
+    // A heartbeat that was still on its way to one that is away would show the disk to be old.
+    cluster.inflict(Harm::Kill.on(old));
+    cluster.wait(200)?;
     (former - away - old).iter().for_each(|node| cluster.wipe(node));
     backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
     cluster.heal();
