@@ -21,9 +21,18 @@ Whoever reads a report goes by the same rule as before. The [argument](../docs/p
 
 **Cost.** None. Nothing changed on the wire or on disk.
 
-## What is left
+## A new disk that fails before it reports
 
-A new disk can be heard from, and then die, restart or stay cut off before it has answered its mates. They still name it, and then need the dark zone. `debts::known_issues` shows that.
+A new disk could be heard from, and then die, restart or stay cut off before it had answered its mates. It had been named by then, so they needed the dark zone.
 
 No rule for voting can end this wait on what they know. A run on an old disk, whose mate's node was briefly on an empty folder and now has its own disk again, has heard the same, and must not vote.
-So the cure is to name no new disk in a `regional` configuration until its mates have its report. A candidate or leader in another zone cannot tell that today, so it needs a new field in each node's load, and a test of it wherever members are chosen. That has not been tried.
+
+**Fix.** The choice of members has changed, and no rule for voting has. A node's load lists the nodes of its zone whose disks were replaced in its run, until the new one has reported and said that it is sound. It asks an unsound one again every 2 s.
+A repair, a rescue or a campaign across zones keeps the old disk in the group while a mate that is up lists the node, or has other records of disks and so may not have heard of it. A new partition names the earlier disk while a mate lists the node.
+If the others are no majority without the new disk, it is named at once as before.
+A mate whose own disk is new or adopted, or that has heard from the whole cluster, needs no report, and holds nothing up. At first its records counted too, and `an_election_takes_in_the_new_disk_of_a_silent_member` failed.
+
+**Tests.** In `debts.rs`: `a_new_disk_that_dies_before_it_reports_does_not_keep_its_mates_from_voting`, which was expected to fail, `a_new_disk_that_restarts_before_it_reports_is_named_once_it_is_sound` and `a_new_partition_does_not_name_a_disk_that_died_before_it_reported`.
+
+**Cost.** One or two bytes in each frame, in wire format 10. A `regional` partition replaces a lost disk later by a report and a heartbeat, so by up to a second or so, or three if the new disk has restarted meanwhile.
+Until then it cannot be moved to that node.

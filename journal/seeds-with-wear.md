@@ -14,7 +14,7 @@ Seed 81000177 showed [an idle leader that never resent](idle-leader-and-behind.m
 
 ## What is left
 
-- **Seed 70005619** has been fixed. [A narrower case](new-disks-in-debt.md#what-is-left) is open.
+- **Seed 70005619** has been fixed. So has [a narrower case](new-disks-in-debt.md#a-new-disk-that-fails-before-it-reports).
 - **Seed 81000879,** on the code of that day, showed [a debt for what a copy has forgotten](debt-to-a-forgetful-copy.md).
 
 ## A second reading of the excuse for lateness

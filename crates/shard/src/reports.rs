@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
 use edgeward_paxos::{Acceptor, Era, Gaps, Intents, Member, Moment, Testimony};
-use edgeward_schema::{Descriptor, Header, PeerMessage, ReportPage};
+use edgeward_schema::{Descriptor, Header, NodeMask, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
 use crate::heirs::is_heir;
@@ -56,6 +56,8 @@ pub(crate) struct Reports {
 struct Progress {
     /// The disk that has reported.
     reported: Option<Member>,
+    /// Whether that has replaced one which had reported, and has yet to say that it is sound.
+    is_unsound_successor: bool,
     /// The run that is reporting. A place in its table means nothing to another.
     run_id: u32,
     /// The place from which the next page is wanted, if one is.
@@ -85,6 +87,18 @@ impl Reports {
             || partitions.neighbours().awaited().next().is_some()
                 && (is_early
                     || *self.is_stranded.get_or_insert_with(|| is_stranded(partitions, view)))
+    }
+
+    /// The nodes whose new disks it could not vote beside, unless other zones report. `None` if they have.
+    pub(crate) fn unreported_disks(&self, partitions: &Partitions, view: View) -> Option<NodeMask> {
+        let is_unreported = |node: &NodeId| {
+            self.neighbours.get(node).is_some_and(|progress| {
+                progress.is_unsound_successor
+                    || progress.reported.is_some_and(|it| it != view.peers().member(*node))
+            })
+        };
+        let zone = view.topology().zone(view.zone()).nodes.iter().copied();
+        partitions.neighbours().needs_sound_mates().then(|| zone.filter(is_unreported).collect())
     }
 
     /// Sends the questions that are due. `is_behind` says that some replica has yet to catch up.
@@ -128,6 +142,7 @@ impl Reports {
             let is_due = view.now() >= progress.ask_at;
             let may_say_more = |disk| {
                 has_silent && is_held_up && may_do_without()
+                    || progress.is_unsound_successor && neighbours.needs_sound_mates()
                     || neighbours.may_say_more(disk, is_held_up)
             };
             if progress.wanted.is_none()
@@ -229,10 +244,10 @@ impl Reports {
             return false;
         }
         let waited = (view.now() - self.progress_at) / 4;
-        progress.ask_at = view.now() + waited.clamp(timeouts::STALL / 2, SLOWEST_REPEAT);
-        if progress.reported.replace(from) != Some(from) {
+        if progress.reported != Some(from) {
             self.joined_at = view.now();
         }
+        progress.end(from, waited, view);
         withhold_forgotten(partitions, from.node, page.forgotten);
         partitions.outbox_mut().neighbours_mut().on_reported(from, progress.finish(earliest));
         self.reporters_catalog = self.reporters_catalog.max(header.catalog_version);
@@ -305,6 +320,18 @@ impl Progress {
         let is_behind = groups.values().any(|is_proven| !is_proven);
         let proven = groups.into_iter().filter(|(_, it)| *it).map(|(it, _)| it).collect();
         Testimony { proven, is_behind, gaps, era }
+    }
+
+    /// The last page has come. A disk that may say more later is asked again in about `wait`.
+    fn end(&mut self, from: Member, wait: Duration, view: View) {
+        let is_successor = self.reported.replace(from).is_some_and(|it| it != from);
+        let mut zone = view.topology().zone(view.zone()).nodes.iter();
+        self.is_unsound_successor = (is_successor || self.is_unsound_successor)
+            && view.is_near(from.node)
+            && zone.any(|it| self.gaps.contains(*it) && view.peers().is_node_up(*it));
+        // Repairs wait for a successor.
+        let longest = if self.is_unsound_successor { SLOWEST } else { SLOWEST_REPEAT };
+        self.ask_at = view.now() + wait.clamp(timeouts::STALL / 2, longest);
     }
 
     /// Reports count together only if their senders have answered again after the last of them came.

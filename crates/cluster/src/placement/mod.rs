@@ -6,6 +6,7 @@ mod copysets;
 mod demand;
 mod first_floors;
 mod groups;
+mod new_disks;
 mod place;
 mod quota;
 mod registrars;
@@ -21,6 +22,7 @@ pub use groups::{
     Placer, SETTLE, first_successor, is_disk_lost, is_lost, is_repair_urgent, may_be_false_alarm,
     regroup, successors, too_few_nodes, unavailable,
 };
+pub use new_disks::without_unreported_disks;
 pub use place::{Profile, Target, Wish, place};
 pub use quota::Quota;
 pub use registrars::registrars;

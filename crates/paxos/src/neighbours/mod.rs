@@ -153,6 +153,11 @@ impl Neighbours {
         self.is_trusted
     }
 
+    /// Whether a mate that cannot vouch for it may leave it waiting for other zones.
+    pub fn needs_sound_mates(&self) -> bool {
+        !self.is_trusted && !self.gaps_by_all.is_empty()
+    }
+
     /// This very run made the disk, as a member that has never voted before.
     pub fn on_new_disk(&mut self) {
         self.trust();

@@ -56,6 +56,8 @@ pub(crate) struct Sweeper {
     repairs_changed_at: Instant,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
+    /// What peers had said of new disks, when no pass was last under way.
+    words_on_disks: u32,
     /// By the last pass.
     findings: Findings,
 }
@@ -197,6 +199,13 @@ impl Sweeper {
     ) -> bool {
         if self.reviews.first().is_some_and(|at| *at <= view.now()) {
             self.reviews.pop_first();
+            self.next();
+        }
+        let words = view.peers().words_on_disks();
+        if self.pass.is_none()
+            && std::mem::replace(&mut self.words_on_disks, words) != words
+            && !self.stats.stranded.is_empty()
+        {
             self.next();
         }
         if self.pass.is_none() && view.now() >= self.ended_at + shortage(view) / 2 {

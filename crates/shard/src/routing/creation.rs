@@ -1,6 +1,6 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Placer, View, may_be_false_alarm, too_few_nodes};
+use edgeward_cluster::{Placer, View, may_be_false_alarm, too_few_nodes, without_unreported_disks};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, has_time_jumped};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
@@ -68,7 +68,9 @@ pub(super) fn plan_creation(
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));
     undecided.iter().for_each(|member| traffic.monitor(member.node, Pace::Fast, view));
-    if !undecided.is_empty() || !view.peers().knows_disks(&configuration, &[]) {
+    let knows_disks = undecided.is_empty() && view.peers().knows_disks(&configuration, &[]);
+    let configuration = without_unreported_disks(configuration, None, view);
+    if !knows_disks || !configuration.holds_data(view.peers().member(leader)) {
         return Ok(Creation::Later);
     }
     let update = if is_birth {

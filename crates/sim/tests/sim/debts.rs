@@ -143,7 +143,10 @@ fn disks_in_doubt_that_are_alone_in_their_zones_are_kept_while_only_a_witness_se
 /// Two nodes of a zone restart in turn, and catch up. Later another zone goes dark, and their mate gets
 /// a new disk. Returns that node, and the zone.
 fn replace_a_disk_beside_a_dark_zone() -> Result<(Cluster, NodeId, Nodes), Violation> {
-    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    replace_a_disk_with(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))
+}
+
+fn replace_a_disk_with(mut plan: Plan) -> Result<(Cluster, NodeId, Nodes), Violation> {
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
@@ -172,6 +175,48 @@ fn a_new_disk_beside_a_dark_zone_does_not_keep_its_mates_from_voting() -> Result
     cluster.wait(3000)?;
     cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
     cluster.finish().map(drop)
+}
+
+#[test]
+fn a_new_disk_that_dies_before_it_reports_does_not_keep_its_mates_from_voting() {
+    let (mut cluster, wiped, zone) = replace_a_disk_beside_a_dark_zone().unwrap();
+    cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
+    cluster.wait(2400).unwrap();
+    cluster.inflict(Harm::Kill.on(wiped));
+    cluster.wait(3000).unwrap();
+    cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
+    cluster.finish().unwrap();
+}
+
+/// Its second run is not sound by being new, and would be in debt if it had been named.
+#[test]
+fn a_new_disk_that_restarts_before_it_reports_is_named_once_it_is_sound() -> Result<(), Violation> {
+    let (mut cluster, wiped, zone) = replace_a_disk_beside_a_dark_zone()?;
+    cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
+    cluster.wait(2400)?;
+    cluster.inflict_for(Harm::Kill.on(wiped), 300);
+    cluster.wait(3000)?;
+    cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
+    cluster
+        .wait_until(|it| it.replica(wiped, 0).is_some_and(|it| !it.acceptor().log().is_empty()))?;
+    cluster.wait(1000)?;
+    // The new disk makes the majority now.
+    cluster.inflict(Harm::Kill.on((zone - wiped).iter().next().expect("it has two mates")));
+    cluster.wait(3000)?;
+    cluster.put(0)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_new_partition_does_not_name_a_disk_that_died_before_it_reported() -> Result<(), Violation> {
+    let (mut cluster, wiped, zone) =
+        replace_a_disk_with(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL; 2]))?;
+    cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
+    cluster.wait(2400)?;
+    cluster.inflict(Harm::Kill.on(wiped));
+    cluster.wait(3000)?;
+    cluster.put(1).expect("one dark zone and one lost disk are within the tolerance");
+    cluster.finish()
 }
 
 /// Only the leader has the last slot, and has not synced it. Its followers restart, and are in debt for it.
@@ -232,18 +277,6 @@ mod known_issues {
     fn a_debt_for_what_a_copy_has_forgotten_holds_up_no_election() {
         let (mut cluster, _) = in_debt_for_what_a_copy_has_forgotten().unwrap();
         cluster.put(0).expect("one old disk is within the tolerance");
-        cluster.finish().unwrap();
-    }
-
-    #[test]
-    #[should_panic(expected = "one dark zone and one lost disk")]
-    fn a_new_disk_that_dies_before_it_reports_does_not_keep_its_mates_from_voting() {
-        let (mut cluster, wiped, zone) = replace_a_disk_beside_a_dark_zone().unwrap();
-        cluster.inflict_for(Harm::Cut(zone, Way::In).on(wiped), 2500);
-        cluster.wait(2400).unwrap();
-        cluster.inflict(Harm::Kill.on(wiped));
-        cluster.wait(3000).unwrap();
-        cluster.put(0).expect("one dark zone and one lost disk are within the tolerance");
         cluster.finish().unwrap();
     }
 }
