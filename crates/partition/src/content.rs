@@ -28,6 +28,8 @@ enum Head {
     Damaged,
     /// The same, once that has been tried. A snapshot, a retry or dropping all slots ends this.
     Lost,
+    /// That of a state which has been replaced, or none. Nobody may read it before the next save.
+    Stale,
 }
 
 /// The state after the applied slots.
@@ -202,7 +204,7 @@ impl Content {
         match self.head {
             Head::Orphaned | Head::Damaged => false,
             Head::Lost => true,
-            Head::Absent | Head::Saved => {
+            Head::Absent | Head::Saved | Head::Stale => {
                 self.state.is_some() || self.preload(replica, env, |_, _, _| Ok(()))
             }
         }
@@ -312,7 +314,7 @@ impl Content {
             self.head = Head::Orphaned;
         } else if self.is_damaged() {
             let is_unread = self.head == Head::Damaged && head.is_none();
-            self.head = if is_unread { Head::Orphaned } else { Head::Saved };
+            self.head = if is_unread { Head::Orphaned } else { Head::Stale };
         }
         assert!(
             head.is_none() || !self.has_orphaned_head(),
@@ -340,7 +342,7 @@ impl Content {
             }
         };
         (self.head, self.is_changed) =
-            if self.is_damaged() { (Head::Lost, false) } else { (Head::Saved, true) };
+            if self.is_damaged() { (Head::Lost, false) } else { (Head::Stale, true) };
         self.mark_unsaved(env);
         Some(pages)
     }
@@ -352,7 +354,7 @@ impl Content {
             env.disk().set(Item::Values, None);
         }
         if replica.acceptor().log().applied() == Slot(0) {
-            if self.has_head() {
+            if matches!(self.head, Head::Saved | Head::Stale) {
                 self.head = Head::Absent;
                 env.disk().set(Item::Head, None);
             }

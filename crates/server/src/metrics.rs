@@ -163,6 +163,7 @@ impl Metrics {
             Event::Diverged { .. } => _ = self.divergences.inc(),
             Event::Arrived { .. }
             | Event::CreationCancelled { .. }
+            | Event::MadeRoom { .. }
             | Event::DiskCondemned { .. }
             | Event::CatalogChanged
             | Event::Slow { .. }

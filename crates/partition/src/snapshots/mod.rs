@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, Phase, View};
-use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
+use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -23,6 +23,7 @@ use timing::{CHECK_EVERY, OVERHEAD_BYTES};
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item};
+use crate::marks::Mark;
 
 /// The snapshots that a partition is sending or receiving. Usually there are none.
 #[derive(Default)]
@@ -117,8 +118,31 @@ impl Snapshots {
                 self.sender()?.on_want(replica, from, pages, asked_us, env);
                 return None;
             }
+            SnapshotStep::HeldByOthers { .. } => return None,
         }
         self.finish_or_ask(content, replica, env)
+    }
+
+    /// Others hold all that was `offered`. Returns whether that snapshot needs the room of the old state,
+    /// which the caller must then give up for good.
+    pub(crate) fn on_held_by_others(
+        &mut self,
+        offered: (Member, Ballot, Slot),
+        content: &Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> bool {
+        let Some(Active { incoming: Some(incoming), .. }) = self.0.as_deref_mut() else {
+            return false;
+        };
+        let is_due = replica.acceptor().log().applied() > Slot(0)
+            && incoming
+                .if_short_of_room(offered, env)
+                .is_some_and(|it| is_needed(it, replica) || repairs(it, content, replica));
+        if is_due {
+            incoming.displace();
+        }
+        is_due
     }
 
     /// Repeats the offers and the questions that these peers have not answered.
@@ -204,7 +228,8 @@ impl Snapshots {
         // Those of a damaged state are what is left of it, and spare its repair a transfer. So may any
         // page while a snapshot arrives.
         if self.incoming().is_some() || content.has_orphaned_head() || content.is_damaged() {
-            return self.add_spare_pages(removed);
+            self.add_spare_pages(removed);
+            return self.discard_displaced_pages(content, replica, env);
         }
         if self.is_under_way() || is_replaying {
             // No others are kept, or a partition that is saved in steps would keep the pages of each.
@@ -228,6 +253,27 @@ impl Snapshots {
         active.spare.iter().for_each(|page| env.disk().set(Item::Page(*page), None));
         active.spare.clear();
         self.0.take_if(|active| active.sender.is_empty());
+    }
+
+    /// Deletes what is left of a state that was given up for a snapshot, except the pages that they share.
+    /// The row of the same save says that it was given up.
+    fn discard_displaced_pages(&mut self, content: &mut Content, replica: &Replica, env: &mut Env) {
+        let Some(Active { incoming: Some(incoming), spare, is_discard_due, .. }) =
+            self.0.as_deref_mut().filter(|_| content.is_damaged() && content.has(Mark::Wrong))
+        else {
+            return;
+        };
+        let Some(needed) = incoming.pages_if_displacing() else { return };
+        if !content.load_head(replica, env) {
+            *is_discard_due = true;
+            return;
+        }
+        incoming.forget_all_but(&needed);
+        for page in spare.extract_if(.., |page| !needed.contains(page)) {
+            env.disk().set(Item::Page(page), None);
+        }
+        // After a restart the engine lists the pages that are left.
+        env.disk().set(Item::Head, None);
     }
 
     /// `None` if the offer is malformed, or older than the snapshot that is arriving.
