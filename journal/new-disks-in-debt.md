@@ -34,5 +34,5 @@ A mate whose own disk is new or adopted, or that has heard from the whole cluste
 
 **Tests.** In `debts.rs`: `a_new_disk_that_dies_before_it_reports_does_not_keep_its_mates_from_voting`, which was expected to fail, `a_new_disk_that_restarts_before_it_reports_is_named_once_it_is_sound` and `a_new_partition_does_not_name_a_disk_that_died_before_it_reported`.
 
-**Cost.** One or two bytes in each frame, in wire format 10. A `regional` partition replaces a lost disk later by a report and a heartbeat, so by up to a second or so, or three if the new disk has restarted meanwhile.
+**Cost.** One byte in each frame, or a few in those of a node that has restarted, in wire format 10. A `regional` partition replaces a lost disk later by a report and a heartbeat, so by up to a second or so, or three if the new disk has restarted meanwhile.
 Until then it cannot be moved to that node.

@@ -387,7 +387,6 @@ impl Cluster {
             ..load
         };
         *self.known.load_mut() = load;
-        self.known.peers_mut().on_own_load(load);
         if load.partitions > 0 {
             self.founding = Founding::Proven;
         }

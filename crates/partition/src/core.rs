@@ -329,15 +329,6 @@ impl Core {
         self.snapshots.on_step(from, step, &mut self.content, &self.replica, env)
     }
 
-    /// See [`Snapshots::on_held_by_others`].
-    pub(crate) fn is_displaced_by(
-        &mut self,
-        offered: (Member, Ballot, Slot),
-        env: &mut Env,
-    ) -> bool {
-        self.snapshots.on_held_by_others(offered, &self.content, &self.replica, env)
-    }
-
     /// Returns a snapshot that Paxos should now be given, with its sender.
     pub(crate) fn retry_snapshots(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
         self.snapshots.on_timer(&mut self.content, &self.replica, env)

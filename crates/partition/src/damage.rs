@@ -40,9 +40,12 @@ pub(crate) fn give_up_state(why: String, core: &mut Core, env: &mut Env) -> bool
 /// A quorum without this replica holds all that was `offered`. Gives the state up if that snapshot needs
 /// its room, and returns the same as [`give_up_state`].
 pub(crate) fn make_room(offered: (Member, Ballot, Slot), core: &mut Core, env: &mut Env) -> bool {
-    if env.disk().is_untrusted() || !core.is_displaced_by(offered, env) {
+    if env.disk().is_untrusted()
+        || !core.snapshots().needs_room(offered, core.content(), core.replica(), env)
+    {
         return false;
     }
+    core.snapshots_mut().0.displace_old_state();
     core.content_mut().0.set(Mark::Wrong, true);
     core.content_mut().0.mark_unsaved(env);
     let had_state = give_up(Event::MadeRoom { partition: core.id() }, core, env);

@@ -90,7 +90,11 @@ impl Reports {
     }
 
     /// The nodes whose new disks it could not vote beside, unless other zones report. `None` if they have.
-    pub(crate) fn unreported_disks(&self, partitions: &Partitions, view: View) -> Option<NodeMask> {
+    pub(crate) fn unreported_disks(
+        &self,
+        partitions: &Partitions,
+        view: View,
+    ) -> Option<(u32, NodeMask)> {
         let is_unreported = |node: &NodeId| {
             self.neighbours.get(node).is_some_and(|progress| {
                 progress.is_unsound_successor
@@ -98,7 +102,11 @@ impl Reports {
             })
         };
         let zone = view.topology().zone(view.zone()).nodes.iter().copied();
-        partitions.neighbours().needs_sound_mates().then(|| zone.filter(is_unreported).collect())
+        let checksum = view.peers().incarnations().checksum();
+        partitions
+            .neighbours()
+            .needs_sound_mates()
+            .then(|| (checksum, zone.filter(is_unreported).collect()))
     }
 
     /// Sends the questions that are due. `is_behind` says that some replica has yet to catch up.

@@ -26,11 +26,12 @@ pub fn without_unreported_disks(
     let choose = |group: &[Member]| {
         let is_unreported = |member: Member| {
             let mut mates = group.iter().filter(|it| **it != member && view.is_up(**it));
+            // For all that a new partition can tell, the disk was replaced long ago.
+            let may_lack_news = |checksum| current.is_some() && checksum != disks.checksum();
             mates.any(|mate| {
-                // For all that a new partition can tell, the disk was replaced long ago.
-                let may_lack_news = current.is_some() && view.peers().differs_on_disks(mate.node);
-                let unreported = view.load(mate.node).unreported_disks;
-                unreported.is_some_and(|it| it.may_include(member.node) || may_lack_news)
+                view.load(mate.node).unreported_disks.is_some_and(|(checksum, nodes)| {
+                    nodes.may_include(member.node) || may_lack_news(checksum)
+                })
             })
         };
         let named = Vec::from_iter(group.iter().map(|member| {

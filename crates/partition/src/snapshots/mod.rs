@@ -123,26 +123,22 @@ impl Snapshots {
         self.finish_or_ask(content, replica, env)
     }
 
-    /// Others hold all that was `offered`. Returns whether that snapshot needs the room of the old state,
-    /// which the caller must then give up for good.
-    pub(crate) fn on_held_by_others(
-        &mut self,
+    /// Whether the snapshot that was `offered` is arriving, and needs the room of the old state.
+    pub(crate) fn needs_room(
+        &self,
         offered: (Member, Ballot, Slot),
         content: &Content,
         replica: &Replica,
         env: &mut Env,
     ) -> bool {
-        let Some(Active { incoming: Some(incoming), .. }) = self.0.as_deref_mut() else {
-            return false;
-        };
-        let is_due = replica.acceptor().log().applied() > Slot(0)
-            && incoming
-                .if_short_of_room(offered, env)
-                .is_some_and(|it| is_needed(it, replica) || repairs(it, content, replica));
-        if is_due {
-            incoming.displace();
-        }
-        is_due
+        let snapshot = self.incoming().and_then(|it| it.if_short_of_room(offered, env));
+        replica.acceptor().log().applied() > Slot(0)
+            && snapshot.is_some_and(|it| is_needed(it, replica) || repairs(it, content, replica))
+    }
+
+    /// Has the pages that the arriving snapshot does not share deleted, once the old state has been given up for good.
+    pub(crate) fn displace_old_state(&mut self) {
+        self.active().incoming.iter_mut().for_each(Incoming::displace);
     }
 
     /// Repeats the offers and the questions that these peers have not answered.

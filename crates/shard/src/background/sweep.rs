@@ -56,8 +56,6 @@ pub(crate) struct Sweeper {
     repairs_changed_at: Instant,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
-    /// What peers had said of new disks, when no pass was last under way.
-    words_on_disks: u32,
     /// By the last pass.
     findings: Findings,
 }
@@ -71,6 +69,8 @@ struct Findings {
     registries: Vec<Address>,
     /// The disks that replicas have yet to replace.
     lost_disks: BTreeSet<Member>,
+    /// What peers and this node had said of new disks when it began. A repair may have waited for that.
+    words_on_disks: (u32, Option<(u32, NodeMask)>),
 }
 
 #[derive(Default)]
@@ -201,9 +201,10 @@ impl Sweeper {
             self.reviews.pop_first();
             self.next();
         }
-        let words = view.peers().words_on_disks();
+        let words =
+            (view.peers().incarnations().words(), view.load(view.me().node).unreported_disks);
         if self.pass.is_none()
-            && std::mem::replace(&mut self.words_on_disks, words) != words
+            && self.findings.words_on_disks != words
             && !self.stats.stranded.is_empty()
         {
             self.next();
@@ -211,6 +212,7 @@ impl Sweeper {
         if self.pass.is_none() && view.now() >= self.ended_at + shortage(view) / 2 {
             let gap = if must_give_way { BUSY_GAP } else { LAZY_GAP };
             self.begin(gap + shortage(view) * 2, partitions, view);
+            self.pass.iter_mut().for_each(|pass| pass.findings.words_on_disks = words);
         }
         let Some(pass) = &mut self.pass else { return false };
         let is_early = |since| view.now() < since + LAZY_PACE * pass.at as u32;
