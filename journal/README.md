@@ -217,7 +217,7 @@ Partitions that stopped serving although their disks were there.
 - [Revocations kept a drained node from being removed](removal-under-revocations.md)
 - [Removed zones took the places for a detour](removed-neighbours.md)
 - [An idle leader never resent its answer to a member that was behind](idle-leader-and-behind.md)
-- [A debt for what a copy in doubt has forgotten holds up every election](debt-to-a-forgetful-copy.md): still open.
+- [A debt for what a copy in doubt had forgotten](debt-to-a-forgetful-copy.md) held up every election.
 
 ## Bugs: answers
 

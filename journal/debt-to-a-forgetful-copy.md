@@ -1,11 +1,11 @@
-# A debt for what a copy in doubt has forgotten holds up every election
+# A debt for what a copy in doubt had forgotten held up every election
 
-This bug is **open**. It costs availability, and nothing wrong is answered.
+It cost availability, and nothing wrong was answered.
 
 **How it showed.** Seed 81000879, in a `local` partition on n0, n2 and n3. n2 won ballot 4, and at once reported its log to n0, which had just restarted. So n0 was in debt for slot 14 in ballot 4. (The trace cuts that report short, but n0 took over its part in that ballot.)
 A quarter of a second later n2 came back on a copy of its folder from before that election. No peer could prove the copy old, so it stayed in doubt. n0 and n3 campaigned for 90 s, and never won.
 
-**Cause.** Three rules, each of them safe, wait for each other:
+**Cause.** Three rules, each of them safe, waited for each other:
 
 - A debtor's promise counts only if the creditor promises too, or the candidate learns the slots from as high a ballot. A copy in doubt never promises.
 - The slots that it shows cover a debt only if its log is the one that it reported. Here it showed slot 14 from ballot 3, and nobody had it from ballot 4.
@@ -15,10 +15,15 @@ A report includes slots that are not synced yet, and the proof that a copy is ol
 
 One disk went back and two nodes restarted, which is within the tolerance. The partition should go on, as it does when the disk is empty or is proved old: a debt to a lost disk ends.
 
-**The way out.** Do what [the runbook](../docs/runbooks/disks.md#a-copied-or-moved-folder) says for a backup: rename the copy's folder, and start the node on an empty one. Do not adopt a folder that may be a backup.
-`a_debt_for_what_a_copy_has_forgotten_ends_when_the_copy_is_emptied` in `debts.rs` shows that the partition then serves again, and passes every check.
+**Fix.** A debtor asks a creditor that is in doubt for another report, if the run that reported has ended. The debts for what only earlier runs reported then end, and those of the new report stay, so the copy must still show all that it has, and is still kept while it may have the last copy of a slot.
+In a configuration of more than three, every other member must first have reported in one era with that run. The [argument](../docs/protocol.md#why-it-is-safe) has one more point.
 
-**Test.** `debts::known_issues::a_debt_for_what_a_copy_has_forgotten_holds_up_no_election`. A leader with a stalled log proposes a slot, reports it to two followers that restart, and comes back on a copy without it.
+**What we did not take.**
 
-**A fix that has not been tried.** A creditor that shows a log without what it reported can never pay, so it could be treated as a lost disk for that debt. It must not be set aside for that alone,
-since it may hold the last copy of an earlier slot. That changes the Restart rule, and needs the models and the argument in `docs/protocol.md` first.
+- *Forgiving the debt on the creditor's word alone* (`ForgivingOnCreditorsWord`). Both disks of a zone may have gone back, and a story then loses a write.
+- *Letting the candidate forgive it when the log that is shown differs.* A candidate cannot tell that the log was shown after it was reported. A node shows its slots while it is being checked, and may vote afterwards.
+
+**Tests.** In `debts.rs`, `a_debt_for_what_a_copy_has_forgotten_holds_up_no_election`, which was expected to fail, and `nor_does_one_that_is_older_or_in_a_larger_configuration`. A leader with a stalled log proposes a slot, reports it to followers that restart, and comes back on a copy without it.
+In `paxos`, `a_debt_for_what_a_creditor_has_forgotten_ends_once_all_have_reported_with_its_later_run`. The walks take reports at any time, so they reach the rule too.
+
+**Cost.** One more report from the copy, and from the other members of a larger configuration. While one of those is silent the debt stays, much as one to a lost disk does. Nothing changed on the wire or on disk.

@@ -65,6 +65,8 @@ pub enum Mistake {
     VouchingInDebt,
     /// A debt counts as covered by its creditor's promise, although that is in debt itself.
     TrustingIndebtedCreditor,
+    /// A debt ends as soon as a later run of the creditor has reported less, although both may be old.
+    ForgivingOnCreditorsWord,
     /// A report from another group counts although its sender restarted before its mates had reported.
     CountingEndedReporters,
     /// A leader hands off although no other group would remember that it led.
@@ -91,7 +93,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 18] = [
+    pub const WITH_OLD_DISKS: [Self; 19] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -104,6 +106,7 @@ impl Mistake {
         Self::TrustingOwnZone,
         Self::VouchingInDebt,
         Self::TrustingIndebtedCreditor,
+        Self::ForgivingOnCreditorsWord,
         Self::CountingEndedReporters,
         Self::HandingOffWithinZone,
         Self::TakingReplacementForNew,

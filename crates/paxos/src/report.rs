@@ -8,6 +8,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::neighbours::Source;
 use crate::{Ballot, Intents, Log, Member, Slot};
 
 /// One acceptor's state, without the values.
@@ -36,6 +37,9 @@ pub(crate) struct Extent {
 pub struct Debt {
     pub(crate) creditor: Member,
     pub(crate) extent: Extent,
+    /// It means something only to the debtor.
+    #[serde(skip)]
+    pub(crate) source: Source,
 }
 
 /// The members that an acceptor has shared a configuration with, in intents that it has since dropped. Their

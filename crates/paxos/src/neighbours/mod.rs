@@ -8,6 +8,7 @@
 //! of a run that may have ended, since the next run may have forgotten them.
 
 mod stale;
+mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use self::stale::Freshness;
+pub(crate) use self::superseded::Source;
 use crate::eras::Eras;
 use crate::{
     Configuration, Era, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority,

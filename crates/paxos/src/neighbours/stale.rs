@@ -140,7 +140,7 @@ impl<'a> Freshness<'a> {
         self.stale_among(disks, is_exempt, self.heard.eras.last_loss())
     }
 
-    fn stale_among(
+    pub(super) fn stale_among(
         self,
         disks: impl Iterator<Item = Member>,
         is_exempt: impl Fn(Member, &Statement) -> bool,

@@ -102,6 +102,12 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
              run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; roll-back n5; \
              consult n5 n1,n2,n4,n6,n7,n8; refresh n5; campaign n6 ABC; run n4,n5,n6,n7,n8"
         }
+        // n4 owes x to n5, which goes back too, and then reports that it has nothing.
+        Mistake::ForgivingOnCreditorsWord => {
+            "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
+             run n1,n2,n4,n5; lose; roll-back n4; consult n4 n5,n6; roll-back n5; consult n4 n5; \
+             campaign n6 ABC; run n4,n6,n7,n8"
+        }
         // n2 reports and restarts, and so votes for x with no news that n4 and n5 have forgotten it.
         Mistake::CountingEndedReporters => {
             "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \
@@ -280,6 +286,26 @@ fn a_copy_that_shows_the_hole_that_it_reported_covers_the_debt() {
          campaign n3 n1,n2,n3; run n3>n1,n2,n3; sync n1; run n1,n2,n3>n3",
     );
     assert!(Story::new(&script, None).world.node(member(3)).leader().is_some());
+}
+
+/// n1 reports x, which it has not synced, and comes back without it. In a group of three its next report
+/// is enough. In a group of five every member must report with it.
+#[test]
+fn a_debt_for_what_a_creditor_has_forgotten_ends_once_all_have_reported_with_its_later_run() {
+    let leads = |size, rest: &str| {
+        let all = Vec::from_iter((1..=size).map(|it| format!("n{it}")));
+        let (all, mates) = (all.join(","), all[1..].join(","));
+        let script = format!(
+            "found {size} {all}; old-disks; campaign n1 {all}; run; slow-disk n1; propose n1 x; lose; \
+             each crash {mates}; each consult {mates} {all}; each refresh {mates}; crash n1; {} \
+             campaign n2 {all}; run {mates}",
+            rest.replace("MATES", &mates)
+        );
+        Story::new(&expand(&script), None).world.node(member(2)).leader().is_some()
+    };
+    let [from_creditor, from_all] = ["each consult MATES n1;", "each consult MATES MATES;"];
+    assert!(!leads(3, "") && leads(3, from_creditor));
+    assert!(!leads(5, from_creditor) && leads(5, &format!("{from_creditor} {from_all}")));
 }
 
 /// n1 has yet to hear from its new mate n4. An owner whose declaration had ended would declare again without end.

@@ -292,7 +292,7 @@ impl Pass {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
-        count_if_behind(index, partitions, &mut self.stats.at_risk);
+        count_if_behind(index, partitions, &mut self.stats.at_risk, view);
         let acceptor = partitions.table()[index].replica().acceptor();
         self.findings
             .creditors
@@ -360,15 +360,20 @@ fn needs_urgent_repair(partition: &Partition, view: View) -> bool {
 }
 
 /// Counts a replica that has yet to catch up since the node started, and asks those that it waits for.
-fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRisk) {
+fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRisk, view: View) {
     let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
     let (acceptor, is_withheld) = (replica.acceptor(), neighbours.is_withheld(replica.id()));
     if !is_withheld && acceptor.has_caught_up(neighbours) {
         return;
     }
     let debts_to_lost = acceptor.owes_lost_disk(neighbours);
-    let missing = neighbours.missing(acceptor.intents(), debts_to_lost);
-    let stale = neighbours.stale_for(acceptor.intents(), debts_to_lost);
+    let mut missing = neighbours.missing(acceptor.intents(), debts_to_lost);
+    let mut stale = neighbours.stale_for(acceptor.intents(), debts_to_lost);
+    for node in acceptor.reporters_to_end_debts(|it| view.peers().is_in_doubt(it.node), neighbours)
+    {
+        missing.insert(node);
+        stale.insert(node);
+    }
     // Its mates' reports may spare it the survey. Those of an intent that is never led may not come.
     let is_due = acceptor.needs_survey(neighbours)
         && neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()));

@@ -222,7 +222,15 @@ fn a_new_partition_does_not_name_a_disk_that_died_before_it_reported() -> Result
 /// Only the leader has the last slot, and has not synced it. Its followers restart, and are in debt for it.
 /// The leader then comes back on a copy without the slot, which nobody can prove to be old. Returns the leader.
 fn in_debt_for_what_a_copy_has_forgotten() -> Result<(Cluster, NodeId), Violation> {
-    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    in_debt_to_a_forgetful_copy(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]), 0)
+}
+
+/// The same, but the followers start later by the delay, and the copy comes later by as much again. A leader
+/// that has stalled for long sends them no slot meanwhile, and yet shows them that it is alive.
+fn in_debt_to_a_forgetful_copy(
+    mut plan: Plan,
+    delay_ms: u64,
+) -> Result<(Cluster, NodeId), Violation> {
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
@@ -233,10 +241,13 @@ fn in_debt_for_what_a_copy_has_forgotten() -> Result<(Cluster, NodeId), Violatio
     let debtor = followers.iter().next().expect("it has two");
     cluster.back_up(leader);
     cluster.inflict(Harm::StalledLog.on(leader));
-    cluster.inflict_for(Harm::Kill.on(followers), 10);
+    cluster.inflict_for(Harm::Kill.on(followers), 10 + delay_ms);
     let put = cluster.draw_put(0);
     cluster.start_asking(leader, 0, put);
     cluster.wait_until(|it| it.node(debtor).is_some_and(|it| *it.phase() == Phase::Serving))?;
+    if delay_ms > 0 {
+        cluster.wait(delay_ms)?;
+    }
     cluster.put_back(Restore::CopiedFolder);
     cluster.heal();
     cluster.wait(60_000)?;
@@ -250,6 +261,29 @@ fn a_debt_for_what_a_copy_has_forgotten_ends_when_the_copy_is_emptied() -> Resul
     cluster.wait(5000)?;
     cluster.put(0)?;
     cluster.finish()
+}
+
+#[test]
+fn a_debt_for_what_a_copy_has_forgotten_holds_up_no_election() {
+    let (mut cluster, _) = in_debt_for_what_a_copy_has_forgotten().unwrap();
+    cluster.put(0).expect("one old disk is within the tolerance");
+    cluster.finish().unwrap();
+}
+
+#[test]
+fn nor_does_one_that_is_older_or_in_a_larger_configuration() -> Result<(), Violation> {
+    let (local, five) = (Tolerance::LOCAL, Tolerance { f_d: 2, f_z: 0 });
+    for (shape, tolerance) in
+        [([1, 3, 1], local), ([1, 5, 1], five), ([3, 3, 1], Tolerance::REGIONAL)]
+    {
+        for delay_ms in [0, 1500] {
+            let plan = Plan::calm(shape, &[tolerance]);
+            let (mut cluster, _) = in_debt_to_a_forgetful_copy(plan, delay_ms)?;
+            cluster.put(0).unwrap_or_else(|it| panic!("{tolerance}, after {delay_ms} ms: {it}"));
+            cluster.finish()?;
+        }
+    }
+    Ok(())
 }
 
 mod known_issues {
@@ -269,14 +303,6 @@ mod known_issues {
         cluster.wipe(NodeId(1));
         cluster.wait(5000).unwrap();
         cluster.put(0).expect("two of five are within the tolerance");
-        cluster.finish().unwrap();
-    }
-
-    #[test]
-    #[should_panic(expected = "one old disk is within the tolerance")]
-    fn a_debt_for_what_a_copy_has_forgotten_holds_up_no_election() {
-        let (mut cluster, _) = in_debt_for_what_a_copy_has_forgotten().unwrap();
-        cluster.put(0).expect("one old disk is within the tolerance");
         cluster.finish().unwrap();
     }
 }
