@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use edgeward_topology::NodeId;
 
 use super::{Moment, Neighbours};
-use crate::{Configuration, Debt, Intents, Member, Mistake};
+use crate::{Configuration, Intents, Member, Mistake};
 
 /// Which run of a creditor made a report, and when that was taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -23,43 +23,51 @@ impl Source {
     pub(crate) fn of(reporter: Member, heard: &Neighbours) -> Self {
         Self { run: heard.runs.get(&reporter.node).copied(), taken_at: heard.moment }
     }
-}
 
-impl Debt {
-    /// Whether later reports stand for the one that made it.
-    pub(crate) fn is_superseded(self, intents: &Intents, heard: &Neighbours) -> bool {
-        self.has_later_report(heard)
-            && (intents.live().all(|it| self.unheard(it, heard).is_empty())
+    /// Whether later reports stand for this one of `creditor`.
+    pub(crate) fn is_superseded(
+        self,
+        creditor: Member,
+        intents: &Intents,
+        heard: &Neighbours,
+    ) -> bool {
+        self.has_later_report(creditor, heard)
+            && (intents.live().all(|it| unheard_with(creditor, it, heard).is_empty())
                 || heard.makes(Mistake::ForgivingOnCreditorsWord))
     }
 
     /// The nodes that must report, for the first time or again, if it is to be superseded.
-    pub(crate) fn to_supersede(self, intents: &Intents, heard: &Neighbours) -> BTreeSet<NodeId> {
-        if self.has_later_report(heard) {
-            intents.live().flat_map(|it| self.unheard(it, heard)).collect()
+    pub(crate) fn to_supersede(
+        self,
+        creditor: Member,
+        intents: &Intents,
+        heard: &Neighbours,
+    ) -> BTreeSet<NodeId> {
+        if self.has_later_report(creditor, heard) {
+            intents.live().flat_map(|it| unheard_with(creditor, it, heard)).collect()
         } else {
-            heard.has_ended(self.creditor).then_some(self.creditor.node).into_iter().collect()
+            heard.has_ended(creditor).then_some(creditor.node).into_iter().collect()
         }
     }
 
     /// Whether another run of the creditor has made a whole report since.
-    fn has_later_report(self, heard: &Neighbours) -> bool {
-        let last = heard.statements(self.creditor).last();
-        last.is_some_and(|it| it.run != self.source.run && it.heard_at > self.source.taken_at)
+    fn has_later_report(self, creditor: Member, heard: &Neighbours) -> bool {
+        let last = heard.statements(creditor).last();
+        last.is_some_and(|it| it.run != self.run && it.heard_at > self.taken_at)
     }
+}
 
-    /// The members whose last reports do not show one era with the creditor's. Should this node be old in a
-    /// group of three that is alone, the creditor may not go back until it has caught up.
-    fn unheard(self, of: &Configuration, heard: &Neighbours) -> BTreeSet<NodeId> {
-        let members = of.members();
-        if heard.is_trusted || members.len() <= 3 || !members.contains(&heard.me) {
-            return BTreeSet::new();
-        }
-        let loss = members.iter().filter_map(|it| heard.eras.of_loss(*it)).max();
-        let reporters = heard.others(members).chain([self.creditor]);
-        let mut unheard = heard.freshness().stale_among(reporters, |_, _| false, loss);
-        let silent = heard.others(members).filter(|it| heard.statements(*it).is_empty());
-        unheard.extend(silent.map(|it| it.node));
-        unheard
+/// The members whose last reports do not show one era with the creditor's. Should this node be old in a
+/// group of three that is alone, the creditor may not go back until it has caught up.
+fn unheard_with(creditor: Member, of: &Configuration, heard: &Neighbours) -> BTreeSet<NodeId> {
+    let members = of.members();
+    if heard.is_trusted || members.len() <= 3 || !members.contains(&heard.me) {
+        return BTreeSet::new();
     }
+    let loss = members.iter().filter_map(|it| heard.eras.of_loss(*it)).max();
+    let reporters = heard.others(members).chain([creditor]);
+    let mut unheard = heard.freshness().stale_among(reporters, |_, _| false, loss);
+    let silent = heard.others(members).filter(|it| heard.statements(*it).is_empty());
+    unheard.extend(silent.map(|it| it.node));
+    unheard
 }
