@@ -1,7 +1,7 @@
 # Repairs still lose the race on one core
 
-**This is partly open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [it does](#runs-after-the-review),
-but it leaves a few abandoned births without a quorum, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
+**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [most runs pass](#runs-after-the-review),
+but three of thirteen failed, all leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
 
 ## Runs
 
@@ -109,9 +109,15 @@ These are all that we made, for 900 s each. The machine's other cores had a load
 | | a sixth taken by a loop | in memory | 0, 0 |
 | `7d621684`† | whole | in memory | 0, 0 |
 | that and `427a55cc`, with [births let in](abandoned-births.md#while-repairs-come-first)† | a sixth taken by a loop | in memory | **failed**: stopped at 430 s, when 275 of the 2,000 had been seen with two disks lost |
+| `36a6702d`† | whole | in memory | 0, 0 |
+| | whole | on the disk | **1,056** |
+| | a sixth taken by a loop | in memory | **failed**: far behind from 160 s on, and stopped at 450 s. A second had lost none of the 2,000 when we stopped it at 605 s |
 
-The runs that ended had no violation, and served 25 to 38 writes a second. The one that failed was not behind: [a node gave up a failing disk](failing-disk-given-up-early.md) just as its mate's was lost.
-The count leaves out matches. The runs with logging each left [a few abandoned births](abandoned-births.md#while-repairs-come-first) without a quorum, and one on the disk seems to have too.
+The runs that ended had no violation, and served 25 to 38 writes a second. The first that failed was not behind: [a node gave up a failing disk](failing-disk-given-up-early.md) just as its mate's was lost.
+The count leaves out matches. The runs with logging each left [a few abandoned births](abandoned-births.md#while-repairs-come-first) without a quorum, and one on the disk seems to have too. One `regional` match that had been written to lost its quorum as well, on the disk.
+
+None of the 1,056 had been seen with two disks lost. Three matches or so still named lost disks, and a copy was given up during the count. We think that repairs therefore came first
+for most of those 30 s, so that the writes were refused, and have not confirmed that. The run that fell behind did so before any disk was failing. We do not know whether chance or the changes since `7d621684` are to blame.
 
 ## Test
 
