@@ -14,12 +14,13 @@ The directory, the registries and the root are surveyed like any partition, and 
 The harness there answers a survey at once. In `news_of_a_restart_is_not_lost_with_the_disk` a survey finds both candidates, so that story now passes without the recheck too.
 
 **Cost.** Two messages, in wire format 10. Nothing changes for a disk that is lost while its mates keep running, or in a cluster of three nodes.
-A node that restarts before a mate's lost disk has been replaced asks every node twice for the first 1,024 such partitions, and once for each 1,024 more.
+A node that restarts before a mate's lost disk has been replaced asks every node once for each 1,024 such partitions, and once more if it had not heard of them all.
 **While any node of the cluster is silent, or the zone is cut off, those `local` partitions refuse**, and are not repaired. `status` names the nodes, and the wait ends [as the others do](../docs/runbooks/disks.md#a-restart-beside-a-silent-node).
 After a power cut of the whole cluster in which a disk was lost, the same holds for that disk's `regional` partitions, and so perhaps for the directory.
 
 **What we did not take.**
 
+- *Two rounds every time, about only the replicas that the sweep had reached.* That was the first version. On starved nodes it made repairs late, and `a_starved_zone_replaces_a_disk_in_time_although_its_mates_restart` lost 11 partitions.
 - *Asking the directory.* It hears of a move seconds afterwards, or much later if repairs come first, and not at all while it has no quorum. Moves would have had to wait for it. With fewer than three zones it has the same hole itself.
 - *Doing without one silent node in each zone.* That node may be the last to hold the write, if its mate's disk is lost too.
 - *Not waiting for the node whose disk was lost.* The partition may since have come back to its new disk.

@@ -5,7 +5,7 @@
 //! decides [which replicas need a survey](edgeward_paxos::Acceptor::needs_survey), and they abstain meanwhile.
 //!
 //! A partition could move from a node that is yet to answer to one that has, and the first then lose its
-//! disk. So a round counts only if the same runs answered the one before: all were alive when it began.
+//! disk. So a round counts only if each run that answered had been heard of before it: all were alive when it began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use edgeward_schema::creation::is_issued_generation;
 use edgeward_schema::{Header, PeerMessage, SurveyAnswer};
 use edgeward_topology::{NodeId, NodeState};
 
-use crate::partitions::{Partitions, take_report};
+use crate::partitions::{Partitions, is_survey_due, take_report};
 use crate::traffic::Traffic;
 
 /// A round asks about at most so many partitions.
@@ -25,8 +25,8 @@ const ROUND_PARTITIONS: usize = 1024;
 /// The longest time between two questions to a node that does not answer.
 const SLOWEST: Duration = Duration::from_secs(2);
 
-/// The disk and the run that answered for each node.
-type Runs = BTreeMap<NodeId, (Member, u32)>;
+/// A disk of each node, and its run if one is known.
+type Runs = BTreeMap<NodeId, (Member, Option<u32>)>;
 
 /// The round that is under way, if any.
 #[derive(Default)]
@@ -35,7 +35,8 @@ pub(crate) struct Surveys {
     /// What it asks about. There is no round while this is empty.
     ids: Vec<PartitionId>,
     answered: Runs,
-    answered_before: Runs,
+    /// Those that were known when it began.
+    expected: Runs,
     ask_at: Instant,
     patience: Duration,
 }
@@ -64,8 +65,7 @@ impl Surveys {
             return false;
         }
         if !self.ids.is_empty() && self.unanswered(view).next().is_none() {
-            has_surveyed = self.answered == self.answered_before;
-            self.answered_before = std::mem::take(&mut self.answered);
+            has_surveyed = self.answered == self.expected;
             for id in self.ids.extract_if(.., |_| has_surveyed) {
                 if let Some(index) = partitions.table().find(id) {
                     partitions.handle(index, Input::Surveyed, traffic, view);
@@ -142,10 +142,18 @@ impl Surveys {
                 partitions.outbox_mut().neighbours_mut().withhold(*id);
             }
         }
-        self.answered.insert(header.from.node, (header.from, header.run_id));
+        self.answered.insert(header.from.node, (header.from, Some(header.run_id)));
     }
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
+        // The sweep that has found one may take seconds to reach the rest, on a node that is short of CPU.
+        let first = partitions.queues_mut().surveys().first().copied();
+        if first.is_some_and(|id| needs_survey(id, partitions)) {
+            let replicas = partitions.table().iter().map(|it| it.replica());
+            let due = replicas.filter(|it| is_survey_due(it.acceptor(), partitions.neighbours()));
+            let due = Vec::from_iter(due.map(|it| it.id()));
+            partitions.queues_mut().surveys().extend(due);
+        }
         while self.ids.len() < ROUND_PARTITIONS {
             let Some(id) = partitions.queues_mut().surveys().pop_first() else { break };
             if needs_survey(id, partitions) && !self.ids.contains(&id) {
@@ -155,6 +163,8 @@ impl Surveys {
         if !self.ids.is_empty() {
             self.round = self.round.wrapping_add(1);
             self.answered.clear();
+            let known = |node| (node, (view.peers().member(node), view.runs().last_of(node)));
+            self.expected = self.unanswered(view).map(known).collect();
             (self.ask_at, self.patience) = (view.now(), Duration::ZERO);
         }
     }

@@ -11,13 +11,13 @@ use edgeward_cluster::{
     AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
-use edgeward_paxos::{Intents, Member, Reach};
+use edgeward_paxos::{Member, Reach};
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
 use crate::heirs::heirs;
-use crate::partitions::{Index, Partitions};
+use crate::partitions::{Index, Partitions, is_survey_due};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
@@ -374,10 +374,7 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
         missing.insert(node);
         stale.insert(node);
     }
-    // Its mates' reports may spare it the survey. Those of an intent that is never led may not come.
-    let is_due = acceptor.needs_survey(neighbours)
-        && neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()));
-    let to_survey = is_due.then(|| replica.id());
+    let to_survey = is_survey_due(acceptor, neighbours).then(|| replica.id());
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
     if neighbours.may_vote(acceptor.intents()) {
         partitions.usage_mut().set_stats_stale(true);

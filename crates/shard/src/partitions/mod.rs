@@ -14,8 +14,8 @@ mod usage;
 use edgeward_cluster::View;
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
-    Accept, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId, Reach, Replica,
-    Report,
+    Accept, Acceptor, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId,
+    Reach, Replica, Report,
 };
 use edgeward_schema::creation::is_birth;
 use edgeward_schema::issued::Forgotten;
@@ -506,6 +506,12 @@ pub(crate) fn take_report(
     if partitions.table[index].replica().acceptor().is_behind(&report) {
         partitions.handle(index, Input::Report(from, &report), traffic, view);
     }
+}
+
+/// Its mates' reports may spare it a survey, so they come first. Those of an intent that is never led may not come.
+pub(crate) fn is_survey_due(acceptor: &Acceptor, neighbours: &Neighbours) -> bool {
+    acceptor.needs_survey(neighbours)
+        && neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()))
 }
 
 /// A neighbour cannot report the names that it has forgotten. They may have finished with a vote

@@ -51,10 +51,13 @@ fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAns
 
 /// Node 5 may have passed the partition on to one that had answered, and then have gone back.
 #[test]
-fn a_survey_ends_when_the_same_runs_have_answered_two_rounds() {
+fn a_round_counts_only_if_its_runs_had_been_heard_of_before_it() {
     let floor = floor([1, 2, ME]);
     let mut script = beside_a_lost_disk(&floor);
-    for (run_id, has_ended) in [(1, false), (3, false), (3, true)] {
+    for (run_id, has_ended) in [(3, false), (4, false), (4, true)] {
+        script.run(ms(3000));
+        let position = Position { boot: run_id, ..Position::default() };
+        script.cluster.on_frame(&Header { run_id, position, ..header(5) }, &[], Route::Direct);
         answer_round(&mut script, |header, _| header.run_id = run_id);
         assert_eq!(promises(&mut script, &floor, 1), has_ended);
     }
@@ -64,7 +67,6 @@ fn a_survey_ends_when_the_same_runs_have_answered_two_rounds() {
 fn an_answer_counts_only_for_its_round_and_from_a_node_that_knows_the_same_nodes_and_disks() {
     let floor = floor([1, 2, ME]);
     let mut script = beside_a_lost_disk(&floor);
-    answer_round(&mut script, |_, _| {});
     answer_round(&mut script, |_, answer| answer.round -= 1);
     answer_round(&mut script, |_, answer| answer.run_id += 1);
     answer_round(&mut script, |header, _| header.catalog_version += 1);
@@ -86,7 +88,7 @@ fn a_name_that_a_surveyed_node_has_forgotten_gets_no_vote_before_the_registry_is
         if is_forgotten {
             forgotten.insert(&name);
         }
-        (0..2).for_each(|_| answer_round(&mut script, |_, it| it.forgotten = forgotten.clone()));
+        answer_round(&mut script, |_, it| it.forgotten = forgotten.clone());
         assert_eq!(promises(&mut script, &issued, 1), !is_forgotten);
     }
 }
