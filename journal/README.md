@@ -175,6 +175,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [A quorum of runs that did not overlap](runs-that-did-not-overlap.md): a forgotten vote was counted when nobody was left to tell of the restart.
 - [An old disk revived a group that its partition had left](former-groups.md).
 - [Reports from different times](reports-from-different-times.md): disks that failed in turn all said that they lacked a write.
+- [A node said that it had caught up while it waited for the registry](caught-up-before-the-registry.md), in a group of five.
 - [A new disk kept its mates from voting](new-disks-in-debt.md) while another zone was dark.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
@@ -201,7 +202,7 @@ Partitions that stopped serving although their disks were there.
 - [A node that was late for every turn never found a peer to be down](never-judging.md).
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).
 - [A review of the failure detector](review-of-the-detector.md) found those two.
-- [A group of five stops voting when a new disk reports](five-with-a-new-disk.md) while a node is down. Open.
+- [A group of five stopped voting when a new disk reported](five-with-a-new-disk.md) while a node was down.
 - [A repeated handoff filled a slow link](repeated-handoffs.md)
 - [Late nodes take the lead from a healthy one](late-nodes-take-the-lead.md): it resigned although nobody could have done better.
 - [Large writes on slow links](elections-on-slow-links.md) started elections without end.

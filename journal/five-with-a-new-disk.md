@@ -1,11 +1,19 @@
-# A group of five stops voting when a new disk reports
+# A group of five stopped voting when a new disk reported
 
 **How it showed.** Seed 1000146 stalled in a run that saved more often than usual. With f_d = 2, one node was down and a second got an empty disk. The other three elected a leader, which took the new disk in.
 A moment later they all abstained, until the first node was back. That is within the tolerance.
 
-**Cause,** by reading and from the trace. In a group of over three, `Neighbours::had_heard_mates` wants reports from all the mates that were alive at one moment. The new disk has reported only since the other node went down, so there is no such moment.
-The other way is a majority that has proven itself in the new group, and each of the three waits for the others to do that.
+**Cause.** In a group of over three, `Neighbours::had_heard_mates` wanted reports from all the mates that were alive at one moment. The new disk had reported only since the other node went down, so there was no such moment.
+The other way is a majority that has proven itself in the new group, and each of the three waited for the others to do that. They could vote until the new disk reported: its report took that right away.
 
-**Test.** `debts::known_issues::a_group_of_five_serves_while_one_node_is_down_and_another_gets_a_new_disk`, which is expected to fail.
+The same happened if the survivors had never heard the disk that was replaced, and if the new member was a node that had joined since.
 
-**The fix to try.** Let the report of the disk that was replaced stand for its successor's, at the moment at which it was heard with the others. It has not been attempted, and needs the models of old disks.
+**Why safety did not need it.** Had the report been lost, they would have voted, and all that it can do is add promises, intents and debts. The moment guards against a reporter that restarts and then votes with no news of this run.
+Votes now count together only if their runs overlapped, which does that alone. So [the argument](../docs/protocol.md#why-it-is-safe) asks only that a holder of each write has reported, and the era sees to that.
+
+**Fix.** A disk that first reported after the moment is judged as it was before its report: it is left out of an era in which its node reported from another disk. That holds in every group, its own or another.
+In a group of over three, such a mate also counts if it is sound. And a run that has said that it is sound everywhere stays so, if a later report finds it behind. Reports that are not sound still need their moment and their era.
+
+**Tests.** `fives` in the simulator has the story that was expected to fail, and the one in which the old disk was never heard. `a_sound_mate_counts_although_it_reported_after_another_had_died` in `paxos` has the node that joined. All three fail without the fix.
+
+**Cost.** None in messages or formats. For sound mates in a group of five, the overlap of votes is now the only guard against that restart, where there were two.

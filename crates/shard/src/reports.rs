@@ -380,6 +380,10 @@ pub(crate) fn send_page(
     if may_forget && table.kept_reports().any(|it| is_shared(it.intents())) {
         gaps = Gaps::default();
     }
+    for kept in table.kept_reports().filter(|_| may_forget) {
+        let shared = neighbours.own_groups(kept.intents()).filter(|it| it.contains(&to));
+        groups.extend(shared.filter(|it| it.len() > 3).map(|it| (it.to_vec(), false)));
+    }
     while at < table.len().min(start as usize + PAGE_PARTITIONS) && reports.len() < PAGE_REPORTS {
         let index = Index(at as u32);
         at += 1;
@@ -391,14 +395,14 @@ pub(crate) fn send_page(
         let report = acceptor.report_for(to, neighbours).filter(|_| is_concerned());
         let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
         let Some(report) = report.or_else(handed_on) else { continue };
-        if !acceptor.may_vouch(neighbours)
-            || may_forget && spans_zones && neighbours.is_withheld(replica.id())
-        {
+        let may_have_ended = may_forget && neighbours.is_withheld(replica.id());
+        if !acceptor.may_vouch(neighbours) || spans_zones && may_have_ended {
             gaps = Gaps::default();
         }
         reports.push((replica.id(), report));
         for group in neighbours.own_groups(acceptor.intents()).filter(|it| it.len() > 3) {
-            *groups.entry(group.to_vec()).or_insert(true) &= acceptor.has_caught_up(neighbours);
+            *groups.entry(group.to_vec()).or_insert(true) &=
+                !may_have_ended && acceptor.has_caught_up(neighbours);
         }
     }
     let (next, groups) = ((at < table.len()).then_some(at as u32), groups.into_iter().collect());

@@ -217,9 +217,11 @@ impl Neighbours {
             statements.push(Statement { testimony, run, heard_at, since, ..Statement::default() });
         }
         let statement = statements.last_mut().expect("there is one for this run");
+        // A run that has been sound everywhere has forgotten nothing, whatever it comes to lack.
+        let was_sound = !statement.testimony.is_behind && statement.testimony.gaps.is_empty();
         statement.testimony.proven.append(&mut proven);
         statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
-        statement.testimony.is_behind = is_behind;
+        statement.testimony.is_behind = is_behind && !was_sound;
         statement.testimony.era = statement.testimony.era.max(era);
         self.asked.insert(from.node, Heard::Enough);
         self.asked_again.remove(&from.node);
@@ -564,8 +566,8 @@ impl Neighbours {
     /// The same, at a moment in this run.
     fn had_heard_mates(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
         let counts = |mate: Member| match self.statements(mate).first() {
-            Some(first) if group.len() <= 3 => first.heard_at <= at,
-            Some(_) => self.report_at(mate, at).is_some(),
+            Some(first) if first.heard_at > at => self.freshness().may_be_late(mate, group, of, at),
+            Some(_) => group.len() <= 3 || self.report_at(mate, at).is_some(),
             None => self.has_reported(mate.node),
         };
         self.others(group).all(counts)
@@ -629,11 +631,11 @@ impl Neighbours {
             };
             self.statement_at(disk, at).filter(shows)
         };
-        let has_reported = |it: &Member| match self.reporters.contains_key(it) {
+        let has_reported = |it: &Member| match self.freshness().had_reported(*it, at) {
             true => report(*it).is_some(),
             // It has replaced a disk that reported.
             false => match era {
-                Some(era) => self.freshness().was_away(*it, era),
+                Some(era) => self.freshness().was_away(*it, (at, era)),
                 None => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
             },
         };

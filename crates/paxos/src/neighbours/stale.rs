@@ -17,7 +17,7 @@ pub(super) struct Freshness<'a> {
     pub(super) heard: &'a Neighbours,
 }
 
-impl<'a> Freshness<'a> {
+impl Freshness<'_> {
     pub(super) fn stale_for(self, intents: &Intents, debts_to_lost: bool) -> BTreeSet<NodeId> {
         let mut stale = BTreeSet::new();
         for of in intents.live() {
@@ -68,7 +68,8 @@ impl<'a> Freshness<'a> {
     pub(super) fn candidates(self, members: &[Member], earliest: Era) -> impl Iterator<Item = Era> {
         let ends = members
             .iter()
-            .flat_map(move |it| self.statements_of(it.node))
+            .flat_map(move |it| self.disks_of(it.node))
+            .flat_map(move |it| self.heard.statements(it))
             .map(|it| it.testimony.era);
         [self.heard.era()].into_iter().chain(ends).filter(move |it| *it >= earliest)
     }
@@ -86,7 +87,8 @@ impl<'a> Freshness<'a> {
             *mate == self.heard.me
                 || self.was_lost(*mate, era)
                 || statement(*mate).is_some_and(shows)
-                || self.was_away(*mate, era)
+                || self.was_away(*mate, (at, era))
+                || self.is_late_and_sound(*mate, own, of, at)
         };
         let is_sound = |mate| {
             !self.was_lost(mate, era) && statement(mate).is_some_and(|it| was_sound(it, own, of))
@@ -119,16 +121,46 @@ impl<'a> Freshness<'a> {
         self.heard.eras.of_loss(disk).is_some_and(|lost| lost <= era)
     }
 
-    /// Whether a disk that has not reported had yet to be made in `era`, or was out of its node. It may be put in again.
-    pub(super) fn was_away(self, disk: Member, era: Era) -> bool {
-        self.heard.statements(disk).is_empty()
-            && self.statements_of(disk.node).any(|it| self.covers(it, era))
+    /// Whether a disk that had not reported by `at` had yet to be made in `era`, or was out of its node. It may be put in again.
+    pub(super) fn was_away(self, disk: Member, (at, era): (Moment, Era)) -> bool {
+        let mut others = self.disks_of(disk.node).filter(|it| *it != disk);
+        !self.had_reported(disk, at)
+            && others.any(|it| self.heard.statements(it).iter().any(|it| self.covers(it, era)))
     }
 
-    /// Those of all the disks that `node` has had.
-    fn statements_of(self, node: NodeId) -> impl Iterator<Item = &'a Statement> {
+    /// Whether the reports of `at` can do without a mate that made its first only later, when some of their
+    /// senders may have died. They can if it is sound, or if its node had reported from another disk.
+    pub(super) fn may_be_late(
+        self,
+        mate: Member,
+        own: &[Member],
+        of: &Configuration,
+        at: Moment,
+    ) -> bool {
+        self.disks_of(mate.node).any(|it| self.had_reported(it, at))
+            || self.is_late_and_sound(mate, own, of, at)
+    }
+
+    fn is_late_and_sound(
+        self,
+        mate: Member,
+        own: &[Member],
+        of: &Configuration,
+        at: Moment,
+    ) -> bool {
+        own.len() > 3
+            && !self.had_reported(mate, at)
+            && self.heard.statements(mate).iter().any(|it| was_sound(it, own, of))
+    }
+
+    pub(super) fn had_reported(self, disk: Member, at: Moment) -> bool {
+        self.heard.statements(disk).first().is_some_and(|it| it.heard_at <= at)
+    }
+
+    /// All those from which `node` has reported.
+    fn disks_of(self, node: NodeId) -> impl Iterator<Item = Member> {
         let disks = self.heard.reporters.range(Member { node, incarnation: Incarnation(0) }..);
-        disks.take_while(move |(disk, _)| disk.node == node).flat_map(|(_, it)| it)
+        disks.map(|(disk, _)| *disk).take_while(move |it| it.node == node)
     }
 
     /// The nodes whose last reports may be stale in some configuration that has none of `ignored`.

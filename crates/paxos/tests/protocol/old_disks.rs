@@ -1,8 +1,8 @@
 //! For each part of the Restart rule, a story that is safe with it and breaks a property without it.
 
-use edgeward_paxos::Mistake;
+use edgeward_paxos::{Floor, Intents, Mistake, Testimony};
 
-use crate::harness::{World, member};
+use crate::harness::{World, configuration, member};
 use crate::stories::Story;
 
 #[test]
@@ -184,6 +184,21 @@ fn reports_of_a_whole_group_of_five_count_only_together() {
                   consult n2 n3,n4,n5,n6; consult n1 n3; crash n3; consult n3 n2,n4,n5,n6; \
                   run n2,n3,n6; lose; consult n1 n4,n5; propose n4 x; run n1,n4,n5";
     play(script);
+}
+
+/// n6 has joined since n1 died, so the two were never alive together.
+#[test]
+fn a_sound_mate_counts_although_it_reported_after_another_had_died() {
+    let script = "found 6 FIVE; old-disks; campaign n2 FIVE; run; crash n2; consult n2 n1,n3,n4,n5; \
+                  lose-disk n1; consult n2 n6";
+    let story = Story::new(&expand(script), None);
+    let floor = story.world.node(member(2)).acceptor().unwrap().intents().floor().clone();
+    let floor = Floor { configuration: configuration("n1,n2,n3,n4,n6"), ..floor };
+    let (mut heard, intents) =
+        (story.world.node(member(2)).neighbours().clone(), Intents::new(floor));
+    assert!(heard.may_vote(&intents));
+    heard.on_reported(member(6), Testimony { is_behind: true, ..Testimony::default() });
+    assert!(heard.may_vote(&intents), "the same run has forgotten nothing since");
 }
 
 /// The same for a write that is led from another zone. n6 then vouches for mates that go back after it.

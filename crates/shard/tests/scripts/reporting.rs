@@ -145,6 +145,51 @@ fn has_only_a_report_of_a_regional_name(is_new: bool) {
     }
 }
 
+/// It may have forgotten its votes in that name, or that the name has ended.
+#[test]
+fn a_node_that_waits_for_the_registry_has_not_caught_up_in_that_group_of_five() {
+    let id = RequestId::new(1000, 7);
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 5000, id };
+    let address = Address::new("local".into(), name.encode());
+    let group = [1, 2, 3, 4, ME].map(member).to_vec();
+    let issued = first_floor(&address, Configuration::new(vec![group.clone()]));
+    let mut reporter = Script::new();
+    promises(&mut reporter, &issued, 1);
+    let report = reporter.shard.replica(address.id()).expect("it has promised").acceptor().report();
+
+    for has_record in [true, false] {
+        let (mut script, mut forgotten) = (Script::unreported(), Forgotten::default());
+        if has_record {
+            assert!(!promises(&mut script, &issued, 1));
+        }
+        forgotten.insert(&name);
+        script.hear_report(3, forgotten);
+        let (reports, (era, groups, gaps, forgotten)) =
+            (vec![(address.id(), report.clone())], Default::default());
+        let page = ReportPage {
+            run_id: RUN_ID,
+            start: 0,
+            era,
+            next: None,
+            reports,
+            groups,
+            gaps,
+            forgotten,
+        };
+        script.shard.on_reports(&header(1), page, script.cluster.view());
+        [2, 4].into_iter().for_each(|node| script.hear_report(node, Forgotten::default()));
+        // Nothing but the registry then keeps it from voting.
+        script.shard.trust_disk(false);
+        script.shard.on_report_wanted(&header(2), Default::default(), script.cluster.view());
+        script.turn();
+        let says = script.sent().into_iter().find_map(|(_, it)| match it {
+            PeerMessage::Reports(page) => Some(page.groups),
+            _ => None,
+        });
+        assert_eq!(says, Some(vec![(group.clone(), false)]), "{has_record}");
+    }
+}
+
 /// The peer has had a heartbeat that only a copy of this process can have sent.
 #[test]
 fn a_node_that_was_resumed_from_a_snapshot_of_its_memory_ends_before_it_votes() {

@@ -285,24 +285,3 @@ fn nor_does_one_that_is_older_or_in_a_larger_configuration() -> Result<(), Viola
     }
     Ok(())
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "two of five are within the tolerance")]
-    fn a_group_of_five_serves_while_one_node_is_down_and_another_gets_a_new_disk() {
-        let tolerance = Tolerance { f_d: 2, f_z: 0 };
-        let mut cluster = Cluster::start(Plan::calm([3, 5, 1], &[tolerance])).unwrap();
-        cluster.put(0).unwrap();
-        cluster.move_to(0, NodeId(1)).unwrap();
-        cluster.settle().unwrap();
-        cluster.wait(3000).unwrap();
-        cluster.inflict(Harm::PowerCut.on(NodeId(0)));
-        cluster.wait(2000).unwrap();
-        cluster.wipe(NodeId(1));
-        cluster.wait(5000).unwrap();
-        cluster.put(0).expect("two of five are within the tolerance");
-        cluster.finish().unwrap();
-    }
-}
