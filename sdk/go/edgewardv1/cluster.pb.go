@@ -2067,7 +2067,10 @@ type ListPartitionsRequest struct {
 	// which still have members, and those that were written off with nothing to restore.
 	WithEnded bool `protobuf:"varint,5,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	// The numbers of the directory's partitions to leave out, because they are lost.
-	Skipped       []uint32 `protobuf:"varint,6,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped []uint32 `protobuf:"varint,6,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
+	// In place of `keyspace`: every keyspace that the caller may read. Each listing reads the whole
+	// directory, so this costs no more than one keyspace does. It gives no fences and no epitaphs.
+	AllKeyspaces  bool `protobuf:"varint,7,opt,name=all_keyspaces,json=allKeyspaces,proto3" json:"all_keyspaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2142,6 +2145,13 @@ func (x *ListPartitionsRequest) GetSkipped() []uint32 {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *ListPartitionsRequest) GetAllKeyspaces() bool {
+	if x != nil {
+		return x.AllKeyspaces
+	}
+	return false
 }
 
 // Some partitions, in order of name. One page usually covers a cluster of up to 12,000 partitions.
@@ -4124,7 +4134,9 @@ type ListPartitionsResponse_Entry struct {
 	// Those members, zone by zone.
 	Members []*Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	// Whether it is an issued name that was written off with nothing to restore, and so has finished.
-	Abandoned     bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Set only with `all_keyspaces`.
+	Keyspace      string `protobuf:"bytes,9,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4213,6 +4225,13 @@ func (x *ListPartitionsResponse_Entry) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *ListPartitionsResponse_Entry) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
 }
 
 // Its record of one partition.
@@ -4778,7 +4797,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12 \n" +
 	"\vmemberships\x18\x02 \x01(\x04R\vmemberships\x12\x1f\n" +
 	"\bobstacle\x18\x03 \x01(\tH\x00R\bobstacle\x88\x01\x01B\v\n" +
-	"\t_obstacle\"\xbf\x01\n" +
+	"\t_obstacle\"\xe4\x01\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
@@ -4787,7 +4806,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bregistry\x18\x04 \x01(\fR\bregistry\x12\x1d\n" +
 	"\n" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
-	"\askipped\x18\x06 \x03(\rR\askipped\"\x8c\x06\n" +
+	"\askipped\x18\x06 \x03(\rR\askipped\x12#\n" +
+	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\"\xa8\x06\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -4799,7 +4819,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
 	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x12I\n" +
 	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x12%\n" +
-	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xba\x02\n" +
+	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xd6\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -4809,7 +4829,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ends_at_ms\x18\x06 \x01(\x04H\x01R\bendsAtMs\x88\x01\x01\x12-\n" +
 	"\amembers\x18\a \x03(\v2\x13.edgeward.v1.MemberR\amembers\x12\x1c\n" +
-	"\tabandoned\x18\b \x01(\bR\tabandonedB\f\n" +
+	"\tabandoned\x18\b \x01(\bR\tabandoned\x12\x1a\n" +
+	"\bkeyspace\x18\t \x01(\tR\bkeyspaceB\f\n" +
 	"\n" +
 	"_lost_withB\r\n" +
 	"\v_ends_at_msB\x12\n" +

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use edgeward_client::Reason;
+use edgeward_topology::NodeId;
 use serde_json::json;
 
 use super::issued::{HOUR, issue, seen_by};
@@ -121,6 +122,36 @@ async fn the_status_passes_once_every_disk_has_been_replaced_in_turn_whatever_it
             shell(&cluster, &format!("edgeward token create watch --access {grant}")).stdout;
         until(grant, || status(str::from_utf8(&token).unwrap().trim()).status.success());
     }
+}
+
+#[test]
+fn the_status_reads_the_directory_once_however_many_keyspaces_there_are() {
+    const KEYSPACES: u16 = 20;
+    let cluster = TestCluster::running(1, &[]);
+    for number in 0..KEYSPACES {
+        cluster.run(&format!("keyspace create game-{number}"));
+    }
+    let nodes = cluster.zone("z0");
+    cluster.kill(nodes[0]).unwrap();
+    fs::remove_dir_all(cluster.data_folder(nodes[0])).unwrap();
+    cluster.start_and_wait();
+    let passes = || cluster.operator("status --check").output().unwrap().status.success();
+    until("the repair", passes);
+    let reads = |node: &NodeId| cluster.metric(*node, "edgeward_reads_total").unwrap();
+    let all_reads = || {
+        // The metrics are up to a second old.
+        std::thread::sleep(Duration::from_secs(2));
+        nodes.iter().map(reads).sum::<f64>()
+    };
+    let mut cost = 0.0;
+    until("a check that passes", || {
+        let before = all_reads();
+        let has_passed = passes();
+        cost = all_reads() - before;
+        has_passed
+    });
+    let one_for_each = KEYSPACES * cluster.topology().file().directory_partitions;
+    assert!(cost < f64::from(one_for_each / 2), "the check took {cost} reads");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,8 +3,8 @@
 //! Each is short and can be repeated. The caller strings them together, so a node keeps no state
 //! for a backup, and any node can take the next step.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,16 +53,11 @@ impl Recovery {
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
-        let api::ListPartitionsRequest {
-            keyspace,
-            page_token,
-            prefix,
-            registry,
-            with_ended,
-            skipped,
-        } = request;
-        self.caller.check_keyspace(Access::Read, Some(&keyspace))?;
-        self.check_exists(&keyspace).await?;
+        let keyspaces = self.keyspaces_to_list(&request).await?;
+        let api::ListPartitionsRequest { keyspace, prefix, registry, with_ended, .. } = request;
+        if keyspaces.is_empty() {
+            return Ok(api::ListPartitionsResponse::default());
+        }
         if !registry.is_empty() && !is_registry(&registry) {
             return Err(Error::new(Reason::BadName, "this is not the name of a registry"));
         }
@@ -70,9 +65,10 @@ impl Recovery {
         let registry = (!registry.is_empty()).then(|| address(&keyspace, &registry)).transpose()?;
         let count =
             if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
-        let mut cursor = DirectoryCursor::decode(&page_token, count)?;
-        let is_wanted =
-            |(index, ..): &(u16, _, _)| registry.is_some() || !skipped.contains(&(*index).into());
+        let mut cursor = DirectoryCursor::decode(&request.page_token, count)?;
+        let is_wanted = |(index, ..): &(u16, _, _)| {
+            registry.is_some() || !request.skipped.contains(&(*index).into())
+        };
         let home = |index| registry.clone().unwrap_or_else(|| Address::directory(index));
         let scan = async |(index, start, scan)| (index, start, self.read(home(index), scan).await);
         let scans = cursor.take_scans().into_iter().filter(is_wanted).map(scan);
@@ -96,13 +92,17 @@ impl Recovery {
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let listing = decode(item)?;
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
-                match name {
-                    _ if **its_keyspace != *keyspace
-                        || !is_listed(&listing, with_ended, agreed_ms) => {}
-                    name if is_registry(name) => registries.push(self.entry(listing)),
-                    name if name.starts_with(&prefix) => entries.push(self.entry(listing)),
-                    _ => {}
-                }
+                let list = match name {
+                    _ if !keyspaces.contains(&**its_keyspace)
+                        || !is_listed(&listing, with_ended, agreed_ms) =>
+                    {
+                        continue;
+                    }
+                    name if is_registry(name) => &mut registries,
+                    name if name.starts_with(&prefix) => &mut entries,
+                    _ => continue,
+                };
+                list.push(self.entry(listing, request.all_keyspaces));
             }
             // Decoding a whole page at once would hold up other clients for some milliseconds.
             tokio::task::yield_now().await;
@@ -120,6 +120,23 @@ impl Recovery {
             epitaphs,
             settled_fences: self.fences(&keyspace, true),
         })
+    }
+
+    async fn keyspaces_to_list(
+        &self,
+        request: &api::ListPartitionsRequest,
+    ) -> Result<BTreeSet<&str>, Error> {
+        let all = self.catalog.keyspaces.keys().map(String::as_str);
+        let check = |name| self.caller.check_keyspace(Access::Read, Some(name));
+        if !request.all_keyspaces {
+            check(&request.keyspace)?;
+            self.check_exists(&request.keyspace).await?;
+            Ok(all.filter(|name| *name == request.keyspace).collect())
+        } else if request.keyspace.is_empty() && request.registry.is_empty() {
+            Ok(all.filter(|name| check(name).is_ok()).collect())
+        } else {
+            Err(Error::new(Reason::Malformed, "ask for one keyspace or for all, not both"))
+        }
     }
 
     pub(super) async fn identify(
@@ -499,7 +516,7 @@ impl Recovery {
         members.iter().map(member).collect()
     }
 
-    fn entry(&self, listing: Listing) -> api::list_partitions_response::Entry {
+    fn entry(&self, listing: Listing, with_keyspace: bool) -> api::list_partitions_response::Entry {
         let mut zones: Vec<_> = listing.members.iter().map(|it| self.zone_of(it.node)).collect();
         zones.dedup();
         api::list_partitions_response::Entry {
@@ -511,6 +528,7 @@ impl Recovery {
             abandoned: listing.is_abandoned,
             lost_with: listing.lost_with,
             floor: Some(answers::ballot(listing.floor)),
+            keyspace: if with_keyspace { listing.address.keyspace().as_ref() } else { "" }.into(),
         }
     }
 
