@@ -25,7 +25,8 @@ const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 pub struct Catalog {
     /// Counts changes, so that nodes can tell whose copy is newer.
     pub version: u64,
-    /// The last version that changed more than the extras, and so may have changed where partitions belong.
+    /// The last version that may have changed where partitions belong. Changing the extras does not, and
+    /// nor does adding a keyspace: a node places no partition of it before it knows all earlier versions.
     pub layout_version: u64,
     /// Zones, sites and nodes.
     pub topology: Topology,
@@ -104,8 +105,10 @@ impl Catalog {
     /// Numbers this as the catalog that comes `step` versions after `old`.
     pub fn succeed(&mut self, old: &Self, step: u64) {
         // Until the first version is saved, nodes may have different topologies.
-        let is_laid_out_alike =
-            old.version > 0 && *self == Self { extras: self.extras.clone(), ..old.clone() };
+        let (extras, keyspaces) = (self.extras.clone(), self.keyspaces.clone());
+        let is_laid_out_alike = old.version > 0
+            && old.keyspaces.iter().all(|(name, it)| keyspaces.get(name) == Some(it))
+            && *self == Self { extras, keyspaces, ..old.clone() };
         self.version = old.version + step;
         self.layout_version = if is_laid_out_alike { old.layout_version } else { self.version };
     }

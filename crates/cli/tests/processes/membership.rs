@@ -191,6 +191,25 @@ fn a_drained_node_is_removed_while_tokens_are_being_revoked() {
     });
 }
 
+#[test]
+fn a_drained_node_is_removed_while_keyspaces_are_being_created() {
+    let cluster = founded([1, 4, 1], |_| true);
+    check(&cluster, &[("cluster drain n3", 0, "Drained.")]);
+    let (created, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for count in (1..=200).take_while(|_| !is_done.load(Relaxed)) {
+                shell(&cluster, &format!("edgeward keyspace create game-{count}"));
+                created.store(count, Relaxed);
+            }
+        });
+        until("some keyspaces", || created.load(Relaxed) >= 5);
+        let removal = shell(&cluster, "edgeward cluster remove n3");
+        is_done.store(true, Relaxed);
+        assert!(removal.status.success(), "{}", String::from_utf8_lossy(&removal.stderr));
+    });
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nodes_that_hold_the_only_copies_are_not_removed() {
     let cluster = founded([4, 3, 1], |_| true);
