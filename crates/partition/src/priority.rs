@@ -5,12 +5,15 @@
 
 use edgeward_cluster::{View, is_disk_lost, is_lost};
 use edgeward_paxos::{Configuration, Intents, Member, Reach};
+use edgeward_topology::NodeState;
 
 /// The place of a repair or a snapshot in its queue, the least pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// The partition would only be better placed.
     Routine,
+    /// A member's node is being drained, and an operator waits for that.
+    Drain,
     /// A member's disk is lost.
     DiskLost,
     /// The partition is at least halfway to losing its election quorum. With f_z = 0 and f_d = 1,
@@ -19,11 +22,15 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// How much its lost disks endanger a partition. Until an old configuration is collected,
+    /// How pressing its lost disks and draining members are. Until an old configuration is collected,
     /// elections need it as much as the new one.
     pub(crate) fn of(intents: &Intents, view: View) -> Self {
         let each = intents.live().map(|live| Self::of_losses(live, |it| is_lost(it, view)));
-        each.max().expect("the floor is live")
+        let is_draining = |member: &Member| {
+            view.topology().node(member.node).is_some_and(|it| it.state == NodeState::Draining)
+        };
+        let is_drained = intents.live().flat_map(Configuration::members).any(is_draining);
+        each.chain(is_drained.then_some(Self::Drain)).max().expect("the floor is live")
     }
 
     fn of_losses(of: &Configuration, is_lost: impl Fn(Member) -> bool) -> Self {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use edgeward_cluster::ms;
 
-/// Some always go on, or a pin or a drain would stay undone for as long as the load lasts.
+/// Some always go on, or a pin would stay undone for as long as the load lasts.
 const LIMITS: RangeInclusive<f32> = 2.0..=64.0;
 /// The limit is at its most from this window on, which is a delay of 10 ms.
 const WIDE_WINDOW: f32 = 4000.0;
@@ -20,6 +20,9 @@ const GROWTH_PER_TICK: f32 = 0.25;
 /// follows, if there are any. So its limit falls less far.
 const FEW_REQUESTS: f32 = 100.0;
 const LEAST_WITH_FEW_REQUESTS: f32 = 16.0;
+/// A drain ends only when the busiest leader has done its part, and may be racing a node that is failing.
+/// At the least limit a leader of a thousand partitions would take minutes over that.
+const LEAST_FOR_DRAINS: u32 = 16;
 /// At the most limit, this allows as many as if their disks were lost.
 const REPAIRS_PER_ROUTINE: u32 = 4;
 /// At the least limit. At the most, 1,600 partitions have a turn each second.
@@ -42,6 +45,11 @@ impl RoutineLimit {
     /// Whether the node has many requests, and its delay has lately been over 20 ms.
     pub(super) fn is_low(&self) -> bool {
         self.0 < LEAST_WITH_FEW_REQUESTS
+    }
+
+    /// The limit for replacing members that are draining.
+    pub(super) fn for_drains(&self) -> u32 {
+        self.get().max(LEAST_FOR_DRAINS)
     }
 
     /// The limit for replacing members that are only silent.

@@ -6,11 +6,12 @@ use edgeward_partition::Priority;
 
 use super::index::Index;
 
-const MOST_FIRST: [Priority; 3] = [Priority::Critical, Priority::DiskLost, Priority::Routine];
+const MOST_FIRST: [Priority; 4] =
+    [Priority::Critical, Priority::DiskLost, Priority::Drain, Priority::Routine];
 
 /// Partitions that wait for a turn, in one line for each [`Priority`].
 #[derive(Default)]
-pub(super) struct Lines([VecDeque<Index>; 3]);
+pub(super) struct Lines([VecDeque<Index>; 4]);
 
 /// The lines that one partition stands in, so that it is in each at most once.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +30,10 @@ impl Lines {
             lines.0 |= 1 << line as u8;
             self.0[line as usize].push_back(index);
         }
+    }
+
+    pub(super) fn has_line(&self, line: Priority) -> bool {
+        !self.0[line as usize].is_empty()
     }
 
     /// Whose turn it is, among those that have at least this priority.
@@ -51,7 +56,8 @@ mod tests {
             lines.join(line, Index(index), &mut joined);
         }
         let mut next = |least| lines.next(least).map(|(_, index)| index.0);
-        assert_eq!([Priority::DiskLost; 3].map(&mut next), [Some(2), Some(1), None]);
+        assert_eq!([Priority::DiskLost; 3].map(&mut next), [Some(3), Some(2), None]);
+        assert_eq!([Priority::Drain; 2].map(&mut next), [Some(1), None]);
         assert_eq!([Priority::Routine; 2].map(&mut next), [Some(0), None]);
     }
 }

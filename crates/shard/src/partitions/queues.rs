@@ -171,6 +171,11 @@ impl Queues {
         self.placements.next(least)
     }
 
+    /// Whether a partition with a draining member waits for its placement turn.
+    pub(crate) fn has_drains(&self) -> bool {
+        self.placements.has_line(Priority::Drain)
+    }
+
     pub(super) fn pop_news(&mut self) -> Option<Index> {
         self.news.pop_front()
     }

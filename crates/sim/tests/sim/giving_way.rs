@@ -21,8 +21,7 @@ fn led_by_one(adjust: impl FnOnce(&mut Plan)) -> Result<(Cluster, NodeId), Viola
         cluster.move_to(partition, LEADER)?;
     }
     cluster.settle()?;
-    let held =
-        |node: &NodeId| (0..PARTITIONS).filter(|it| cluster.members(*it).contains(*node)).count();
+    let held = |node: &NodeId| held_by(&cluster, *node);
     let follower = (cluster.all() - LEADER).iter().max_by_key(held).expect("there are three");
     cluster.start_load();
     Ok((cluster, follower))
@@ -79,5 +78,43 @@ fn the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent() -> Resul
     cluster.wait(WAIT.as_millis() as u64)?;
     let [early, late] = [most_at_once(&mut cluster)?, most_at_once(&mut cluster)?];
     assert!((8..128).contains(&early) && late > 128, "{early}, and then {late}, were under way");
+    Ok(())
+}
+
+/// How many partitions have `node` as a member.
+fn held_by(cluster: &Cluster, node: NodeId) -> usize {
+    (0..PARTITIONS).filter(|it| cluster.members(*it).contains(node)).count()
+}
+
+#[test]
+fn a_drain_that_gives_way_still_ends_soon() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one(|_| {})?;
+    close_the_window(&mut cluster)?;
+    // A story gives orders only through nodes that are well. The limit is slow to recover.
+    cluster.heal();
+    cluster.drain(follower)?;
+    close_the_window(&mut cluster)?;
+    assert!(held_by(&cluster, follower) > PARTITIONS / 4);
+    cluster.wait(20_000)?;
+    assert_eq!(held_by(&cluster, follower), 0);
+    Ok(())
+}
+
+#[test]
+fn a_drain_ends_within_a_minute_on_nodes_that_are_short_of_cpu() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one(|_| {})?;
+    // The clients' moves would do much of the work.
+    cluster.stop_load();
+    let limp = |cluster: &mut Cluster, seconds| {
+        (0..2 * seconds).try_for_each(|_| {
+            cluster.inflict_for(Harm::Pause.on(cluster.all()), 170);
+            cluster.wait(500)
+        })
+    };
+    limp(&mut cluster, 4)?;
+    assert!(held_by(&cluster, follower) > PARTITIONS / 2);
+    cluster.drain(follower)?;
+    limp(&mut cluster, 60)?;
+    assert_eq!(held_by(&cluster, follower), 0);
     Ok(())
 }
