@@ -36,6 +36,8 @@ pub enum Step {
     Forward,
     /// A leader's question whether it still leads, on which reads wait.
     Confirm,
+    /// A member's answer to that.
+    Confirmed,
     /// A member's word that it holds less than its leader may believe.
     Behind,
 }
@@ -88,6 +90,7 @@ impl Step {
             Message::Prepare { .. } => Self::Prepare,
             Message::Promise(_) => Self::Promise,
             Message::Confirm { .. } => Self::Confirm,
+            Message::Confirmed { .. } => Self::Confirmed,
             Message::Behind { .. } => Self::Behind,
             _ => return None,
         })
@@ -101,7 +104,7 @@ impl Step {
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
             Self::PreVote | Self::Prepare | Self::Promise | Self::Behind => Rare::AmbushedElection,
             Self::Forward => Rare::AmbushedForward,
-            Self::Confirm => Rare::AmbushedRead,
+            Self::Confirm | Self::Confirmed => Rare::AmbushedRead,
         }
     }
 }
