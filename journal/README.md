@@ -216,6 +216,8 @@ Partitions that stopped serving although their disks were there.
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)
 - [Revocations kept a drained node from being removed](removal-under-revocations.md)
+- [A drain on busy cores took minutes](slow-drains.md)
+- [`status --check` took longer with every keyspace](status-and-many-keyspaces.md), which looked like slow repairs.
 - [Removed zones took the places for a detour](removed-neighbours.md)
 - [An idle leader never resent its answer to a member that was behind](idle-leader-and-behind.md)
 - [A debt for what a copy in doubt had forgotten](debt-to-a-forgetful-copy.md) held up every election.

@@ -2,7 +2,7 @@
 
 It cost one restart, and nothing was lost.
 
-**How it showed.** In seed 535, with [a change that was not kept](idle-leader-and-behind.md#a-wider-fix-that-was-not-kept), a node died of a full disk 3.4 s after the disk had room again.
+**How it showed.** In seed 535, with [a change that was not kept](idle-leader-and-behind.md#the-same-after-a-restart), a node died of a full disk 3.4 s after the disk had room again.
 By then two zones were down for good, which was the whole tolerance. A leader was just then moving a partition to that node. Its new run never promised, most likely because it could not hear enough of the new group, so the partition had no leader from then on.
 That was a third failure, but the node had no reason to fail.
 

@@ -9,10 +9,10 @@ introduced its ballot again, and that frame was lost. It sent nothing more for 1
 
 **Test.** `an_idle_leader_resends_its_lost_answer_to_a_member_that_is_behind` in `resends.rs` holds a `Behind` back for 5 s, and loses the answer. It fails without the fix.
 
-## A wider fix that was not kept
+## The same after a restart
 
-`Partition::handle` could say so after every input that leaves the replica waiting. That passed the story, but it makes the seeds draw differently, and seed 535 then met [another bug](full-a-while-ago.md).
-That one has been fixed since. The wider fix has not been tried again.
+There was one other way for an idle leader to begin waiting unannounced. Any message makes it take back the votes of a member that has restarted, and if it raises no floor, as behind a fence, it must then introduce its ballot again.
+It did not until its next request, and counted as short of replicas meanwhile.
 
-Reading found one other way for an idle leader to begin waiting unannounced. Any message makes it take back the votes of a member that has restarted, and if it has not raised its floor, it must then introduce its ballot again.
-Its next request would start the reminders. No story or seed has shown this.
+`Partition::handle` now says that it awaits answers after every input that leaves the replica waiting, which replaces the fix above. That is one look at a leader's followers for each input.
+`an_idle_leader_introduces_its_ballot_again_to_a_member_that_has_restarted` fails without it. A first attempt was held back, because it led a seed to [another bug](full-a-while-ago.md).

@@ -12,3 +12,9 @@ Nodes do not look inside the extras, so the checks prove what they proved before
 **Test.** `membership::a_drained_node_is_removed_while_tokens_are_being_revoked`, with real processes.
 
 **Cost.** One more number in the catalog, on the disk and on the wire.
+
+## New keyspaces did the same
+
+The audit also adds a keyspace every few seconds, and the refusal came again in the middle of [a slow drain](slow-drains.md). Adding a keyspace now leaves that version as it is too.
+A node places no partition of a keyspace before it knows of it, and it then knows of every earlier drain. The removal still checks, as it commits, that each keyspace keeps a place.
+The test is `membership::a_drained_node_is_removed_while_keyspaces_are_being_created`.

@@ -10,4 +10,4 @@ It still needs no quorum to report anything else.
 
 **Test.** `recovery::lost_disks::the_status_does_not_pass_while_a_partition_has_lost_every_disk`.
 
-**Cost.** In such a cluster a healthy `status` takes as long as `ls` of every keyspace. It sees only the keyspaces that its token may read. The metrics and alerts are as before: what shows such a loss there is that backups fail.
+**Cost.** In such a cluster a healthy `status` reads the whole directory ([once](status-and-many-keyspaces.md)). It sees only the keyspaces that its token may read. The metrics and alerts are as before: what shows such a loss there is that backups fail.
