@@ -216,6 +216,7 @@ Partitions that stopped serving although their disks were there.
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)
 - [Revocations kept a drained node from being removed](removal-under-revocations.md)
+- [A leader that one follower alone found slow was missed for good](slow-to-one-follower.md)
 - [A drain on busy cores took minutes](slow-drains.md)
 - [`status --check` took longer with every keyspace](status-and-many-keyspaces.md), which looked like slow repairs.
 - [Removed zones took the places for a detour](removed-neighbours.md)

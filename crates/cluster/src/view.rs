@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
-use crate::peers::{Detector, Gateways, Peer, Relay};
+use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
@@ -226,7 +226,9 @@ impl<'a> View<'a> {
     #[inline]
     pub fn has_failed(self, member: Member) -> bool {
         !self.is_up(member)
-            || self.has_been_slow_for(member.node, STEP_ASIDE) && !self.is_slow(self.me().node)
+            || self.has_been_slow_for(member.node, STEP_ASIDE)
+                && !self.is_slow(self.me().node)
+                && !self.peers().get(member.node).is_some_and(|it| denies_slowness(it, self.now))
     }
 
     /// Whether a node, which may be this one, is much slower than the rest of its zone.

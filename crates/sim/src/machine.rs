@@ -491,6 +491,9 @@ impl Cluster {
     }
 
     fn use_disk(&mut self, id: NodeId, done: Event) {
+        if let Some(time) = self.faults.disk_time(id) {
+            return self.agenda.after(time, done);
+        }
         let slowest =
             if self.faults.has(id, Harm::SlowDisk) { 400 * MS } else { self.plan.sync_time };
         self.agenda.after(self.dice.within(slowest / 8..=slowest), done);

@@ -20,6 +20,7 @@ mod slowness;
 mod table;
 mod third_zones;
 
+pub(crate) use detector::denies_slowness;
 pub use detector::{Detector, PeerChange};
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;

@@ -46,6 +46,8 @@ pub enum Harm {
     Lag(u64),
     /// Writes and page reads take hundreds of milliseconds.
     SlowDisk,
+    /// Writes and page reads take just this many milliseconds.
+    DiskTime(u64),
     /// No write or page read finishes.
     StalledDisk,
     /// The log and page reads work, but no save finishes.
@@ -116,6 +118,12 @@ impl Faults {
     /// The time between a starved node's turns.
     pub(crate) fn turn_gap(&self, node: NodeId) -> Option<Micros> {
         self.harms(node).find_map(|it| if let Harm::Starve(ms) = it { Some(ms * MS) } else { None })
+    }
+
+    /// The time that a node's disk takes, if that is fixed.
+    pub(crate) fn disk_time(&self, node: NodeId) -> Option<Micros> {
+        self.harms(node)
+            .find_map(|it| if let Harm::DiskTime(ms) = it { Some(ms * MS) } else { None })
     }
 
     pub(crate) fn blocks(&self, from: NodeId, to: NodeId, now: Micros, dice: &mut Dice) -> bool {

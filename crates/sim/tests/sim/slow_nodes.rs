@@ -97,3 +97,32 @@ fn followers_elect_if_a_slow_node_cannot_hand_off() -> Result<(), Violation> {
     assert!((0..COUNT).all(|partition| cluster.leader(partition).is_some_and(|it| it != FIRST)));
     Ok(())
 }
+
+/// The leader's disk takes over twice as long as the best, but not twice as long as the middle one. So
+/// one follower finds it slow, and the other does not.
+fn with_graded_disks() -> Result<(Cluster, NodeId), Violation> {
+    let (mut cluster, judge) = (zone(3, 1)?, NodeId(1));
+    for (node, ms) in [(FIRST, 100), (judge, 60), (NodeId(2), 20)] {
+        cluster.inflict(Harm::DiskTime(ms).on(node));
+    }
+    Ok((cluster, judge))
+}
+
+#[test]
+fn a_leader_that_only_one_follower_finds_slow_is_not_missed() -> Result<(), Violation> {
+    let (mut cluster, judge) = with_graded_disks()?;
+    play(&mut cluster, COUNT, 20_000)?;
+    assert_eq!(led_by_first(&cluster), COUNT);
+    assert_eq!(cluster.node(judge).expect("it runs").status().stats.at_risk.leaderless, 0);
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_alone_finds_its_leader_slow_still_passes_requests_on() -> Result<(), Violation> {
+    let (mut cluster, judge) = with_graded_disks()?;
+    play(&mut cluster, COUNT, 1500)?;
+    for partition in 0..COUNT {
+        assert_eq!(cluster.try_put(judge, partition)?.err(), None);
+    }
+    Ok(())
+}
