@@ -20,9 +20,14 @@ A quorum of itself and one other needs none, since it has been alive all along.
 | floor | `a_floor_does_not_rest_on_runs_that_were_never_alive_together` |
 | declaration | `a_declaration_does_not_count_runs_that_were_never_alive_together` |
 | withdrawal | `runs_that_were_never_alive_together_withdraw_nothing` |
+| witnesses of a leader | `a_leader_is_not_witnessed_by_runs_that_were_never_alive_together`, which also fails if the rule is left out there alone |
 
-The quorum that witnesses a leader before it hands off has the same test, and no story. The walks neither adopt nor lose disks, so they do not catch this mistake.
-The rule would mask two older mistakes, `CountingEarlierRuns` and `CountingEndedReporters`, so planting either leaves it out too.
+The walks neither adopt nor lose disks, so they do not catch this mistake.
+The rule would mask an older mistake, `CountingEndedReporters`, so planting that leaves it out too.
+
+**Review.** Someone who did not write the fix read when a leader's `Straddle` opens and closes, what each recheck proves, and how a lost one is repeated, and found no lost write and no stall.
+But the change of tests was weaker than what it replaced. At first `CountingEarlierRuns` left the rule out as well, and the stories of both mistakes would have passed with only the new rule in place.
+`CountingEarlierRuns` is not masked once its story delivers the rechecks, so it is planted alone again. The stories and walks of `CountingEndedReporters` now also run with only the new rule left out, and must lose nothing.
 
 **Cost.** Two kinds of message, in wire format 10, and 8 bytes in each leader. An ordinary election or write sends nothing more (`ordinary_elections_and_writes_need_no_recheck`).
 One round trip is added to an election, write or handoff that needs two other nodes, one of which restarted while it was open, or had never been heard of. The second happens only in a cluster that is too large for a full mesh, or with a node that is new.

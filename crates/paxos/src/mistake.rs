@@ -115,9 +115,9 @@ impl Mistake {
         Self::CountingStaleReports,
     ];
 
-    /// Those that leave out the test that a quorum's runs overlapped. It would mask the last two.
-    pub(crate) const IGNORING_OVERLAP: [Self; 3] =
-        [Self::CountingRunsApart, Self::CountingEarlierRuns, Self::CountingEndedReporters];
+    /// Those that leave out the test that a quorum's runs overlapped. It would mask the second.
+    pub(crate) const IGNORING_OVERLAP: [Self; 2] =
+        [Self::CountingRunsApart, Self::CountingEndedReporters];
 
     /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.
     pub const OF_REPLICAS: [Self; 15] = [

@@ -32,7 +32,7 @@ fn story(mistake: Mistake) -> &'static str {
         Mistake::CountingEarlierRuns => {
             "found 4 n1,n2,n3; old-disks; campaign n1 n1,n2,n3; run; back-up n2; \
              campaign n4 n1,n3,n4 n1; run n2,n4; roll-back n2; consult n2 n1; consult n2 n3; \
-             propose n1 x; run n1,n2; run n3,n4"
+             propose n1 x; run n1,n2; run n3,n4; run recheck; run rechecked"
         }
         // n2 and n3 elected n3, which moved away. n2 forgets all that, and n1 still believes that it leads.
         Mistake::ForgettingFormerMates => {
@@ -250,8 +250,16 @@ fn a_promise_of_a_creditors_earlier_run_covers_no_debt() {
     );
 }
 
+#[test]
+fn a_report_of_a_run_that_has_ended_does_not_count() {
+    needs_living_reporters(story(Mistake::CountingEndedReporters));
+}
+
+/// The test of overlap would keep these safe too, so each is also played without it.
 fn needs_living_reporters(script: &str) {
     play(script);
+    let unmasked = Story::new(&expand(script), Some(Mistake::CountingRunsApart));
+    assert_eq!(unmasked.world.ledger.violation, None);
     let mistaken = Story::new(&expand(script), Some(Mistake::CountingEndedReporters));
     assert!(mistaken.world.ledger.violation.is_some());
 }
@@ -554,6 +562,20 @@ fn runs_that_were_never_alive_together_withdraw_nothing() {
          hold n7>n3; lose; roll-back n2; consult n2 n1,n3; crash n3; adopt n3; stop-waiting n3; \
          release; run n1,n2,n4,n5 -collect; propose n4 x; run n4,n5 -collect; run n3,n7; lose; \
          ask n8 n7; campaign n8 n7,n8,n9; run n1,n3,n7,n8",
+    );
+}
+
+/// n14 forgets that n10 leads, and n15 is adopted. Had n10 passed the lead on, its zone could deny that it led.
+#[test]
+fn a_leader_is_not_witnessed_by_runs_that_were_never_alive_together() {
+    needs_overlap(
+        "found 15 ABC; old-disks 3; campaign n1 ABC; run; declare n1 n10 DEC; run -handoff; \
+         each back-up n10,n11,n14; run handoff; run n10,n11,n14; hold n10>n15; lose; \
+         roll-back n14; consult n14 n13,n15; consult n13 n14,n15; crash n15; adopt n15; \
+         stop-waiting n15; declare n10 n13 DEC; release; run n10,n15; \
+         each roll-back n10,n11; each consult n10,n11 n1,n2,n7,n8,n10,n11,n12,n13,n14; \
+         run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
+         run n1,n2,n7,n8,n10",
     );
 }
 

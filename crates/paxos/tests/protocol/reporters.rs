@@ -36,6 +36,8 @@ fn no_quorum_forgets_a_write_although_reporters_restart_between_reports() {
 fn these_very_walks_catch_reports_that_do_not_count_together() {
     for (place, seeds) in &PLACES[1..3] {
         assert!(find_loss(place, *seeds, Some(Mistake::CountingEndedReporters)).is_some());
+        // That mistake leaves out the test of overlap too, which alone loses nothing here.
+        assert_eq!(find_loss(place, *seeds, Some(Mistake::CountingRunsApart)), None);
     }
 }
 
