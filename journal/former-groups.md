@@ -18,6 +18,17 @@ A node that restarts before a mate's lost disk has been replaced asks every node
 **While any node of the cluster is silent, or the zone is cut off, those `local` partitions refuse**, and are not repaired. `status` names the nodes, and the wait ends [as the others do](../docs/runbooks/disks.md#a-restart-beside-a-silent-node).
 After a power cut of the whole cluster in which a disk was lost, the same holds for that disk's `regional` partitions, and so perhaps for the directory.
 
+**Review.** Someone who did not write the fix found two ways round it, and both are closed.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A former leader that had been paused committed another value in a slot of the partition, in 6 of 150 timings with whole nodes. | The new disk's report ended the wait for its node at once, but the old disk counted as lost only from the next tick. In between, no survey was needed. | A disk counts as lost there as soon as another of its node has reported. | `a_new_disks_report_does_not_stand_for_the_lost_one` in the simulator, and `a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported` |
+| In a story of `paxos`, a late proposal replaced a committed value on a sound disk. | Its leader had won with the disk that was then lost, and had gone back. The survey could not find that ballot, and a lower one was elected. | An introduction from a lost disk or an earlier run is dropped, as a handoff is. | `a_ballot_is_not_joined_once_its_leader_has_restarted_or_lost_its_disk` in `surveying` |
+
+The second costs a resend if a leader's restart is not yet settled at a member. The harness of `paxos` still delivers such messages, since other stories need them.
+The reviewer also read the rounds, the answers of restarted, removed and fenced nodes, the shortcut for three nodes, and the queue, which holds at most one entry for each partition, and found nothing more.
+The cost above is real: one dead node now holds up partitions that do not include it, though only those that have both a lost disk and a restarted member.
+
 **What we did not take.**
 
 - *Two rounds every time, about only the replicas that the sweep had reached.* That was the first version. On starved nodes it made repairs late, and `a_starved_zone_replaces_a_disk_in_time_although_its_mates_restart` lost 11 partitions.

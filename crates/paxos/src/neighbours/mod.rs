@@ -582,7 +582,7 @@ impl Neighbours {
         let Some(own) = of.mates_of(self.me).filter(|_| self.may_be_old && !self.is_trusted) else {
             return false;
         };
-        let is_unheard = |it: &Member| self.is_lost(*it) && !self.reporters.contains_key(it);
+        let is_unheard = |it: &Member| !self.reporters.contains_key(it) && self.may_be_lost(*it);
         if own.len() == of.members().len() {
             let is_proven = |at| self.has_majority(own, at, |it| it.proven.contains(own));
             return own.iter().any(is_unheard) && !self.moments(own).any(is_proven);
@@ -597,6 +597,13 @@ impl Neighbours {
             && of.members().iter().any(is_unheard)
             && doubtful().flatten().any(is_unheard)
             && doubtful().count() > of.tolerance().f_z.into()
+    }
+
+    /// Another disk of its node may report, and end the wait for that node, before the loss is known.
+    fn may_be_lost(&self, disk: Member) -> bool {
+        let is_successor = |it: &Member| it.node == disk.node && *it != disk && !self.is_lost(*it);
+        self.is_lost(disk)
+            || self.has_reported(disk.node) && self.reporters.keys().any(is_successor)
     }
 
     /// Whether its own group is enough, although all of a group's disks may have gone back together.

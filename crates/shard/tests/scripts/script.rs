@@ -126,6 +126,10 @@ impl Script {
 
     /// A neighbour says that it has no record which concerns this node.
     pub(crate) fn hear_report(&mut self, from: u16, forgotten: Forgotten) {
+        self.hear_report_with(&header(from), forgotten);
+    }
+
+    pub(crate) fn hear_report_with(&mut self, header: &Header, forgotten: Forgotten) {
         let (reports, groups, gaps) = Default::default();
         let page = ReportPage {
             run_id: RUN_ID,
@@ -137,7 +141,7 @@ impl Script {
             gaps,
             forgotten,
         };
-        self.shard.on_reports(&header(from), page, self.cluster.view());
+        self.shard.on_reports(header, page, self.cluster.view());
         self.turn();
     }
 

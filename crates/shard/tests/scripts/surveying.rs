@@ -1,7 +1,9 @@
 //! What a node asks of the whole cluster when a mate's disk is lost, and which answers it counts.
 
 use edgeward_cluster::{Route, TICK, first_floor, ms};
-use edgeward_paxos::{Floor, Handoff, Incarnation, Intents, Member, Message, Slot};
+use edgeward_paxos::{
+    Accept, Floor, Handoff, Incarnation, Intents, Introduction, Member, Message, Slot,
+};
 use edgeward_schema::issued::{Forgotten, IssuedName};
 use edgeward_schema::{Address, Descriptor, Header, PeerMessage, Position, SurveyAnswer};
 use edgeward_store::RequestId;
@@ -116,4 +118,36 @@ fn a_handoff_is_not_taken_up_once_its_sender_has_restarted_or_lost_its_disk() {
         script.hear(2, PeerMessage::Paxos(id, Message::Handoff(Box::new(handoff))));
         assert_eq!(script.shard.replica(id).is_some_and(|it| it.leader().is_some()), leads);
     }
+}
+
+/// The survey of a disk that has forgotten this ballot may have elected a lower one since.
+#[test]
+fn a_ballot_is_not_joined_once_its_leader_has_restarted_or_lost_its_disk() {
+    let position = Position { boot: 2, ..Position::default() };
+    let restarted = Header { run_id: 2, position, ..header(2) };
+    for (since, joins) in [(None, true), (Some(restarted), false), (Some(new_disk()), false)] {
+        let (mut script, floor) = (Script::new(), floor([1, 2, ME]));
+        assert!(promises(&mut script, &floor, 1));
+        since.inspect(|it| _ = script.cluster.on_frame(it, &[], Route::Direct));
+        let (id, ballot) = (Descriptor::of(&floor).address().id(), ballot(2, 2));
+        let (values, commit, held_by_all, chosen) = Default::default();
+        let introduction =
+            Some(Box::new(Introduction { intents: Some(Intents::new(floor)), chosen }));
+        let accept = Accept { ballot, first: Slot(1), values, commit, held_by_all, introduction };
+        script.hear(2, PeerMessage::Paxos(id, Message::Accept(accept)));
+        let stamp = script.shard.replica(id).map(|it| it.acceptor().log().stamp());
+        assert_eq!(stamp == Some(ballot), joins);
+    }
+}
+
+/// The node takes note of lost disks only at its next tick.
+#[test]
+fn a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported() {
+    let (mut script, floor) = (Script::unreported(), floor([1, 2, ME]));
+    script.hear_report(1, Forgotten::default());
+    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+    script.hear_report_with(&new_disk(), Forgotten::default());
+    assert!(!promises(&mut script, &floor, 1));
+    (0..2).for_each(|_| answer_round(&mut script, |_, _| {}));
+    assert!(promises(&mut script, &floor, 1));
 }

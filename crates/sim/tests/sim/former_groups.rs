@@ -1,7 +1,7 @@
 //! An old disk may believe in a group that its partition has left, and a lost one cannot say otherwise.
 
 use edgeward_node::Operation;
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -125,6 +125,38 @@ fn old_disks_do_not_revive_the_former_zones_of_a_regional_partition() -> Result<
     let asked = groups[0][1].node;
     leave_and_forget(&mut cluster, former - old - lost, old)?;
     is_not_revived(cluster, former, asked)
+}
+
+/// `C` sleeps through the move, and still leads. The first that `B` hears of the lost disk may be the new
+/// one's report, and a proposal may follow before its next tick.
+#[test]
+fn a_new_disks_report_does_not_stand_for_the_lost_one() -> Result<(), Violation> {
+    for silence_ms in (1700..2700).step_by(20) {
+        let mut cluster = led_by(C, 3, 3, Tolerance::LOCAL)?;
+        let former = cluster.members(0);
+        cluster.isolate(C);
+        cluster.inflict(Harm::Pause.on(C));
+        let backup = cluster.take_backup(B);
+        cluster.move_to(0, NodeId(8))?;
+        cluster.put(0)?;
+        cluster.wait(3000)?;
+        cluster.wipe(A);
+        cluster.put_back_from(backup, Restore::BlockRollback);
+        cluster.heal();
+        cluster.inflict_for(Harm::Pause.on(C), silence_ms - 300);
+        cluster.isolate(former);
+        cluster.inflict(Harm::Cut(C.into(), Way::Both).on(A));
+        cluster.inflict_for(Harm::Cut(B.into(), Way::Out).on(A), silence_ms);
+        cluster.wait(silence_ms)?;
+        assert!(cluster.replica(C, 0).is_some_and(|it| it.leader().is_some()));
+        for _ in 0..40 {
+            cluster.start_putting(C, 0);
+            cluster.wait(5)?;
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 /// `B` restarts honestly as `A` loses its disk, and a node of another zone is dead.
