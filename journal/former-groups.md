@@ -22,10 +22,13 @@ After a power cut of the whole cluster in which a disk was lost, the same holds 
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| A former leader that had been paused committed another value in a slot of the partition, in 6 of 150 timings with whole nodes. | The new disk's report ended the wait for its node at once, but the old disk counted as lost only from the next tick. In between, no survey was needed. | A disk counts as lost there as soon as another of its node has reported. | `a_new_disks_report_does_not_stand_for_the_lost_one` in the simulator, and `a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported` |
+| A former leader that had been paused committed another value in a slot of the partition, in 6 of 150 timings with whole nodes. | The new disk's report ended the wait for its node at once, but the old disk counted as lost only from the next tick. In between, no survey was needed. | Lost disks are noted with every frame. And a disk that has no record counts as lost there once another of its node has reported. | `a_new_disks_report_does_not_stand_for_the_lost_one` in the simulator, and `a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported` |
 | In a story of `paxos`, a late proposal replaced a committed value on a sound disk. | Its leader had won with the disk that was then lost, and had gone back. The survey could not find that ballot, and a lower one was elected. | An introduction from a lost disk or an earlier run is dropped, as a handoff is. | `a_ballot_is_not_joined_once_its_leader_has_restarted_or_lost_its_disk` in `surveying` |
 
-The second costs a resend if a leader's restart is not yet settled at a member. The harness of `paxos` still delivers such messages, since other stories need them.
+Tracing the first fix showed an older stall. A leader that abstained when it declared, because a new member had yet to report, never voted for that declaration afterwards.
+If the quorum needed its vote, as beside a lost disk, the repair stood still. It now repeats the declaration to itself too (`a_leader_that_abstained_from_its_own_declaration_votes_for_it_later`).
+
+The second fix costs a resend if a leader's restart is not yet settled at a member. The harness of `paxos` still delivers such messages, since other stories need them.
 The reviewer also read the rounds, the answers of restarted, removed and fenced nodes, the shortcut for three nodes, and the queue, which holds at most one entry for each partition, and found nothing more.
 The cost above is real: one dead node now holds up partitions that do not include it, though only those that have both a lost disk and a restarted member.
 

@@ -34,6 +34,8 @@ pub(crate) struct Reports {
     neighbours: BTreeMap<NodeId, Progress>,
     /// The catalog and the records of disks that were last gone by.
     seen: Option<(u64, u32)>,
+    /// The checksum of the records from which `paxos` has its lost disks.
+    disks_checksum: u32,
     started_at: Instant,
     /// When a neighbour that is awaited last sent a page, or else when the node started.
     progress_at: Instant,
@@ -282,15 +284,23 @@ impl Reports {
         neighbours.take_stock();
     }
 
+    /// Notes which disks are gone. That cannot wait for a tick, since it may decide the very next vote.
+    #[inline]
+    pub(crate) fn follow_disks(&mut self, partitions: &mut Partitions, view: View) {
+        let disks = view.peers().incarnations();
+        if std::mem::replace(&mut self.disks_checksum, disks.checksum()) != disks.checksum() {
+            partitions.outbox_mut().neighbours_mut().set_lost(disks.replaced().collect());
+        }
+    }
+
     /// Notes who is in the zone, and which disks are gone. Returns whether that may have changed.
     fn follow_cluster(&mut self, partitions: &mut Partitions, view: View) -> bool {
-        let disks = view.peers().incarnations();
-        let present = Some((view.catalog().version, disks.checksum()));
+        self.follow_disks(partitions, view);
+        let present = Some((view.catalog().version, self.disks_checksum));
         if std::mem::replace(&mut self.seen, present) == present {
             return false;
         }
         let neighbours = partitions.outbox_mut().neighbours_mut();
-        neighbours.set_lost(disks.replaced().collect());
         for node in view.topology().nodes().filter(|it| it.id != view.me().node) {
             if node.state == NodeState::Removed {
                 self.neighbours.remove(&node.id);

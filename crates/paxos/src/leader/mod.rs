@@ -278,6 +278,7 @@ impl Leader {
         reach: &impl Fn(Member) -> Reach,
         port: &mut Port<'_>,
     ) {
+        self.declare_to_itself_again(acceptor, port);
         self.send_declaration(acceptor, |member| reach(member) == Reach::Up, port);
         self.resend_floor(acceptor, reach, port);
         self.resend_rechecks(reach, port);

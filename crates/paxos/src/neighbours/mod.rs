@@ -599,7 +599,7 @@ impl Neighbours {
             && doubtful().count() > of.tolerance().f_z.into()
     }
 
-    /// Another disk of its node may report, and end the wait for that node, before the loss is known.
+    /// Another disk of its node may report, and end the wait for that node, while this one has no record.
     fn may_be_lost(&self, disk: Member) -> bool {
         let is_successor = |it: &Member| it.node == disk.node && *it != disk && !self.is_lost(*it);
         self.is_lost(disk)

@@ -601,6 +601,15 @@ fn a_recheck_lets_an_election_a_write_and_a_handoff_go_on() {
     }
 }
 
+/// n1 has yet to hear from the new member when it declares, and n3 is silent.
+#[test]
+fn a_leader_that_abstained_from_its_own_declaration_votes_for_it_later() {
+    let script = "found 4 n1,n2,n3; old-disks; crash n1; consult n1 n2,n3; campaign n1 n1,n2,n3; run; \
+                  declare n1 n1 n1,n2,n4; run n1,n2; consult n1 n4; remind n1; remind n1; run n1,n2";
+    let world = Story::new(&expand(script), None).world;
+    assert_eq!(world.node(member(1)).leader().map(|it| it.ballot().hop), Some(1));
+}
+
 /// Either the runs were known before the question, or the one that asks needs only one other.
 #[test]
 fn ordinary_elections_and_writes_need_no_recheck() {

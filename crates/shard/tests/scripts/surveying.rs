@@ -2,7 +2,8 @@
 
 use edgeward_cluster::{Route, TICK, first_floor, ms};
 use edgeward_paxos::{
-    Accept, Floor, Handoff, Incarnation, Intents, Introduction, Member, Message, Slot,
+    Accept, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member, Message,
+    Slot,
 };
 use edgeward_schema::issued::{Forgotten, IssuedName};
 use edgeward_schema::{Address, Descriptor, Header, PeerMessage, Position, SurveyAnswer};
@@ -140,14 +141,18 @@ fn a_ballot_is_not_joined_once_its_leader_has_restarted_or_lost_its_disk() {
     }
 }
 
-/// The node takes note of lost disks only at its next tick.
+/// No tick comes in between. And an old disk may have no record of the mate's disk that was lost.
 #[test]
 fn a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported() {
-    let (mut script, floor) = (Script::unreported(), floor([1, 2, ME]));
-    script.hear_report(1, Forgotten::default());
-    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
-    script.hear_report_with(&new_disk(), Forgotten::default());
-    assert!(!promises(&mut script, &floor, 1));
-    (0..2).for_each(|_| answer_round(&mut script, |_, _| {}));
-    assert!(promises(&mut script, &floor, 1));
+    for lost in [member(2), Member { incarnation: Incarnation(8), ..member(2) }] {
+        let configuration = Configuration::new(vec![vec![member(1), lost, member(ME)]]);
+        let floor = Floor { configuration, ..floor([1, 2, ME]) };
+        let mut script = Script::unreported();
+        script.hear_report(1, Forgotten::default());
+        script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+        script.hear_report_with(&new_disk(), Forgotten::default());
+        assert!(!promises(&mut script, &floor, 1));
+        (0..2).for_each(|_| answer_round(&mut script, |_, _| {}));
+        assert!(promises(&mut script, &floor, 1));
+    }
 }
