@@ -574,8 +574,8 @@ fn a_leader_is_not_witnessed_by_runs_that_were_never_alive_together() {
          roll-back n14; consult n14 n13,n15; consult n13 n14,n15; crash n15; adopt n15; \
          stop-waiting n15; declare n10 n13 DEC; release; run n10,n15; \
          each roll-back n10,n11; each consult n10,n11 n1,n2,n7,n8,n10,n11,n12,n13,n14; \
-         run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; campaign n2 ABC; \
-         run n1,n2,n7,n8,n10",
+         each refresh n10,n11; run handoff; propose n13 x; run n11,n12,n13,n14 -collect; lose; \
+         campaign n2 ABC; run n1,n2,n7,n8,n10",
     );
 }
 
