@@ -152,7 +152,7 @@ fn a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported() {
         script.cluster.on_frame(&new_disk(), &[], Route::Direct);
         script.hear_report_with(&new_disk(), Forgotten::default());
         assert!(!promises(&mut script, &floor, 1));
-        (0..2).for_each(|_| answer_round(&mut script, |_, _| {}));
+        answer_round(&mut script, |_, _| {});
         assert!(promises(&mut script, &floor, 1));
     }
 }
