@@ -15,3 +15,5 @@ A failure to rename a segment or to sync its name stays fatal, because nobody kn
 **Test.** `simulated::a_drive_that_was_full_for_a_while_fails_no_later_append` in the storage crate, which was expected to fail.
 
 **Cost.** After an order that did not fit, one append waits while a segment is made.
+
+**Review.** A second reader found nothing, by reading. Each new segment places a fresh order before it gives up, and a draft that did not fit moves neither the log's end nor any name.

@@ -21,3 +21,5 @@ We did not lengthen campaigns instead. By reading, the healthy node's attempt al
 **Cost.** A leader that is cut off from its whole group counts as leading on its own node for 5 s longer, and refuses requests itself meanwhile.
 
 **Limits.** Followers that stand still for more than 6 s have failed, and any member may be elected when they return. So may any if the leader still hears some members but no quorum, as in a group of five.
+
+**Review.** A second reader found nothing. Reads and a watch's first mark need a quorum's confirmation however long the lead is kept. A leader that is heard but hears nobody was replaced within 0.3 s, which `a_leader_that_is_deaf_holds_up_no_election` now checks.

@@ -62,6 +62,8 @@ Within the tolerance some sound replica has each committed value from the ballot
 
 **Cost.** One more field in `InspectPartitions`. The outbid value is given up with the partition, although a candidate that tried every combination could have saved it in small cases.
 
+**Review.** A second reader found nothing, by reading.
+
 ## Earlier salvages were picked up
 
 A run that was given only salvages also used every earlier salvage of that zone in the folder, which could be of an earlier loss. It now uses only those that were begun after the first that it is given.

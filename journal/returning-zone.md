@@ -123,3 +123,5 @@ One run of the audit's `five-zones` (seed 390312125), on a machine whose load re
 That is not overload. By reading, a running node gives it to a client only if its disk has kept it waiting for over a second or is out of room, or if it is starting, stopping or untrusted. A peer's `not_serving` is never passed on.
 We found no way for another zone's return to cause any of those, so we suspect the machine's shared disk or cores, but **have not shown that**.
 The seed kept that promise in three more runs at `60aa3444`, one of them on a real disk, in four returns in a row, and in one run with the fix above.
+
+**Review.** A second reader found nothing that starves, by reading. Work that gives way keeps a fifth of its time and at least one step of each turn, and a node is lenient only until 3 s after its last storm.

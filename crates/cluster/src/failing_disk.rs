@@ -68,10 +68,13 @@ impl FailingDisk {
 }
 
 /// Whether the node's disk is failing, and its zone has three other nodes to take its replicas.
+/// One of them must be up with a sound disk, or the zone would have no node left to lead new partitions.
 pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
     let has_spare = |zone| {
-        let others = view.topology().zone(zone).nodes.iter().filter(|it| **it != node);
-        others.filter(|it| view.topology().is_active(**it)).count() >= 3
+        let nodes = view.topology().zone(zone).nodes.iter().copied();
+        let mut others = nodes.filter(|it| *it != node && view.topology().is_active(*it));
+        let is_sound = |it| view.peers().is_node_up(it) && !view.load(it).has_failing_disk;
+        others.clone().count() >= 3 && others.any(is_sound)
     };
     view.load(node).has_failing_disk && view.zone_of(node).is_some_and(has_spare)
 }

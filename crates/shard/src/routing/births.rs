@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View, is_lost, ms};
+use edgeward_cluster::{Instant, View, is_disk_lost, is_lost, ms};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::creation::{Entry, is_birth};
 use edgeward_schema::issued::registry_zone;
@@ -148,8 +148,10 @@ fn must_go(member: Member, view: View) -> bool {
 fn needs_repair(item: &Item, view: View) -> Option<Address> {
     let is_entry = item.key.len() == size_of::<PartitionId>();
     let floor = is_entry.then(|| Entry::decode(&item.value))??.into_floor();
+    // A failing disk counts as lost, but votes until it is given up.
+    let may_vote = |it| !is_lost(it, view) || view.is_up(it) && !is_disk_lost(it, view);
     let is_needy = is_birth(&floor)
         && floor.configuration.members().iter().any(|member| must_go(*member, view))
-        && floor.configuration.is_election_quorum(|member| !is_lost(member, view));
+        && floor.configuration.is_election_quorum(may_vote);
     is_needy.then(|| Descriptor::of(&floor).address())
 }

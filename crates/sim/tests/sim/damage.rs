@@ -307,6 +307,23 @@ fn a_failing_disk_is_replaced_before_it_is_given_up() -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// The disks are needed for as long as the other nodes are down, so the refusal would last that long.
+#[test]
+fn partitions_are_created_on_failing_disks_if_no_other_is_up() -> Result<(), Violation> {
+    for failing in [4, 2] {
+        let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.issue(Tolerance::LOCAL, NODES[0], 600_000)?;
+        cluster.settle()?;
+        (0..failing).for_each(|node| cluster.condemn(NodeId(node)));
+        (failing..4).for_each(|node| cluster.inflict(Harm::Kill.on(NodeId(node))));
+        cluster.wait(2000)?;
+        let (it, call) = cluster.draw_issue(Tolerance::LOCAL, NODES[0], 600_000);
+        cluster.ask(NODES[0], it, call)?.expect("the disks still work");
+    }
+    Ok(())
+}
+
 #[test]
 fn seeds_with_worn_disks_keep_every_promise() {
     for seed in 0..40 {

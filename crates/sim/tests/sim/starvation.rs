@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Failure, Operation};
 use edgeward_paxos::Member;
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -542,6 +542,20 @@ fn a_leader_that_hears_nobody_gives_up_its_requests_and_later_its_lead() -> Resu
         cluster.finish()?;
     }
     Ok(())
+}
+
+/// It hears nobody, and so keeps its lead, but the others still hear it.
+#[test]
+fn a_leader_that_is_deaf_holds_up_no_election() -> Result<(), Violation> {
+    let mut cluster = zone_of_five()?;
+    let leader = cluster.leader(0).expect("it has one");
+    let mate = (cluster.members(0) - leader).iter().next().expect("it has followers");
+    cluster.inflict(Harm::Cut(cluster.all() - leader, Way::In).on(leader));
+    let began_ms = cluster.now_ms();
+    cluster.try_put(mate, 0)?.expect("two members are well");
+    assert!(cluster.now_ms() - began_ms < 1000);
+    cluster.heal();
+    cluster.finish()
 }
 
 mod known_issues {
