@@ -39,3 +39,9 @@ That test also expected `finished` for a player that had never called before, al
 
 Once the registry has forgotten an ID, another subject's call under it is told `finished`, even if a player's match with that ID is running. A server's call under a player's ID is [a new request](request-ids-and-tokens.md#why-a-player-that-comes-first-cannot-count),
 its name was never issued, and it makes nothing. The SDKs give it the fate `unknown`, as they do whenever the ID is the caller's own.
+
+## Review
+
+A third reader found nothing. A player's lookups need no zone that its birth does not, and do not make an overlapping attempt miss the match: 800 calls of six attempts each got one match with one prize.
+The tests are `a_player_is_issued_a_name_while_the_other_zones_are_dark` and `a_players_attempts_that_overlap_all_get_one_running_match`.
+By reading, the refusal tells a player that an ID which it already has was used for a name in that registry. It shows no name or result, and uses up no ID.

@@ -315,6 +315,42 @@ async fn a_late_retry_is_not_given_a_servers_match_once_its_own_has_retired() {
     }
 }
 
+/// Its lookups must need no more than the birth does.
+#[tokio::test]
+async fn a_player_is_issued_a_name_while_the_other_zones_are_dark() {
+    let cluster = TestCluster::running(3, &[]);
+    let [lobby, _, player] = in_game(&cluster, "20m").await;
+    name_for(&lobby, RequestId::generate()).await.unwrap();
+    for node in [cluster.zone("z1"), cluster.zone("z2")].concat() {
+        cluster.kill(node).unwrap();
+    }
+    for client in [&lobby, &player] {
+        let id = RequestId::generate();
+        let name = name_for(client, id).await.unwrap();
+        assert_eq!(name_for(client, id).await, Ok(name));
+    }
+}
+
+/// Each attempt first looks for the name, which another attempt is about to be given.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_players_attempts_that_overlap_all_get_one_running_match() {
+    let cluster = TestCluster::running(3, &[]);
+    let [_, server, _] = in_game(&cluster, "20m").await;
+    let player = holder(&cluster, "ada", &format!("--keyspace game {}", GRANTS[2])).await;
+    for round in 0..48 {
+        let id = RequestId::generate();
+        let attempt = async |at: u64| {
+            tokio::time::sleep(Duration::from_millis(at * (round % 4))).await;
+            let client = if round % 3 == 0 && at % 2 == 1 { &server } else { &player };
+            let name = name_for(client, id).await.unwrap();
+            let gold = client.partition("game", name.clone()).get("gold").await.unwrap();
+            (name, format!("{gold:?}"))
+        };
+        let answers = join_all((0..6).map(attempt)).await;
+        assert!(answers.iter().all(|it| *it == answers[0]), "{answers:?}");
+    }
+}
+
 /// A server may take its IDs from players, and the name that a player is issued shows its private ID.
 #[tokio::test]
 async fn a_player_that_chooses_one_of_a_servers_ids_reads_no_result_and_uses_up_no_other_id() {
