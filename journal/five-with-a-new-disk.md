@@ -17,3 +17,25 @@ In a group of over three, such a mate also counts if it is sound. And a run that
 **Tests.** `fives` in the simulator has the story that was expected to fail, and the one in which the old disk was never heard. `a_sound_mate_counts_although_it_reported_after_another_had_died` in `paxos` has the node that joined. All three fail without the fix.
 
 **Cost.** None in messages or formats. For sound mates in a group of five, the overlap of votes is now the only guard against that restart, where there were two.
+
+## After restarts
+
+We then played 300 random sequences of restarts, power cuts, dead nodes and empty disks, all within the tolerance, and put a value after each step. Nine stalled, all with groups of five, and in each some members had restarted *while* a mate was dead.
+Such a member never hears the dead one. It votes only because three others have caught up in that very group, and says nothing of another.
+
+| what stalled | fix | test in `fives` |
+|---|---|---|
+| One has restarted, and a third node gets an empty disk. As soon as the new group is declared, the first abstains. It needs the new disk's word, and that is in debt until there is a leader. | A run that made its disk counts as caught up, as it already counted as sound across zones. It has no earlier votes to forget. The walks with new disks now have groups of five. | `a_new_disk_that_is_in_debt_vouches…` |
+| Two have restarted. Only two of the new group could ever vote. | The group keeps the lost disk, and serves on three members, until the dead node returns or is replaced. | `a_group_keeps_a_lost_disk…` |
+| A third restarts, and all its partitions span zones. It needs the other zones' reports, but asked for them only once it served. | A node that can vote nowhere asks those that its groups of five are missing. | `all_that_restart_in_turn…` |
+
+Each test fails without the fixes. Afterwards 300 such sequences with groups of five had no stall.
+
+**Cost.** In the second case the lost disk's repair waits for the dead node, so the partition has no member to spare meanwhile.
+
+## What is left
+
+In that second case a *new* partition is given the new disk, so it cannot be created in that zone until the dead node returns or is replaced. Nothing wrong is answered. The test is in `fives::known_issues`.
+
+The two cannot simply vote. For all that they know the group is an old one, they have both gone back, and the silent node alone holds a write. They could if they knew that the new disk was made after they started.
+That needs one more field in a report, and a new step in the argument, which must hold even if two processes run as one node. It has not been attempted.

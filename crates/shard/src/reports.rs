@@ -5,7 +5,7 @@
 //! at a time. Asking only about its own records would not do: an old disk also forgets which partitions
 //! it is in. `paxos` decides [where the node may then vote](edgeward_paxos::Neighbours).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
@@ -173,6 +173,9 @@ impl Reports {
             }
         }
         if has_changed || view.now() >= self.remind_at {
+            if self.is_stranded == Some(true) {
+                ask_for_large_groups(partitions);
+            }
             self.remind(partitions, traffic, view);
         }
         has_changed
@@ -412,7 +415,7 @@ pub(crate) fn send_page(
         reports.push((replica.id(), report));
         for group in neighbours.own_groups(acceptor.intents()).filter(|it| it.len() > 3) {
             *groups.entry(group.to_vec()).or_insert(true) &=
-                !may_have_ended && acceptor.has_caught_up(neighbours);
+                !may_have_ended && acceptor.is_proven(neighbours);
         }
     }
     let (next, groups) = ((at < table.len()).then_some(at as u32), groups.into_iter().collect());
@@ -449,4 +452,20 @@ fn is_stranded(partitions: &Partitions, view: View) -> bool {
         }
     }
     has_groups
+}
+
+/// A group of five can spare a silent mate, if other zones stand in for those that are not sound. Nothing
+/// else would ask them: a node that does not serve has no sweep, and is sent no request for a vote.
+fn ask_for_large_groups(partitions: &mut Partitions) {
+    let (neighbours, mut missing, mut stale) =
+        (partitions.neighbours(), BTreeSet::new(), BTreeSet::new());
+    for intents in partitions.table().iter().map(|it| it.replica().acceptor().intents()) {
+        if intents.span_zones() && neighbours.own_groups(intents).any(|it| it.len() > 3) {
+            missing.extend(neighbours.missing(intents, false));
+            stale.extend(neighbours.stale_for(intents, false));
+        }
+    }
+    let neighbours = partitions.outbox_mut().neighbours_mut();
+    missing.into_iter().for_each(|node| neighbours.ask(node));
+    stale.into_iter().for_each(|node| neighbours.ask_again(node));
 }

@@ -14,6 +14,7 @@ mod room;
 mod rule;
 #[cfg(test)]
 mod tests;
+mod voters;
 
 pub(crate) use copysets::partners;
 pub use demand::Demand;

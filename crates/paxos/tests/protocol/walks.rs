@@ -146,7 +146,9 @@ fn zones_of_old_disks_do_no_harm() {
 
 #[test]
 fn new_disks_that_vouch_in_debt_do_no_harm() {
-    for (zone_size, search) in WITH_OLD_ZONES {
+    let in_one_zone =
+        WITH_OLD_DISKS.into_iter().filter(|it| it.tolerance.f_d > 1).map(|it| (0, it));
+    for (zone_size, search) in in_one_zone.chain(WITH_OLD_ZONES) {
         let search = Search { seeds: search.seeds / 2, zone_size, ..search };
         check(Search { has_old_disks: true, has_new_disks: true, ..search });
     }

@@ -39,3 +39,78 @@ fn so_it_does_if_its_members_have_never_heard_the_disk_that_is_replaced() -> Res
     cluster.put(0)?;
     cluster.finish()
 }
+
+/// Partition 0 stays in the first zone. n4 goes down for good, and then these restart in turn.
+fn restarted_beside_a_dead_node(tolerance: Tolerance, nodes: &[u16]) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 5, 1], &[tolerance; 2]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(1))?;
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(NodeId(4)));
+    for node in nodes {
+        cluster.wait(10_000)?;
+        cluster.inflict_for(Harm::PowerCut.on(NodeId(*node)), 100);
+    }
+    cluster.wait(10_000)?;
+    Ok(cluster)
+}
+
+/// n3 has never heard n4, so it needs three that have caught up in the new group. One is the new disk.
+#[test]
+fn a_new_disk_that_is_in_debt_vouches_for_a_mate_that_has_restarted() -> Result<(), Violation> {
+    let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z: 0 }, &[3])?;
+    cluster.wipe(NodeId(0));
+    cluster.wait(10_000)?;
+    cluster.put(0)?;
+    assert!(cluster.holders(0).contains(NodeId(0)));
+    cluster.heal();
+    cluster.finish()
+}
+
+/// In a new group only n1 and the new disk could vote, which is too few to vouch for the others.
+#[test]
+fn a_group_keeps_a_lost_disk_while_too_few_could_vote_without_it() -> Result<(), Violation> {
+    for f_z in [0, 1] {
+        let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z }, &[2, 3])?;
+        cluster.wipe(NodeId(0));
+        cluster.wait(10_000)?;
+        cluster.put(0)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The third has too few sound mates, and needs the other zones before it can vote anywhere.
+#[test]
+fn all_that_restart_in_turn_beside_a_dead_node_serve_again() -> Result<(), Violation> {
+    let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z: 1 }, &[0, 1, 2, 3])?;
+    for node in (0..4).map(NodeId) {
+        assert!(cluster.try_put(node, 0)?.is_ok(), "{node}");
+    }
+    cluster.finish()
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two of five are within the tolerance")]
+    fn a_partition_is_created_beside_a_dead_node_and_a_new_disk_after_two_have_restarted() {
+        let tolerance = Tolerance { f_d: 2, f_z: 0 };
+        let mut cluster = restarted_beside_a_dead_node(tolerance, &[2, 3]).unwrap();
+        cluster.wipe(NodeId(0));
+        cluster.wait(10_000).unwrap();
+        let is_created = (0..10).any(|_| {
+            cluster.wait(3000).unwrap();
+            cluster.try_put(NodeId(1), 1).unwrap().is_ok()
+        });
+        cluster.heal();
+        cluster.wait(15_000).unwrap();
+        assert!(cluster.try_put(NodeId(1), 1).unwrap().is_ok());
+        cluster.finish().unwrap();
+        assert!(is_created, "two of five are within the tolerance");
+    }
+}

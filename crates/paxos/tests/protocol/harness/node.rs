@@ -115,7 +115,7 @@ impl Node {
         let (neighbours, acceptor) = (self.outbox.neighbours(), self.acceptor());
         let groups = acceptor.into_iter().flat_map(|it| neighbours.own_groups(it.intents()));
         let mut proven = BTreeSet::from_iter(groups.filter(|it| it.len() > 3).map(<[_]>::to_vec));
-        let is_behind = !proven.is_empty() && !acceptor.unwrap().has_caught_up(neighbours);
+        let is_behind = !proven.is_empty() && !acceptor.unwrap().is_proven(neighbours);
         proven.retain(|_| !is_behind);
         let may_vouch = acceptor.is_none_or(|it| it.may_vouch(neighbours));
         let gaps = if may_vouch { neighbours.gaps_for(to).clone() } else { Default::default() };

@@ -1,0 +1,34 @@
+//! When a group of over three must keep its members, although better ones are to be had.
+//!
+//! **The rule: most of a new group must be able to vote in it at once.** A member that has restarted beside
+//! a silent one votes only where a majority has caught up before it. That holds for the group that it has,
+//! and it would abstain from the whole partition as soon as another was declared.
+
+use edgeward_paxos::{Configuration, Member, Reach, is_majority};
+
+use crate::view::View;
+
+/// `next`, but with the `current` group of each zone whose new one would have too few voters.
+pub(super) fn with_enough_voters(
+    next: Configuration,
+    current: &Configuration,
+    view: View,
+) -> Configuration {
+    if next.tolerance().f_d < 2 || next.tolerance() != current.tolerance() {
+        return next;
+    }
+    let choose = |group: &[Member]| {
+        let is_silent = |it: &&Member| !view.is_up(**it) && view.reach(**it) != Reach::Gone;
+        let waits = |member: Member| {
+            let awaited = view.load(member.node).awaited;
+            group.iter().filter(is_silent).any(|it| awaited.may_include(it.node))
+        };
+        let is_held_up = group.iter().any(|it| view.is_up(*it) && waits(*it))
+            && !is_majority(group, |it| view.is_up(it) && !waits(it));
+        let zone = view.zone_of(group[0].node);
+        let present = current.groups().find(|it| view.zone_of(it[0].node) == zone);
+        let has_voters = |old: &&[Member]| is_majority(old, |it| view.votes_in(it, old));
+        present.filter(|it| is_held_up && has_voters(it)).unwrap_or(group).to_vec()
+    };
+    Configuration::new(next.groups().map(choose).collect())
+}
