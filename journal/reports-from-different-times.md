@@ -35,3 +35,22 @@ Two stories of debts to lost disks, and those of `TrustingIndebtedCreditor` and 
 `CountingEndedReporters` also leaves this step out, which would otherwise stop two of its stories. The shard's scripts are told their neighbours' runs, as a real shard is.
 
 The simulator's stories in `former_groups` now stop a node 200 ms before its disk is put back. In the new schedule its last heartbeat reached the mate that had been away, the disk was rightly set aside, and the story had no old disk left to test.
+
+## Review
+
+By someone who wrote none of it.
+
+**Lost writes.** We read step 9 against its argument: late pages, reports of several pages, a run that changes between pages, disks that return, and debts that end. The walks of `turns.rs` and `reporters.rs` passed at ten times their size.
+One report was [wrongly taken for sound](caught-up-before-the-registry.md), which this fix had made to matter more.
+
+**Stalls.** We played 300 random sequences of restarts, dead nodes, empty disks, and power cuts of a zone or of all nodes over three seconds. Every cold start converged, and no cluster was still sending more than a few reports a second half a minute after its last fault.
+No group of three stalled. [Groups of five did](five-with-a-new-disk.md#after-restarts), for reasons that do not lie in eras.
+
+**The tests that changed** are as strict as before.
+
+| change | verdict |
+|---|---|
+| `refresh` in the harness, four stories and a model | It is what a real node does. It lets nodes vote, so it can only expose more, and each story must still break a property with its mistake. A walk gets one round of it, and must still commit. |
+| `hear-replaced` adds to the lost disks | A real node is given the whole set. |
+| `CountingEndedReporters` leaves out step 9 | Needed, or the mistake would go unnoticed. But its stories now show only that the second question, the overlap of votes and the era are not *all* needless. The last two have stories of their own, and `reporting` in `shard` pins the first. |
+| 200 ms in `former_groups` | The old set-up was wrong. Without the pause one story still serves nothing, and fails only on whom the node waits for. With the pause, and with surveys left out, all seven stories that have an old disk fail. |
