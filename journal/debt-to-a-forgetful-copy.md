@@ -27,3 +27,7 @@ In a configuration of more than three, every other member must first have report
 In `paxos`, `a_debt_for_what_a_creditor_has_forgotten_ends_once_all_have_reported_with_its_later_run`. The walks take reports at any time, so they reach the rule too.
 
 **Cost.** One more report from the copy, and from the other members of a larger configuration. While one of those is silent the debt stays, much as one to a lost disk does. Nothing changed on the wire or on disk.
+
+**Review.** A second reader found no way to lose a write within the tolerance. A report cannot supersede its own earlier pages, since pages count only from the one run that is known to be the latest, and a report that changes runs begins again.
+An adopted disk forgives on the creditor's word alone, but would have had no debt at all if the creditor had gone back a moment sooner.
+The review added `a_moved_disk_that_keeps_restarting_is_still_owed_the_write`. One more cost: if debtor and creditor are both old in a group of three, the partition now serves without the write where it might have refused. That is [beyond the tolerance](../docs/guarantees.md).

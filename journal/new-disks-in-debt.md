@@ -36,3 +36,7 @@ A mate whose own disk is new or adopted, or that has heard from the whole cluste
 
 **Cost.** One byte in each frame, or a few in those of a node that has restarted, in wire format 10. A `regional` partition replaces a lost disk later by a report and a heartbeat, so by up to a second or so, or three if the new disk has restarted meanwhile.
 Until then it cannot be moved to that node.
+
+**Review.** A second reader looked for a repair that waits for ever, and found none. In 36 stories in zones of three, a new disk in a data zone or among the witnesses was kept from reporting for 2.5 s. Then came a dead or restarted mate, a dark zone,
+a power cut of all nodes, a cut link, a second new disk, or its own restart, with and without a full mesh. An idle partition had always replaced the lost disk within 3.5 s. In zones of four the spare node took the place, and the rule never applied.
+By reading, one wait has no bound: a new disk that has restarted, and stays in debt in some partition that has no leader, is not sound, and is not named in the others meanwhile. No story was written for that.

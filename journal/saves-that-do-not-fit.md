@@ -16,18 +16,26 @@ The engine flushes at that size, and a flush that would take over an eighth of t
 **Failed attempt.** At first a flush waited only if it would take half of the room. A compaction may take three quarters, and the two together filled the disk.
 We did not add the changed pages to the room that counts as used: a node that catches up applies them all in one turn, before it could step aside.
 
-## A snapshot that does not fit
+## What is left
 
-**How it showed.** A snapshot is atomic too. A low node that had missed such deletes, and whose peers had forgotten those slots, had to store the new pages beside the old. They did not fit, so it stepped aside and stayed low, while its zone served without it.
+A snapshot is atomic too. A low node that missed such deletes, and whose peers have forgotten those slots, must store the new pages beside the old. If they do not fit, it steps aside and stays low, while its zone serves without it.
+Test: `full_disk::known_issues`.
 
-**Fix.** Whenever a low node asks for pages, its leader tells it if a replication quorum without it is up, has no damage and no failing disk, and holds every slot of the snapshot. That the slots are committed would not do, since a member may have voted above a hole.
-If the missing pages come to over a sixteenth of its free room, the node then gives its state up for good, as if it were damaged. One save marks the row, or follows one that did, and deletes the head and the pages that the snapshot does not share.
+**Failed attempt: dropping the old state first.** The leader told a low node when a sound replication quorum without it held every slot of the snapshot. The node then gave its state up as if it were damaged, and deleted its pages.
+That freed the room, but a review lost a partition with it, so it was undone. The leader's word was true, but nothing kept it so:
 
-**Tests.** `full_disk::a_low_node_that_has_missed_deletes_all_over_a_large_partition_frees_the_room`, which used to demand the bug. In the simulator, `a_low_node_that_drops_its_old_state_for_a_snapshot_outlives_a_failure_at_any_step`
-and `a_low_node_keeps_its_old_state_while_only_the_leader_has_the_new`.
+1. The low node drops its state. The partition then moves to a member that still has the missing slots, and sends those.
+2. The low node now holds every slot after its old state, so it counts as caught up, although it has no state to apply them to.
+3. The first leader's node is drained while the zone's spare node is down. The floor rises on the new leader and the low node, and the drained node drops its copy.
+4. The new leader's disk is lost. That is the only disk to fail, and it had the only state.
 
-The seeds seldom have states large enough for this, so they were also run once with every receiver of a snapshot dropping its state. That found a fault in the first version: between the snapshot and the next save,
-the scrubber read the head that had been deleted, and took that for damage. It now leaves such a head alone.
+`a_low_node_that_was_offered_a_snapshot_is_a_whole_copy_when_a_drain_counts_on_it` in the simulator failed with the attempt, and passes without it.
+A replica that is really damaged is counted in the same way, but its damage is then a second failed disk.
 
-**Cost.** One more step of a snapshot, in wire format 10. Until the snapshot has arrived, the stale state is not there for `edgeward lost` to recover, should the whole quorum be lost.
-A node whose partition has no such quorum keeps its state, and waits until there is one or it has room: that state may then be needed.
+A move could wait while a node's load says that it has damage, but that word comes late, and a state can be dropped after the move is declared. A safe fix must have each vote say whether its sender has a state, and raise no floor on one that has none.
+The bug costs one node's share of the service until it is given room, which is less than the attempt could cost.
+
+The attempt had turned the `full_disk` test round, with the same steps and the same bound. The review found that as strict. It is now as it was before.
+
+**What was kept.** Between a snapshot and the next save, the scrubber read the head that the snapshot had replaced. If that was the damaged one, the replica gave up a sound state and needed a second snapshot.
+It now leaves such a head alone. Test: `the_scrubber_does_not_read_the_head_that_a_snapshot_has_replaced`, which fails without that.

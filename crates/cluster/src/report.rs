@@ -40,8 +40,6 @@ pub enum Event {
     Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
     /// This node's replica has given up a damaged state, and waits for a snapshot.
     Damaged { partition: PartitionId, why: String },
-    /// This node's replica has given up an old state, since the snapshot that replaces it needs the room.
-    MadeRoom { partition: PartitionId },
     /// This node will give up its disk as soon as no group needs it.
     DiskCondemned { why: String },
     /// The catalog has a new version.

@@ -28,7 +28,7 @@ enum Head {
     Damaged,
     /// The same, once that has been tried. A snapshot, a retry or dropping all slots ends this.
     Lost,
-    /// That of a state which has been replaced, or none. Nobody may read it before the next save.
+    /// That of a state which has been replaced, and may be damaged. Nobody may read it before the next save.
     Stale,
 }
 

@@ -7,8 +7,6 @@
 //! All replicas may meet damage together that later goes away, as when files are put back. So the
 //! state is left on the disk, and a replica that has long had no leader tries it again. It then no longer
 //! reports its damage, and a member whose disk is failing would count on it. So it first reads every page.
-//!
-//! An old state is given up in the same way, but for good, if the snapshot that replaces it needs its room.
 
 use std::time::Duration;
 
@@ -34,32 +32,11 @@ const CHECKED_AT_ONCE: usize = 8;
 /// Returns whether there was a state to give up. The replica has then resigned, and the caller must
 /// end its role.
 pub(crate) fn give_up_state(why: String, core: &mut Core, env: &mut Env) -> bool {
-    give_up(Event::Damaged { partition: core.id(), why }, core, env)
-}
-
-/// A quorum without this replica holds all that was `offered`. Gives the state up if that snapshot needs
-/// its room, and returns the same as [`give_up_state`].
-pub(crate) fn make_room(offered: (Member, Ballot, Slot), core: &mut Core, env: &mut Env) -> bool {
-    if env.disk().is_untrusted()
-        || !core.snapshots().needs_room(offered, core.content(), core.replica(), env)
-    {
-        return false;
-    }
-    core.snapshots_mut().0.displace_old_state();
-    core.content_mut().0.set(Mark::Wrong, true);
-    core.content_mut().0.mark_unsaved(env);
-    let had_state = give_up(Event::MadeRoom { partition: core.id() }, core, env);
-    // One that was damaged already has yet to be saved.
-    core.save(env);
-    had_state
-}
-
-fn give_up(event: Event, core: &mut Core, env: &mut Env) -> bool {
     // A read that failed has stopped the node, and says nothing of the state.
     if env.disk().is_untrusted() || core.content().is_damaged() || core.log().applied() == Slot(0) {
         return false;
     }
-    env.push(Effect::Event(event));
+    env.push(Effect::Event(Event::Damaged { partition: core.id(), why }));
     env.push(Effect::StatsChanged);
     if let Some(leader) = core.replica().leader() {
         for member in leader.configuration().data_members() {

@@ -163,7 +163,6 @@ impl Metrics {
             Event::Diverged { .. } => _ = self.divergences.inc(),
             Event::Arrived { .. }
             | Event::CreationCancelled { .. }
-            | Event::MadeRoom { .. }
             | Event::DiskCondemned { .. }
             | Event::CatalogChanged
             | Event::Slow { .. }

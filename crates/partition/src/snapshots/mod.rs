@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, Phase, View};
-use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
+use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -23,7 +23,6 @@ use timing::{CHECK_EVERY, OVERHEAD_BYTES};
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item};
-use crate::marks::Mark;
 
 /// The snapshots that a partition is sending or receiving. Usually there are none.
 #[derive(Default)]
@@ -118,27 +117,8 @@ impl Snapshots {
                 self.sender()?.on_want(replica, from, pages, asked_us, env);
                 return None;
             }
-            SnapshotStep::HeldByOthers { .. } => return None,
         }
         self.finish_or_ask(content, replica, env)
-    }
-
-    /// Whether the snapshot that was `offered` is arriving, and needs the room of the old state.
-    pub(crate) fn needs_room(
-        &self,
-        offered: (Member, Ballot, Slot),
-        content: &Content,
-        replica: &Replica,
-        env: &mut Env,
-    ) -> bool {
-        let snapshot = self.incoming().and_then(|it| it.if_short_of_room(offered, env));
-        replica.acceptor().log().applied() > Slot(0)
-            && snapshot.is_some_and(|it| is_needed(it, replica) || repairs(it, content, replica))
-    }
-
-    /// Has the pages that the arriving snapshot does not share deleted, once the old state has been given up for good.
-    pub(crate) fn displace_old_state(&mut self) {
-        self.active().incoming.iter_mut().for_each(Incoming::displace);
     }
 
     /// Repeats the offers and the questions that these peers have not answered.
@@ -224,8 +204,7 @@ impl Snapshots {
         // Those of a damaged state are what is left of it, and spare its repair a transfer. So may any
         // page while a snapshot arrives.
         if self.incoming().is_some() || content.has_orphaned_head() || content.is_damaged() {
-            self.add_spare_pages(removed);
-            return self.discard_displaced_pages(content, replica, env);
+            return self.add_spare_pages(removed);
         }
         if self.is_under_way() || is_replaying {
             // No others are kept, or a partition that is saved in steps would keep the pages of each.
@@ -249,27 +228,6 @@ impl Snapshots {
         active.spare.iter().for_each(|page| env.disk().set(Item::Page(*page), None));
         active.spare.clear();
         self.0.take_if(|active| active.sender.is_empty());
-    }
-
-    /// Deletes what is left of a state that was given up for a snapshot, except the pages that they share.
-    /// The row of the same save says that it was given up.
-    fn discard_displaced_pages(&mut self, content: &mut Content, replica: &Replica, env: &mut Env) {
-        let Some(Active { incoming: Some(incoming), spare, is_discard_due, .. }) =
-            self.0.as_deref_mut().filter(|_| content.is_damaged() && content.has(Mark::Wrong))
-        else {
-            return;
-        };
-        let Some(needed) = incoming.pages_if_displacing() else { return };
-        if !content.load_head(replica, env) {
-            *is_discard_due = true;
-            return;
-        }
-        incoming.forget_all_but(&needed);
-        for page in spare.extract_if(.., |page| !needed.contains(page)) {
-            env.disk().set(Item::Page(page), None);
-        }
-        // After a restart the engine lists the pages that are left.
-        env.disk().set(Item::Head, None);
     }
 
     /// `None` if the offer is malformed, or older than the snapshot that is arriving.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, ms};
-use edgeward_paxos::{Ballot, Member, Slot, Snapshot};
+use edgeward_paxos::{Ballot, Member, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -32,10 +32,6 @@ pub(super) struct Incoming {
     /// How many of the pages last asked for are still to come.
     awaited: usize,
     active_at: Instant,
-    /// The mean size of its pages.
-    page_bytes: usize,
-    /// Whether the partition's other pages are deleted now, and not once it has been installed.
-    displaces: bool,
 }
 
 impl Incoming {
@@ -50,7 +46,6 @@ impl Incoming {
         let arrived = earlier.map(|earlier| earlier.arrived).unwrap_or_default();
         let pages = state.page_ids();
         let batch_pages = pages_to_read(REUSE_BYTES, state.snapshot_bytes() as usize, pages.len());
-        let page_bytes = state.snapshot_bytes() as usize / pages.len().max(1);
         let missing = pages.into_iter().filter(|page| !arrived.contains(page)).collect();
         Self {
             from,
@@ -61,38 +56,7 @@ impl Incoming {
             arrived,
             awaited: 0,
             active_at: now,
-            page_bytes,
-            displaces: false,
         }
-    }
-
-    /// The snapshot, if it is that one, and its missing pages may well not fit beside the old state.
-    pub(super) fn if_short_of_room(
-        &self,
-        offered: (Member, Ballot, Slot),
-        env: &mut Env,
-    ) -> Option<&Snapshot> {
-        let (view, snapshot) = (env.view(), &*self.snapshot);
-        // Each is logged twice as well as stored, and the node steps aside long before it is full.
-        let is_short = view.load(view.me().node).is_low_on_room
-            && self.missing.len() * self.page_bytes > env.disk().largest_save() / 4;
-        let is_meant = offered == (self.from, snapshot.ballot, snapshot.chosen.through);
-        (is_short && is_meant && !self.displaces).then_some(snapshot)
-    }
-
-    pub(super) fn displace(&mut self) {
-        self.displaces = true;
-    }
-
-    /// The only pages to keep, if it displaces the others.
-    pub(super) fn pages_if_displacing(&self) -> Option<BTreeSet<PageId>> {
-        let state = self.displaces.then(|| State::open(&self.snapshot.image).ok())??;
-        Some(state.page_ids().into_iter().collect())
-    }
-
-    /// All other pages have been deleted, so a later snapshot must ask for them again.
-    pub(super) fn forget_all_but(&mut self, pages: &BTreeSet<PageId>) {
-        self.arrived.retain(|page| pages.contains(page));
     }
 
     pub(super) fn is_newer_than(&self, other: &Snapshot) -> bool {

@@ -246,7 +246,6 @@ impl Sender {
         (outgoing.asked_us, outgoing.active_at) = (asked_us, env.now());
         // The offer's turn has paid for a first piece, unless that went with the offer.
         outgoing.has_turn |= is_first && outgoing.prepaid > 0 && !outgoing.wanted.is_empty();
-        outgoing.say_if_held_by_others(replica, env);
         outgoing.ask_for_turn(replica, env);
         // The piece that was being read may have become another.
         outgoing.send_piece(replica, env);
@@ -279,27 +278,6 @@ impl Outgoing {
     fn has_arrived(&self, replica: &Replica) -> bool {
         let offered = replica.leader().zip(self.offer.as_ref());
         offered.is_some_and(|(leader, offer)| leader.holds(self.to, offer.through))
-    }
-
-    /// Lets a receiver that is low on room give up its old state, if the partition can do without that.
-    /// A commit does not show it, since a member may have voted above a hole.
-    fn say_if_held_by_others(&self, replica: &Replica, env: &mut Env) {
-        let view = env.view();
-        let Some((leader, offer)) = replica.leader().zip(self.offer.as_ref()) else { return };
-        let (ballot, through) = (self.ballot, offer.through);
-        let holds = |member: Member| {
-            let load = view.load(member.node);
-            (member != self.to && leader.holds(member, through))
-                && view.peers().is_confirmed(member)
-                && !(load.has_damaged_replicas || load.has_failing_disk)
-        };
-        if view.load(self.to.node).is_low_on_room
-            && leader.is_current()
-            && leader.configuration().is_replication_quorum(holds)
-        {
-            let step = SnapshotStep::HeldByOthers { ballot, through };
-            env.send_snapshot_step(self.to.node, Lane::Commit, step);
-        }
     }
 
     /// Whether it has long stood still, and not because it waits for its turn or its disk here.

@@ -77,7 +77,7 @@ pub(super) fn show_slots(
 /// back the values that it waits for may itself use up the room, each time that it comes.
 pub(super) fn needs_room(step: &SnapshotStep, was_held: bool) -> bool {
     match step {
-        SnapshotStep::Want { .. } | SnapshotStep::HeldByOthers { .. } => false,
+        SnapshotStep::Want { .. } => false,
         SnapshotStep::Offer { .. } => !was_held,
         SnapshotStep::Pages(_) => true,
     }

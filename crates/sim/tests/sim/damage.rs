@@ -1,7 +1,9 @@
 //! Damage costs the replica that has it, and a disk is kept while a group needs it.
 
+use std::time::Duration;
+
 use edgeward_node::{Member, Operation, Status};
-use edgeward_sim::{Cluster, Harm, Plan, Violation, run};
+use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation, run};
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -427,4 +429,21 @@ fn a_fetch_is_not_passed_on_to_members_that_were_never_filled() -> Result<(), Vi
     }
     assert!(passed_on > 0, "no candidate fetched from the damaged replica");
     Ok(())
+}
+
+/// Until the next save, the disk still has the head that was damaged.
+#[test]
+fn the_scrubber_does_not_read_the_head_that_a_snapshot_has_replaced() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    let settings = &mut plan.settings;
+    (settings.scrub_bytes_per_second, settings.scrub_every) = (64 << 20, Duration::ZERO);
+    settings.placement.follow = false;
+    let (mut cluster, node) = (Cluster::start(plan)?, NODES[1]);
+    cluster.fill(0, cluster.site_of(NODES[0]))?;
+    cluster.settle()?;
+    cluster.wait(8000)?;
+    cluster.rot(node, 0, true);
+    cluster.wait(8000)?;
+    assert_eq!((cluster.tally().get(Rare::ReplicaDamaged), damaged(&cluster, node)), (1, 0));
+    cluster.finish()
 }

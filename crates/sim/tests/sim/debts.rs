@@ -91,6 +91,26 @@ fn a_moved_disk_passes_on_the_write_that_an_old_one_has_forgotten() -> Result<()
     cluster.finish()
 }
 
+/// Each of its runs reports the write again, so the debt for it must not end.
+#[test]
+fn a_moved_disk_that_keeps_restarting_is_still_owed_the_write() -> Result<(), Violation> {
+    for gap_ms in [100, 400, 1500] {
+        let (mut cluster, leader) = only_the_leader_remembers(1)?;
+        cluster.move_folder(leader);
+        cluster.expect_set_aside(leader);
+        cluster.heal();
+        for _ in 0..4 {
+            cluster.wait(gap_ms)?;
+            cluster.inflict_for(Harm::Kill.on(leader), 50);
+        }
+        cluster.wait(40_000)?;
+        assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
+        cluster.put(0)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_moved_disk_is_kept_while_it_alone_has_applied_a_write() -> Result<(), Violation> {
     let (mut cluster, leader) = only_the_leader_remembers(3)?;

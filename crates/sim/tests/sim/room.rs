@@ -5,8 +5,6 @@ use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
 use edgeward_store::{Action, Read, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
-use crate::damage::scan;
-
 fn written(shape: [usize; 3], tolerance: Tolerance) -> Result<(Cluster, NodeId), Violation> {
     let mut cluster = Cluster::start(Plan::calm(shape, &[tolerance]))?;
     cluster.fill(0, cluster.site_of(NodeId(0)))?;
@@ -79,68 +77,41 @@ fn a_partition_that_survives_a_zone_takes_writes_while_one_is_low() -> Result<()
     Ok(())
 }
 
-const LOW: NodeId = NodeId(2);
-
-/// One node is low on room, and has missed writes to every page of a large partition, which node 0 leads.
-fn missed_every_page() -> Result<Cluster, Violation> {
-    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
-    plan.settings.placement.follow = false;
-    plan.settings.limits.log.retained_bytes = 10_000;
-    let mut cluster = Cluster::start(plan)?;
-    cluster.fill(0, cluster.site_of(NodeId(0)))?;
+/// A low node is offered a snapshot, and the next leader sends it the slots instead. It then counts as a copy,
+/// which it would not be if it had dropped its old state to make room.
+#[test]
+fn a_low_node_that_was_offered_a_snapshot_is_a_whole_copy_when_a_drain_counts_on_it()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL]);
+    let settings = &mut plan.settings;
+    (settings.placement.follow, settings.snapshot_bytes_per_second) = (false, 100_000);
+    settings.limits.costly_snapshot_bytes = usize::MAX;
+    let (mut cluster, first) = (Cluster::start(plan)?, NodeId(0));
+    cluster.fill(0, cluster.site_of(first))?;
     cluster.enlarge(0, 30_000)?;
     cluster.settle()?;
-    cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(LOW));
+    let members = cluster.members(0);
+    let [next, low] = Vec::from_iter((members - first).iter())[..] else { panic!("it has three") };
+    cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(low));
     cluster.enlarge(0, 30_000)?;
+    // This makes the leader save, and so forget the slots.
+    cluster.inflict(Harm::InReserve.on(first));
+    cluster.await_checkpoint(first)?;
     cluster.heal();
-    cluster.inflict(Harm::InReserve.on(LOW));
-    Ok(cluster)
-}
-
-fn has_no_state(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.node(node).is_some_and(|it| it.status().stats.at_risk.damaged > 0)
-}
-
-fn applied(cluster: &Cluster, node: NodeId) -> u64 {
-    cluster.replica(node, 0).map_or(0, |it| it.acceptor().log().applied().0)
-}
-
-#[test]
-fn a_low_node_that_drops_its_old_state_for_a_snapshot_outlives_a_failure_at_any_step()
--> Result<(), Violation> {
-    for (delay, victim) in [0, 5, 20, 80].into_iter().flat_map(|it| [(it, LOW), (it, NodeId(0))]) {
-        let mut cluster = missed_every_page()?;
-        cluster.wait_until(|it| has_no_state(it, LOW))?;
-        cluster.wait(delay)?;
-        match victim == LOW {
-            true => cluster.inflict_for(Harm::PowerCut.on(LOW), 100),
-            false => cluster.wipe(victim),
-        }
-        cluster.wait(10_000)?;
-        cluster.heal();
-        cluster.move_to(0, LOW)?;
-        assert!(scan(&mut cluster, LOW, 0)? && !has_no_state(&cluster, LOW));
-        cluster.finish()?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_low_node_keeps_its_old_state_while_only_the_leader_has_the_new() -> Result<(), Violation> {
-    for is_wiped in [false, true] {
-        let (mut cluster, mate) = (missed_every_page()?, NodeId(1));
-        let through = applied(&cluster, NodeId(0));
-        if is_wiped {
-            cluster.wipe(mate);
-        } else {
-            cluster.inflict(Harm::Kill.on(mate));
-        }
-        // The leader is given the time to see that.
-        cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(LOW), 300);
-        cluster.wait_until(|it| has_no_state(it, LOW) || applied(it, LOW) >= through)?;
-        assert!(!has_no_state(&cluster, LOW) || is_wiped && applied(&cluster, mate) >= through);
-        cluster.heal();
-        cluster.finish()?;
-    }
-    Ok(())
+    cluster.inflict(Harm::InReserve.on(low));
+    cluster.wait(1000)?;
+    let matched = |it: &Cluster, node| it.replica(node, 0).map(|it| it.acceptor().log().matched());
+    assert!(matched(&cluster, low) < matched(&cluster, next), "the snapshot is slow");
+    cluster.move_to(0, next)?;
+    cluster.wait(100)?;
+    assert_eq!(matched(&cluster, low), matched(&cluster, next), "it is sent the slots");
+    cluster.heal();
+    cluster.inflict(Harm::Kill.on(cluster.all() - members));
+    cluster.drain(first)?;
+    cluster.wait_until(|it| !it.holders(0).contains(first))?;
+    cluster.wipe(next);
+    cluster.heal();
+    cluster.wait(20_000)?;
+    cluster.put(0).expect("only one disk is lost");
+    cluster.finish()
 }
