@@ -18,3 +18,5 @@ Nodes do not look inside the extras, so the checks prove what they proved before
 The audit also adds a keyspace every few seconds, and the refusal came again in the middle of [a slow drain](slow-drains.md). Adding a keyspace now leaves that version as it is too.
 A node places no partition of a keyspace before it knows of it, and it then knows of every earlier drain. The removal still checks, as it commits, that each keyspace keeps a place.
 The test is `membership::a_drained_node_is_removed_while_keyspaces_are_being_created`.
+
+A second reader found nothing, by reading. A new keyspace can raise the directory's tolerance, but a node that knows of it also knows which nodes are draining.

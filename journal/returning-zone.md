@@ -125,3 +125,4 @@ We found no way for another zone's return to cause any of those, so we suspect t
 The seed kept that promise in three more runs at `60aa3444`, one of them on a real disk, in four returns in a row, and in one run with the fix above.
 
 **Review.** A second reader found nothing that starves, by reading. Work that gives way keeps a fifth of its time and at least one step of each turn, and a node is lenient only until 3 s after its last storm.
+In the simulator, a leader that turned slow just as another zone went dark was replaced after at most 8.2 s, against 2.5 s with no outage.

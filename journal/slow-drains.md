@@ -17,3 +17,5 @@ They also stood in one line with all other routine moves. This is older than the
 In one run of `membership` (seed 362849146) the cluster was not whole a minute after `add-zone`, and its logs were not kept. We do not know the cause.
 The scene was played 7 times on the code of that time and 9 times with this fix, on one to three cores, with the data in memory. The cluster was whole every time.
 That run had its data on a shared disk, so we then gave the nodes uneven disks, and found [a bug that keeps a cluster from seeming whole](slow-to-one-follower.md). It may have been that.
+
+**Review.** A second reader found nothing, by reading. Lost disks still come before drains, and a further reminder does not put off the one that is due.

@@ -13,3 +13,5 @@ After that the leader must say itself that it is slow. Placement still goes by t
 
 **Cost.** In a large zone, two followers that find their leader slow no longer depose it if most of its neighbours disagree. If a leader takes over 120 ms to answer, one follower that comes to find it slow still holds its requests
 for up to four such times, less half a second.
+
+**Review.** A second reader found nothing. In zones of three and five under load, a leader with a slow disk was still replaced in about a second.

@@ -11,3 +11,5 @@ The audit adds a keyspace every few seconds. With 60, one `status` read the dire
 **Test.** `recovery::lost_disks::the_status_reads_the_directory_once_however_many_keyspaces_there_are` counts the reads. The same seed, on two busy cores, then kept every promise, and no wait for the check was over 10 s.
 
 **Cost.** Two fields in `cluster.proto`. `status` holds the entries of all keyspaces at once, and not of one at a time.
+
+**Review.** A second reader found nothing, by reading. A listing of all keyspaces checks the token for each, and a keyspace that a node does not know of is refused, not listed as empty.
