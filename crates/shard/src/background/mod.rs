@@ -4,6 +4,7 @@ mod checkpoint;
 mod checkpoint_schedule;
 mod evict;
 mod idleness;
+mod lost_disks;
 mod outages;
 mod placements;
 mod routine_limit;
@@ -115,8 +116,8 @@ impl Background {
         }
     }
 
-    pub(crate) fn are_repairs_under_way(&self, now: Instant) -> bool {
-        self.sweeper.are_repairs_under_way(now)
+    pub(crate) fn disks_under_repair(&self, now: Instant) -> impl Iterator<Item = Member> {
+        self.sweeper.lost_disks().under_repair(now)
     }
 
     pub(crate) fn is_after_failure(&self, now: Instant) -> bool {

@@ -16,6 +16,7 @@ use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
+use super::lost_disks::{LostDisks, Unrepaired};
 use crate::heirs::heirs;
 use crate::partitions::{Index, Partitions, is_survey_due};
 use crate::scheduler::STEP;
@@ -32,8 +33,6 @@ const LAZY_PACE: Duration = Duration::from_micros(20);
 const TIDY_EVERY: Duration = ms(15_000);
 /// By then the elections that follow a failure have begun, and so have the moves after a return.
 const CHANGE_LASTS: Duration = ms(10_000);
-/// Repairs of which none has ended for this long wait for something other than CPU, such as a spare node.
-const REPAIRS_STALL: Duration = ms(45_000);
 const WORTH_TIDYING_BYTES: usize = 1 << 20;
 const CHECKS_PER_TIDY: u32 = 32;
 
@@ -52,8 +51,7 @@ pub(crate) struct Sweeper {
     stats: Stats,
     /// Whether the last pass found a leader with a member that has been silent for too long.
     has_urgent_repairs: bool,
-    /// When another lost disk was last found, or a repair was seen to have ended.
-    repairs_changed_at: Instant,
+    lost_disks: LostDisks,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
     /// By the last pass.
@@ -67,8 +65,6 @@ struct Findings {
     creditors: BTreeSet<NodeId>,
     /// The registries that this node leads.
     registries: Vec<Address>,
-    /// The disks that replicas have yet to replace.
-    lost_disks: BTreeSet<Member>,
     /// What peers and this node had said of new disks when it began. A repair may have waited for that.
     words_on_disks: (u32, Option<(u32, NodeMask)>),
 }
@@ -81,6 +77,7 @@ struct Pass {
     at: usize,
     stats: Stats,
     has_urgent_repairs: bool,
+    unrepaired: Unrepaired,
     findings: Findings,
 }
 
@@ -120,9 +117,8 @@ impl Sweeper {
         counts.any(|stats| stats.at_risk.endangered > 0)
     }
 
-    /// Whether replicas have a disk to replace, and lately one was lost or a replica has replaced one.
-    pub(super) fn are_repairs_under_way(&self, now: Instant) -> bool {
-        self.stats.at_risk.endangered > 0 && now - self.repairs_changed_at < REPAIRS_STALL
+    pub(super) fn lost_disks(&self) -> &LostDisks {
+        &self.lost_disks
     }
 
     /// Whether a repair must give way to nothing. A member that stays silent may well have lost its disk.
@@ -225,12 +221,7 @@ impl Sweeper {
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
-        // A new partition may have to name a disk that was lost long ago, which is no news.
-        if pass.stats.at_risk.endangered < self.stats.at_risk.endangered
-            || !pass.findings.lost_disks.is_subset(&self.findings.lost_disks)
-        {
-            self.repairs_changed_at = view.now();
-        }
+        self.lost_disks.on_pass(pass.unrepaired, |it| has_ended(it, partitions), view.now());
         self.findings = pass.findings;
         self.end(pass.stats, partitions, view);
         traffic.note_sweep_ended(view);
@@ -288,7 +279,8 @@ impl Pass {
         {
             return;
         }
-        if count(&partitions.table()[index], &mut self.stats, &mut self.findings.lost_disks, view) {
+        let on_lost_disk = |disk| _ = self.unrepaired.entry(disk).or_default().insert(index);
+        if count(&partitions.table()[index], &mut self.stats, on_lost_disk, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
@@ -353,6 +345,12 @@ fn wind_up(
     has_finished && partitions.forget(index, traffic, view)
 }
 
+/// Whether the partition has been deleted, or has retired.
+fn has_ended(index: Index, partitions: &Partitions) -> bool {
+    let floor = || partitions.table()[index].replica().acceptor().intents().floor();
+    partitions.table().is_vacant(index) || is_directory_tombstone(&floor().configuration)
+}
+
 fn needs_urgent_repair(partition: &Partition, view: View) -> bool {
     let mut members =
         partition.replica().leader().into_iter().flat_map(|it| it.configuration().members());
@@ -393,7 +391,7 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
 fn count(
     partition: &Partition,
     stats: &mut Stats,
-    lost_disks: &mut BTreeSet<Member>,
+    on_lost_disk: impl FnMut(Member),
     view: View,
 ) -> bool {
     let intents = partition.replica().acceptor().intents();
@@ -407,7 +405,7 @@ fn count(
         if is_endangered(intents, view) {
             stats.at_risk.endangered += 1;
             let lost = || members().filter(|it| is_disk_lost(**it, view));
-            lost_disks.extend(lost());
+            lost().copied().for_each(on_lost_disk);
             for member in BTreeSet::from_iter(lost().filter(|_| !partition.is_following())) {
                 *stats.at_risk.mending.entry(*member).or_default() += 1;
             }

@@ -350,6 +350,54 @@ fn a_new_partition_does_not_put_such_a_repair_first_again() -> Result<(), Violat
     cluster.finish()
 }
 
+/// Each match names the lost disk until it expires, and one does so every 20 s.
+#[test]
+fn matches_that_expire_do_not_put_such_a_repair_first_again() -> Result<(), Violation> {
+    let (mut cluster, [starved, _, copied]) = one_zone(false)?;
+    cluster.wait(3000)?;
+    for number in 1..=8 {
+        cluster.issue(Tolerance::LOCAL, starved, number * 20_000)?;
+    }
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    limp(&mut cluster, starved.into(), 5)?;
+    cluster.inflict(Harm::Kill.on(copied));
+    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    let count = |it: &Cluster| it.node(starved).expect("it runs").status().stats.at_risk.endangered;
+    limp(&mut cluster, starved.into(), 45)?;
+    let before = count(&cluster);
+    for _ in 0..8 {
+        limp(&mut cluster, starved.into(), 10)?;
+        cluster.try_put(starved, 0)?.expect("the repair is as stalled as it was");
+    }
+    assert!(count(&cluster) < before, "no match expired");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// One partition has lost a disk, and another member stays away. Much later the first loses another.
+#[test]
+fn a_repair_that_cannot_end_does_not_prolong_the_refusals_for_another() -> Result<(), Violation> {
+    let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
+    let running = starve_for_good(&mut cluster)?;
+    cluster.wait(90_000)?;
+    let is_stuck = |it: &Cluster, node| {
+        it.node(node).is_some_and(|it| it.status().stats.at_risk.endangered > 0)
+    };
+    let stuck = running.iter().find(|it| is_stuck(&cluster, *it)).expect("a repair cannot end");
+    let sound = (0..PARTITIONS).find(|it| cluster.leader(*it).is_some()).expect("groups differ");
+    cluster.try_put(stuck, sound)?.expect("the repair has stalled");
+    cluster.wipe(wiped);
+    let mut refusals = Vec::new();
+    for _ in 0..12 {
+        cluster.wait(5000)?;
+        refusals.push(cluster.try_put(stuck, sound)? == Err(Failure::Overloaded));
+    }
+    assert!(!refusals[5..].contains(&true), "{refusals:?}");
+    cluster.heal();
+    cluster.finish()
+}
+
 #[test]
 fn a_node_that_puts_repairs_first_still_hands_off_when_it_stops() -> Result<(), Violation> {
     let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
