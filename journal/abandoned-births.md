@@ -17,10 +17,19 @@ That finishes the birth as any client's request would, so the protocol is unchan
 **Cost.** After such a change, or a change of its leader in a cluster that has had one, a registry is read four times within about a minute. A node has one such request under way, and sends at most 50 a second.
 A page has 256 entries. Live matches that have yet to publish their repair are asked for too.
 
-**What stays.** `status` does not count an abandoned birth until the walk has reached it. That takes a second or two, plus 20 ms or more for each page and each live match that is asked for before it.
-A birth that loses its quorum sooner than that is lost like any partition beyond its tolerance, and its retry is refused retryably.
-That is an open bug, since an operator who waits for `status --check` between two disks has kept within the tolerance. `births::known_issues` shows it, and is expected to fail.
-The fix to try is to count a registry as at risk from the loss until its first walk has ended. It has not been attempted.
+## Before the cluster counts as whole
+
+**How it showed.** `status` did not count an abandoned birth until the walk had reached it. So an operator who waited for `status --check` between two disks could still cost it its quorum.
+
+**Fix.** A registry counts as short of replicas from a loss until a walk has ended in which no request had to be repeated. The first walk does not count, since a birth may be listed late.
+Until then the pause after a walk is at most 10 s.
+
+**Tests.** `births::an_abandoned_birth_is_repaired_before_the_cluster_counts_as_whole` and `a_registry_that_could_not_be_read_is_soon_whole_again`. Both fail without the fix.
+The first was expected to fail, and had to change. It said that each disk goes once no node reports a partition at risk, but only waited for the simulator's `settle`, which reads no report,
+and passes over a node that is still down from an earlier fault. It now also waits for what `status --check` asks of each node. It passed with 100 seeds too.
+
+**Cost.** `status --check` passes no sooner than 3 s after a loss, plus 20 ms or more for each page and each live match that is asked for. In a cluster that has ever replaced or drained a disk,
+the same holds after a registry changes its leader. Like every count in `status`, this one follows a change of leader only with the node's next sweep.
 
 ## While repairs come first
 

@@ -147,7 +147,8 @@ pub struct AtRisk {
     pub leaderless: u64,
     /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
     /// that lost no member, the new members have a few seconds to fill before the partition counts.
-    /// A damaged replica counts too, on its own node.
+    /// A damaged replica counts too, on its own node, and so does a registry that has yet to be read for
+    /// abandoned births since a disk was lost.
     pub short_of_replicas: u64,
     /// Partitions in which it has yet to catch up since it started, and so counts as failed.
     pub behind: u64,

@@ -17,7 +17,7 @@ use edgeward_cluster::timeouts::PACED_ELECTIONS;
 use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::NodeMask;
-use edgeward_schema::{Health, Scrub};
+use edgeward_schema::{Address, Health, Scrub};
 
 use checkpoint::Checkpointer;
 use evict::Evictor;
@@ -76,6 +76,11 @@ impl Background {
     /// What the last sweep counted.
     pub(crate) fn stats(&self) -> &Stats {
         self.sweeper.stats()
+    }
+
+    /// The registries that this node led at the last sweep.
+    pub(crate) fn registries(&self) -> &[Address] {
+        self.sweeper.registries()
     }
 
     pub(crate) fn unsaved_bytes(&self, partitions: &Partitions) -> u64 {

@@ -7,6 +7,9 @@
 //! So a registry's leader reads its entries whenever a disk is lost or drained, and asks for each name whose first
 //! floor has such a disk. Any request finishes a birth, and any client may send one, so this decides
 //! nothing about safety.
+//!
+//! Until it has done so, the registry counts as short of replicas in their place, so that whoever waits for
+//! a whole cluster between two disks waits for them too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +19,7 @@ use edgeward_cluster::{Instant, View, is_disk_lost, is_lost, ms};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::creation::{Entry, is_birth};
 use edgeward_schema::issued::registry_zone;
-use edgeward_schema::{Address, Answer, Descriptor, Failure, Health, Operation};
+use edgeward_schema::{Address, Answer, Descriptor, Failure, Fate, Health, Operation};
 use edgeward_store::{Finding, Found, Item, Read};
 
 use super::directory;
@@ -30,6 +33,8 @@ const FIRST_PAUSE: Duration = ms(3000);
 /// fails is the last only if a pause this long would follow it.
 const FINAL_PAUSE: Duration = ms(60_000);
 const LONGEST_PAUSE: Duration = ms(600_000);
+/// No pause is longer than this while the registry counts as short of replicas.
+const UNCHECKED_PAUSE: Duration = ms(10_000);
 
 /// A node's latest disk, whether it must be replaced, and whether it is lost already.
 type Loss = (Member, bool, bool);
@@ -51,6 +56,8 @@ struct Schedule {
     walk_at: Option<Instant>,
     /// What the next walk is followed by.
     pause: Duration,
+    /// Whether a walk that `may_clear` it has ended.
+    is_checked: bool,
 }
 
 /// One reading of a registry.
@@ -61,21 +68,44 @@ struct Walk {
     /// The names of the last page that have yet to be asked for.
     names: Vec<Address>,
     may_be_last: bool,
+    /// Whether nothing has failed or changed since it began. The first walk after a loss may not, since
+    /// a birth may be listed late.
+    may_clear: bool,
+}
+
+impl Walk {
+    /// It may have missed a birth.
+    fn spoil(&mut self) {
+        (self.may_be_last, self.may_clear) = (false, false);
+    }
 }
 
 impl Births {
+    /// How many of `led` have yet to be read since the latest loss, even if that is not a second old.
+    pub(super) fn unchecked(&self, led: &[Address], view: View) -> u64 {
+        let losses = if led.is_empty() { Vec::new() } else { losses(view) };
+        let is_checked = |registry: &Address| {
+            let schedule = self.registries.get(&registry.id()).filter(|_| losses == self.losses);
+            losses.is_empty() || schedule.is_some_and(|it| it.is_checked)
+        };
+        led.iter().filter(|it| !is_checked(it)).count() as u64
+    }
+
     /// `led` are the registries that this node leads.
     pub(super) fn on_second(&mut self, led: &[Address], view: View) {
         let losses = if led.is_empty() { Vec::new() } else { losses(view) };
         if losses != self.losses {
             // The walk that is under way goes on, or frequent changes would keep it from the last pages.
-            self.walk.iter_mut().for_each(|walk| walk.may_be_last = false);
+            self.walk.iter_mut().for_each(Walk::spoil);
             (self.losses, self.registries) = (losses, BTreeMap::new());
         }
         let mut before = std::mem::take(&mut self.registries);
         for registry in led.iter().filter(|_| !self.losses.is_empty()) {
             let (registry, walk_at) = (registry.clone(), Some(view.now()));
-            let (id, new) = (registry.id(), Schedule { registry, walk_at, pause: FIRST_PAUSE });
+            let (id, new) = (
+                registry.id(),
+                Schedule { registry, walk_at, pause: FIRST_PAUSE, is_checked: false },
+            );
             self.registries.insert(id, before.remove(&id).unwrap_or(new));
         }
     }
@@ -95,7 +125,11 @@ impl Births {
             (_, Some(name)) => ((name, me), Operation::Locate),
             (Some(schedule), None) => {
                 let Some(start) = walk.next.take() else {
-                    schedule.walk_at = schedule.walk_at.filter(|_| !walk.may_be_last);
+                    schedule.is_checked |= walk.may_clear;
+                    schedule.walk_at = match schedule.is_checked {
+                        true => schedule.walk_at.filter(|_| !walk.may_be_last),
+                        false => schedule.walk_at.min(Some(view.now() + UNCHECKED_PAUSE)),
+                    };
                     return;
                 };
                 let zone = registry_zone(walk.registry.name());
@@ -118,7 +152,9 @@ impl Births {
                 walk.next = next;
             }
             Ok(_) | Err(Failure::Finished) => {}
-            Err(_) => walk.may_be_last = false,
+            // Asking again would change nothing, so the registry must not stay short of replicas for it.
+            Err(failure) if failure.fate() == Fate::Refused => walk.may_be_last = false,
+            Err(_) => walk.spoil(),
         }
     }
 
@@ -126,9 +162,10 @@ impl Births {
         let due = self.registries.values_mut().filter(|it| it.walk_at.is_some_and(|at| at <= now));
         let schedule = due.min_by_key(|it| it.walk_at)?;
         let (registry, may_be_last) = (schedule.registry.clone(), schedule.pause >= FINAL_PAUSE);
+        let may_clear = schedule.pause > FIRST_PAUSE;
         schedule.walk_at = Some(now + schedule.pause);
         schedule.pause = (schedule.pause * 4).min(LONGEST_PAUSE);
-        Some(Walk { registry, next: Some(Bytes::new()), names: Vec::new(), may_be_last })
+        Some(Walk { registry, next: Some(Bytes::new()), names: Vec::new(), may_be_last, may_clear })
     }
 }
 

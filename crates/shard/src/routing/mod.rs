@@ -245,6 +245,11 @@ impl Router {
         self.locator.hints().expire(view.agreed_ms());
     }
 
+    /// How many of the `registries` that this node leads may list a birth that is short of a disk.
+    pub(crate) fn unchecked_registries(&self, registries: &[Address], view: View) -> u64 {
+        self.births.unchecked(registries, view)
+    }
+
     /// Forgets the hints that the node's own records have overtaken.
     pub(crate) fn shrink(&mut self, partitions: &mut Partitions, view: View) {
         let hints = self.locator.hints();
