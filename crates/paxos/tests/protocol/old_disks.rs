@@ -508,22 +508,27 @@ fn disks_that_have_no_record_do_not_show_that_a_partition_has_stayed() {
 }
 
 /// n7 holds a promise that n2 has forgotten, and n4 one of its next run. Then n2 is removed, and its
-/// mates restart, so neither candidate is told of that run or of the other.
+/// mates restart, so neither candidate is told of that run or of the other. A survey finds both
+/// candidates, but disks that are adopted make none.
 #[test]
 fn news_of_a_restart_is_not_lost_with_the_disk() {
-    play(
-        "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each ask n4,n7 n1; back-up n2; \
-         campaign n7 n7,n8,n9; run n2,n7; hold n7>n3; roll-back n2; consult n2 n1,n3; \
-         campaign n4 n4,n5,n6; run n2,n4; each crash n1,n3; each hear-removed n1,n3 n2; \
-         each consult n1,n3 n1,n3; run n1,n4,n5; propose n4 x; run n4,n5 -collect; release; \
-         run n3,n7",
-    );
+    let script = |start: &str| {
+        format!(
+            "found 9 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each ask n4,n7 n1; back-up n2; \
+             campaign n7 n7,n8,n9; run n2,n7; hold n7>n3; roll-back n2; consult n2 n1,n3; \
+             campaign n4 n4,n5,n6; run n2,n4; each crash n1,n3; {start}; each hear-removed n1,n3 n2; \
+             each consult n1,n3 n1,n3; run n1,n4,n5; propose n4 x; run n4,n5 -collect; release; \
+             run n3,n7"
+        )
+    };
+    play(&script(""));
+    needs_overlap(&script("each adopt n1,n3"));
 }
 
 /// n4 holds a promise that n2 has forgotten. n3 is adopted, and promises without having heard its mates.
 #[test]
 fn an_adopted_disk_does_not_complete_a_quorum_with_a_forgotten_promise() {
-    play(
+    needs_overlap(
         "found 4 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; back-up n2; \
          campaign n4 n1,n3,n4 n1; run n2,n4; roll-back n2; consult n2 n1,n3; propose n1 x; \
          run n1,n2; crash n3; adopt n3; stop-waiting n3; run n3,n4",

@@ -205,3 +205,55 @@ fn a_zone_that_is_cut_off_replaces_a_lost_disk() -> Result<(), Violation> {
     cluster.heal();
     cluster.finish()
 }
+
+/// A survey after every such start would fail this.
+#[test]
+fn a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it() -> Result<(), Violation>
+{
+    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
+    let dead = (cluster.all() - cluster.members(0)).iter().last().expect("a zone is left");
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 100);
+    cluster.wait(10_000)?;
+    assert!(cluster.try_put(A, 0)?.is_ok());
+    cluster.heal();
+    cluster.finish()
+}
+
+/// No disk is lost, so nobody makes a survey.
+mod known_issues {
+    use super::*;
+
+    fn write_through(mut cluster: Cluster, former: Nodes) -> Result<(), Violation> {
+        cluster.wait(3000)?;
+        for node in former.iter() {
+            read_and_write(&mut cluster, node)?;
+        }
+        cluster.heal();
+        cluster.finish()
+    }
+
+    /// Each data zone has two old disks, and the other members were away.
+    #[test]
+    #[should_panic(expected = "TwoValues")]
+    fn old_disks_alone_do_not_revive_the_former_zones_of_a_regional_partition() {
+        let mut cluster = led_by(NodeId(21), 8, 3, Tolerance::REGIONAL).unwrap();
+        let former = cluster.members(0);
+        let leader = cluster.replica(NodeId(21), 0).and_then(|it| it.leader()).unwrap();
+        let groups = leader.configuration().data_groups();
+        let old = Nodes::from_iter(groups.flat_map(|it| [it[0].node, it[1].node]));
+        leave_and_forget(&mut cluster, former - old, old).unwrap();
+        cluster.isolate(former);
+        write_through(cluster, former).unwrap();
+    }
+
+    /// There are two zones, and no link is cut.
+    #[test]
+    #[should_panic(expected = "TwoValues")]
+    fn old_disks_alone_do_not_revive_a_group_that_can_reach_its_partition() {
+        let mut cluster = led_by(A, 2, 3, Tolerance::LOCAL).unwrap();
+        let former = cluster.members(0);
+        leave_and_forget(&mut cluster, C.into(), former - C).unwrap();
+        write_through(cluster, former).unwrap();
+    }
+}
