@@ -11,7 +11,7 @@ so they reported nothing to it, even when asked.
 The directory, the registries and the root are surveyed like any partition, and a survey needs none of them. A handoff from a lost disk or an earlier run is dropped, since it could otherwise begin a ballot after the survey.
 
 **Tests.** `former_groups` in the simulator, and `surveying` in the shard's scripts. In `paxos`, `an_old_disk_does_not_revive_a_group_that_the_partition_has_left_altogether` and the three after it in `old_disks`.
-The harness there answers a survey at once. In `news_of_a_restart_is_not_lost_with_the_disk` a survey finds both candidates, so that story now passes without the recheck too.
+The harness there answers a survey at once. In `news_of_a_restart_is_not_lost_with_the_disk` a survey finds both candidates, so that story is also played with adopted disks, which make no survey. It then fails without the recheck.
 
 **Cost.** Two messages, in wire format 10. Nothing changes for a disk that is lost while its mates keep running, or in a cluster of three nodes.
 A node that restarts before a mate's lost disk has been replaced asks every node once for each 1,024 such partitions, and once more if it had not heard of them all.
@@ -39,4 +39,17 @@ The cost above is real: one dead node now holds up partitions that do not includ
 - *Doing without one silent node in each zone.* That node may be the last to hold the write, if its mate's disk is lost too.
 - *Not waiting for the node whose disk was lost.* The partition may since have come back to its new disk.
 
-**What no design can do.** If most of a former group's disks go back, and none is lost, the nodes are in exactly the state of a zone that has had a power cut and is cut off. That [must serve](../docs/guarantees.md).
+**What no design can do.** If most of a former `local` group's disks go back, and none is lost, the nodes are in exactly the state of a zone that has had a power cut and is cut off. That [must serve](../docs/guarantees.md).
+
+## What is left
+
+A second reviewer agrees with that argument, but it covers only a `local` group that is cut off. `former_groups::known_issues` shows two cases beyond it. In both, two values are committed in one slot.
+
+- **`regional`, with two old disks in each data zone.** Such a group need not serve while all other zones are silent, so a fix may exist. With a lost disk among the four, the survey stopped it.
+- **`local`, with every node reachable.** With two zones the group revived in 12 of 12 stories, and with three or eight in none of 24. No rule ensures that: it revived there too if the other nodes paused for 2 s.
+  Asking whichever nodes answer would narrow this. It could not close it, since a slow node looks like one that is cut off.
+
+**The attempt that failed.** We surveyed whenever f_z + 1 groups were doubtful, with or without a lost disk. The `regional` stories then stalled, which we did not trace, and 21 tests of `paxos` failed.
+It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids. A fix needs a survey that can do without some nodes.
+
+That reviewer also read both fixes of the first review, the leader's repeated declaration and [the late reports in a group of five](five-with-a-new-disk.md), and played 30,000 random stories of restarts and reports in such a group, with up to two disks old or lost. None lost a write.
