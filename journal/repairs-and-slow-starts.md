@@ -1,7 +1,7 @@
 # Repairs still lose the race on one core
 
-**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [most runs pass](#runs-after-the-review),
-but three of thirteen failed, all leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
+**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [ten of thirteen runs passed](#runs-after-the-review),
+but [later code does worse](#the-last-runs), all runs leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
 
 ## Runs
 
@@ -118,6 +118,21 @@ The count leaves out matches. The runs with logging each left [a few abandoned b
 
 None of the 1,056 had been seen with two disks lost. Three matches or so still named lost disks, and a copy was given up during the count. We think that repairs therefore came first
 for most of those 30 s, so that the writes were refused, and have not confirmed that. The run that fell behind did so before any disk was failing. We do not know whether chance or the changes since `7d621684` are to blame.
+
+## The last runs
+
+These are all that we made, for 900 s each, with no logging added. The machine's other cores had a load of about 100 to 330.
+
+| code | core | data | unavailable afterwards |
+|---|---|---|---|
+| `3ece651b` | whole | on the disk | 0. It missed the target for struck leaders, with 34 of 50 |
+| | whole | in memory | **1, 37, 254** |
+
+The failed runs' violations were all of partitions that could not be read back, and of a market whose transfers could not be finished. None was a wrong answer.
+The run with 254 fell behind after 170 s, and hundreds of its replicas named lost disks from then on. In the run with 1, a few replicas still named five lost disks each, over two minutes after the faults.
+We have not traced them. All seven runs up to `7d621684` passed, and six of the ten since have failed. So the changes in between, which add reports and a survey to a start, have probably used up the margin. We did not bisect them.
+
+Replicas that cannot be repaired [did prolong the refusals](repairs-that-cannot-end.md), which is fixed. That makes no repair faster.
 
 ## Test
 
