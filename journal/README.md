@@ -198,6 +198,7 @@ Partitions that stopped serving although their disks were there.
 - [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
 - [A late node gave up on its registrars](late-registrars.md), and failed a request when the directory was out of reach.
 - [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
+- [A repair that waited for a silent node kept a rested cluster refusing](refusing-for-a-stalled-repair.md) for up to 45 s.
 - [Watches stood still while repairs came first](watches-during-repairs.md), and two promises that starved nodes still break.
 - [One new partition put a stalled repair first again](stalled-repair-begun-again.md), and the rest of a review of eight fixes for starved nodes.
 - [A node that was late for every turn never found a peer to be down](never-judging.md).

@@ -45,6 +45,11 @@ impl OwnPauses {
         self.margin.shows_cpu_shortage(now)
     }
 
+    /// For how long it has taken all its turns on time.
+    pub fn on_time_for(&self, now: Instant) -> Duration {
+        now - self.judge_from
+    }
+
     /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
     /// then probably share their cores with it, and the time that it has to spare is theirs.
     pub fn is_among_starved(&self) -> bool {

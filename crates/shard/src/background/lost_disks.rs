@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, View, ms};
 use edgeward_paxos::Member;
 
 use crate::partitions::Index;
 
 /// A disk that no replica has replaced for this long waits for something other than CPU, such as a spare node.
 const REPAIRS_STALL: Duration = ms(45_000);
+/// The same holds much sooner on a node that has been on time for all its turns meanwhile.
+const IDLE_REPAIRS_STALL: Duration = ms(10_000);
 
 /// For each lost disk, the replicas that have yet to replace it.
 pub(super) type Unrepaired = BTreeMap<Member, BTreeSet<Index>>;
@@ -45,8 +47,11 @@ impl LostDisks {
     }
 
     /// The disks that were lately lost, or that a replica has lately replaced, and others have yet to.
-    pub(super) fn under_repair(&self, now: Instant) -> impl Iterator<Item = Member> {
-        let advancing = self.advanced_at.iter().filter(move |(_, at)| now - **at < REPAIRS_STALL);
+    pub(super) fn under_repair(&self, view: View) -> impl Iterator<Item = Member> + use<'_> {
+        let now = view.now();
+        let has_time = view.peers().own_pauses().on_time_for(now) >= IDLE_REPAIRS_STALL;
+        let stall = if has_time { IDLE_REPAIRS_STALL } else { REPAIRS_STALL };
+        let advancing = self.advanced_at.iter().filter(move |(_, at)| now - **at < stall);
         advancing.map(|(disk, _)| *disk)
     }
 }

@@ -121,8 +121,8 @@ impl Background {
         }
     }
 
-    pub(crate) fn disks_under_repair(&self, now: Instant) -> impl Iterator<Item = Member> {
-        self.sweeper.lost_disks().under_repair(now)
+    pub(crate) fn disks_under_repair(&self, view: View) -> impl Iterator<Item = Member> + use<'_> {
+        self.sweeper.lost_disks().under_repair(view)
     }
 
     pub(crate) fn is_after_failure(&self, now: Instant) -> bool {

@@ -325,6 +325,31 @@ fn a_repair_that_cannot_end_does_not_turn_clients_away_for_ever() -> Result<(), 
     cluster.finish()
 }
 
+/// The nodes are enough to keep each other refusing. The repair waits for one that is down.
+#[test]
+fn a_stalled_repair_turns_no_client_away_for_long_once_the_nodes_have_time() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::start(Plan::calm([1, 8, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let (all, group) = (cluster.all(), cluster.members(0));
+    let [left, away, wiped] = Vec::from_iter(group.iter()).try_into().expect("three members");
+    let is_sound = |it: &usize| (cluster.members(*it) & (group - left)).is_empty();
+    let sound = (0..PARTITIONS).find(is_sound).expect("the groups differ");
+    limp(&mut cluster, all, 4)?;
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wipe(wiped);
+    limp(&mut cluster, all - away, 15)?;
+    cluster.wait(5000)?;
+    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    cluster.wait(8000)?;
+    cluster.try_put(left, sound)?.expect("nobody has stood still for 13 s");
+    limp(&mut cluster, all - away, 4)?;
+    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    cluster.heal();
+    cluster.finish()
+}
+
 /// In a zone of three, each new partition names the lost disk too.
 #[test]
 fn a_new_partition_does_not_put_such_a_repair_first_again() -> Result<(), Violation> {
