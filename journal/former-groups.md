@@ -53,3 +53,11 @@ A second reviewer agrees with that argument, but it covers only a `local` group 
 It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids. A fix needs a survey that can do without some nodes.
 
 That reviewer also read both fixes of the first review, the leader's repeated declaration and [the late reports in a group of five](five-with-a-new-disk.md), and played 30,000 random stories of restarts and reports in such a group, with up to two disks old or lost. None lost a write.
+
+## A survey that begins late
+
+A member that has no record of a partition counts as caught up, and begins its survey only when it learns of the partition. If the creation was interrupted, that can be long after the restart.
+A node that is silent by then holds it up, even one of another zone, and even if the faults are otherwise within the tolerance. Seeds 92000172 and 93100366 showed it, on the code of that day, for partitions that span zones,
+and [five others](refusing-for-a-stalled-repair.md) for abandoned births. The expected failure is `a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node`, in the simulator's `creations`.
+
+No fix was tried. The survey cannot simply be skipped, since an old disk also has no record of a partition that came and left meanwhile.
