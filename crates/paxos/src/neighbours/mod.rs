@@ -589,13 +589,12 @@ impl Neighbours {
         }
         // An old disk beside a lost one takes itself for sound, if it has no record of the partition.
         let is_sound = |group: &[Member]| {
-            !(own.iter().any(is_unheard) && group.iter().any(is_unheard))
+            !group.iter().any(is_unheard)
                 && self.moments(group).any(|at| self.is_sound(group, of, at))
         };
         let doubtful = || of.groups().filter(|it| *it == own || !is_sound(it));
         !self.is_vouched_for(own, of)
-            && of.members().iter().any(is_unheard)
-            && doubtful().flatten().any(is_unheard)
+            && own.iter().any(is_unheard)
             && doubtful().count() > of.tolerance().f_z.into()
     }
 

@@ -186,6 +186,20 @@ fn reports_of_a_whole_group_of_five_count_only_together() {
     play(script);
 }
 
+/// A survey would wait for every node, and the tolerance lets one be down in each other zone.
+#[test]
+fn a_zone_that_restarts_with_all_its_disks_needs_no_survey_for_those_of_another() {
+    let opening = "found 9 ABC; old-disks 3; campaign n1 ABC; run";
+    let script = format!(
+        "{opening}; each crash n4,n5,n6; hear-replaced n4 n1; hear-replaced n4 n2; \
+         consult n4 n3,n5,n6,n7,n8,n9"
+    );
+    let [before, after] = [opening, &script].map(|it| Story::new(&expand(it), None));
+    // The harness has surveyed for the later one.
+    let unsurveyed = before.world.node(member(4)).acceptor().unwrap();
+    assert!(!unsurveyed.needs_survey(after.world.node(member(4)).neighbours()));
+}
+
 /// n6 has joined since n1 died, so the two were never alive together.
 #[test]
 fn a_sound_mate_counts_although_it_reported_after_another_had_died() {
