@@ -206,6 +206,7 @@ Partitions that stopped serving although their disks were there.
 - [A review of the failure detector](review-of-the-detector.md) found those two.
 - [A group of five stopped voting when a new disk reported](five-with-a-new-disk.md) while a node was down. One form is open.
 - [A zone that had all its disks surveyed for those of another](survey-for-another-zone.md), and so waited for a paused node.
+- [A node that was wiped twice made its mates survey](wiped-twice.md), although they had never stopped.
 - [A repeated handoff filled a slow link](repeated-handoffs.md)
 - [Late nodes take the lead from a healthy one](late-nodes-take-the-lead.md): it resigned although nobody could have done better.
 - [Large writes on slow links](elections-on-slow-links.md) started elections without end.

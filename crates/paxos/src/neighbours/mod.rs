@@ -598,6 +598,14 @@ impl Neighbours {
             && doubtful().count() > of.tolerance().f_z.into()
     }
 
+    /// Whether this run may be old, and has had no report from that other disk.
+    pub(crate) fn lacks_report_of(&self, disk: Member) -> bool {
+        self.may_be_old
+            && !self.is_trusted
+            && disk != self.me
+            && !self.reporters.contains_key(&disk)
+    }
+
     /// Another disk of its node may report, and end the wait for that node, while this one has no record.
     fn may_be_lost(&self, disk: Member) -> bool {
         let is_successor = |it: &Member| it.node == disk.node && *it != disk && !self.is_lost(*it);

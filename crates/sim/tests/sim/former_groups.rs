@@ -127,6 +127,29 @@ fn old_disks_do_not_revive_the_former_zones_of_a_regional_partition() -> Result<
     is_not_revived(cluster, former, asked)
 }
 
+/// The second disk may be named, and be lost, before its mates have its report. They never stopped running.
+#[test]
+fn a_node_that_is_wiped_twice_makes_its_mates_wait_for_no_other_zone() -> Result<(), Violation> {
+    let mut cluster = led_by(B, 2, 3, Tolerance::LOCAL)?;
+    let disks = |cluster: &Cluster| {
+        let leader = cluster.replica(B, 0).and_then(|it| it.leader()).expect("it leads");
+        leader.configuration().members().to_vec()
+    };
+    let first = disks(&cluster);
+    cluster.inflict(Harm::Kill.on(NodeId(5)));
+    cluster.wipe(A);
+    let deadline_ms = cluster.now_ms() + 10_000;
+    while disks(&cluster) == first {
+        assert!(cluster.now_ms() < deadline_ms, "the second disk was never named");
+        cluster.wait(1)?;
+    }
+    cluster.wipe(A);
+    cluster.wait(5000)?;
+    assert!(cluster.try_put(B, 0)?.is_ok());
+    cluster.heal();
+    cluster.finish().map(drop)
+}
+
 /// `C` sleeps through the move, and still leads. The first that `B` hears of the lost disk may be the new
 /// one's report, and a proposal may follow before its next tick.
 #[test]
