@@ -1,6 +1,6 @@
 # A repair that waited for a silent node kept a rested cluster refusing
 
-**How it showed.** In about one fresh seed in 800, such as 90000218, 90000489, 90100563, 90100798 and 90200072 at `16e4bfed`, every write was refused as `overloaded` for over 20 s.
+**How it showed.** In five of 4,800 fresh seeds, 90000218, 90000489, 90100563, 90100798 and 90200072 at `16e4bfed`, every write was refused as `overloaded` for over 20 s.
 The nodes had been starved, but had all the CPU they wanted by then, and the faults were within the tolerance.
 
 **Cause.** In each, one abandoned birth named a lost disk, and its members' [survey](former-groups.md) waited for a node that was down. Its repair could not end, so its nodes went on putting repairs first.
