@@ -59,5 +59,6 @@ That reviewer also read both fixes of the first review, the leader's repeated de
 A member that has no record of a partition counts as caught up, and begins its survey only when it learns of the partition. If the creation was interrupted, that can be long after the restart.
 A node that is silent by then holds it up, even one of another zone, and even if the faults are otherwise within the tolerance. Seeds 92000172, 93100366, 94100718 and 94600889 showed it, the last at `1d784776` and the others just before, for partitions that span zones,
 and [five others](refusing-for-a-stalled-repair.md) for abandoned births. The expected failure is `a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node`, in the simulator's `creations`.
+It has a `regional` partition. The same story with a `local` one has passed since [surveys were narrowed](survey-for-another-zone.md), and is kept beside it.
 
 No fix was tried. The survey cannot simply be skipped, since an old disk also has no record of a partition that came and left meanwhile.

@@ -254,6 +254,35 @@ fn system_holders(cluster: &Cluster) -> Nodes {
     leaders.flat_map(|it| it.configuration().data_members()).map(|member| member.node).collect()
 }
 
+fn check_creation_through_a_power_cut(tolerance: Tolerance) -> Result<(), Violation> {
+    let unrelated = NodeId(11);
+    for wait_ms in 0..5 {
+        let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[tolerance]))?;
+        cluster.settle()?;
+        cluster.start_putting(CREATOR, 0);
+        cluster.wait_until(|it| it.replica(CREATOR, 0).is_some())?;
+        cluster.wait(wait_ms)?;
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+        cluster.wipe(CREATOR);
+        cluster.await_catching_up()?;
+        cluster.inflict(Harm::Kill.on(unrelated));
+        let is_served = cluster.put(0).is_ok();
+        let status = |node| cluster.node(node).expect("it runs").status();
+        let awaits = |node| status(node).stats.at_risk.awaited.contains(&unrelated);
+        let is_awaited = cluster.zone(ZoneId(0)).iter().any(awaits);
+        cluster.heal();
+        cluster.finish()?;
+        assert!(is_served || !is_awaited, "it waits for a node of another zone");
+        assert!(is_served);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_local_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node() {
+    check_creation_through_a_power_cut(Tolerance::LOCAL).unwrap();
+}
+
 mod known_issues {
     use super::*;
 
@@ -261,25 +290,6 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "it waits for a node of another zone")]
     fn a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node() {
-        let unrelated = NodeId(11);
-        for wait_ms in 0..5 {
-            let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[Tolerance::LOCAL])).unwrap();
-            cluster.settle().unwrap();
-            cluster.start_putting(CREATOR, 0);
-            cluster.wait_until(|it| it.replica(CREATOR, 0).is_some()).unwrap();
-            cluster.wait(wait_ms).unwrap();
-            cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
-            cluster.wipe(CREATOR);
-            cluster.await_catching_up().unwrap();
-            cluster.inflict(Harm::Kill.on(unrelated));
-            let is_served = cluster.put(0).is_ok();
-            let status = |node| cluster.node(node).expect("it runs").status();
-            let awaits = |node| status(node).stats.at_risk.awaited.contains(&unrelated);
-            let is_awaited = cluster.zone(ZoneId(0)).iter().any(awaits);
-            cluster.heal();
-            cluster.finish().unwrap();
-            assert!(is_served || !is_awaited, "it waits for a node of another zone");
-            assert!(is_served);
-        }
+        check_creation_through_a_power_cut(Tolerance::REGIONAL).unwrap();
     }
 }
