@@ -1,7 +1,7 @@
 # Repairs still lose the race on one core
 
-**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [ten of thirteen runs passed](#runs-after-the-review),
-but [later code does worse](#the-last-runs), all runs leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
+**This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [three of thirteen runs failed](#runs-after-the-review),
+[later code does worse](#the-last-runs), all runs leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
 
 ## Runs
 
@@ -127,12 +127,15 @@ These are all that we made, for 900 s each, with no logging added. The machine's
 |---|---|---|---|
 | `3ece651b` | whole | on the disk | 0. It missed the target for struck leaders, with 34 of 50 |
 | | whole | in memory | **1, 37, 254** |
+| `ee34e41e` with the changes of `63a1f3fb` and `e6e8ffc0` | whole | on the disk | 0, with 39 of 50 struck leaders |
+| | whole | in memory | 0 |
+| | shared with work of the lowest priority | in memory | 0, and **2**, with 45 and 49 of 50 struck leaders |
 
-The failed runs' violations were all of partitions that could not be read back, and of a market whose transfers could not be finished. None was a wrong answer.
+At `3ece651b`, the failed runs' violations were all of partitions that could not be read back, and of a market whose transfers could not be finished. None was a wrong answer. We did not read the two of the later run.
 The run with 254 fell behind after 170 s, and hundreds of its replicas named lost disks from then on. In the run with 1, a few replicas still named five lost disks each, over two minutes after the faults.
-We have not traced them. All seven runs up to `7d621684` passed, and six of the ten since have failed. So the changes in between, which add reports and a survey to a start, have probably used up the margin. We did not bisect them.
+We have not traced them. The seven runs from the review to `7d621684` passed, and seven of the fourteen since have failed. So the changes in between, which add reports and a survey to a start, have probably used up the margin. We did not bisect them.
 
-Replicas that cannot be repaired [did prolong the refusals](repairs-that-cannot-end.md), which is fixed. That makes no repair faster.
+Replicas that cannot be repaired [did prolong the refusals](repairs-that-cannot-end.md), which is fixed. That makes no repair faster, and the last four runs are too few to show that it helped.
 
 ## Test
 
