@@ -1,6 +1,8 @@
 //! Everything that can happen to a partition.
 
-use edgeward_paxos::{Ballot, Configuration, Intents, Member, Message, Report, Slot, Snapshot};
+use edgeward_paxos::{
+    Ballot, Configuration, Intents, Member, Message, Report, Slot, Snapshot, Survey,
+};
 use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
 use edgeward_topology::NodeId;
 
@@ -25,8 +27,10 @@ pub enum Input<'a> {
     Intents(&'a Intents),
     /// What a neighbour held of it, after this node had started.
     Report(Member, &'a Report),
-    /// Every node has said what it holds of it.
-    Surveyed,
+    /// It may be older than this run, and have left for nodes that have not reported.
+    MayHaveLeft,
+    /// Those nodes have said what they hold of it.
+    Surveyed(Survey),
     /// The directory has answered.
     Directory(DirectoryNews),
 

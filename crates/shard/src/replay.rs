@@ -118,7 +118,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
                 partitions.learn(id, &floor, &mut traffic, view);
             }
         }
-        Ok(Shard::new(partitions, traffic, run_id, view.now()))
+        Ok(Shard::new(partitions, traffic, run_id, found.boot == 0, view.now()))
     }
 
     /// Loads the rows that were left out one at a time, so that each can leave memory again.

@@ -14,7 +14,7 @@ use edgeward_schema::{Descriptor, Header, NodeMask, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
 use crate::heirs::is_heir;
-use crate::partitions::{Index, Partitions, take_report, withhold_forgotten};
+use crate::partitions::{Index, Partitions, suspect_move, take_report, withhold_forgotten};
 use crate::traffic::Traffic;
 
 /// A page ends after so many reports, or after so many partitions have been looked at.
@@ -37,6 +37,8 @@ pub(crate) struct Reports {
     /// The checksum of the records from which `paxos` has its lost disks.
     disks_checksum: u32,
     started_at: Instant,
+    /// Whether this is the disk's first run, as when the cluster is founded.
+    is_first_run: bool,
     /// When a neighbour that is awaited last sent a page, or else when the node started.
     progress_at: Instant,
     /// When a disk last finished its first report.
@@ -77,8 +79,8 @@ struct Progress {
 }
 
 impl Reports {
-    pub(crate) fn new(now: Instant) -> Self {
-        Self { started_at: now, progress_at: now, ..Self::default() }
+    pub(crate) fn new(now: Instant, is_first_run: bool) -> Self {
+        Self { started_at: now, progress_at: now, is_first_run, ..Self::default() }
     }
 
     /// Whether a node that has just started had better not serve yet. It had if a neighbour is still
@@ -242,6 +244,9 @@ impl Reports {
         }
         for (id, report) in page.reports {
             take_report(partitions, id, from, report, traffic, view);
+            if progress.reported.is_none() && !self.is_first_run {
+                suspect_move(partitions, id, traffic, view);
+            }
         }
         for (group, is_proven) in page.groups {
             *progress.groups.entry(group).or_insert(true) &= is_proven;

@@ -4,6 +4,9 @@
 //! nodes to which the partition went know of it, and those may never have heard of this one. `paxos`
 //! decides [which replicas need a survey](edgeward_paxos::Acceptor::needs_survey), and they abstain meanwhile.
 //!
+//! If no disk is lost, but too many groups have restarted, all those mates may be old instead. Then the
+//! survey is *partial*: it does without f_d nodes of each zone. Each kind has rounds of its own.
+//!
 //! A partition could move from a node that is yet to answer to one that has, and the first then lose its
 //! disk. So a round counts only if each run that answered had been heard of before it: all were alive when it began.
 
@@ -12,12 +15,12 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
 use edgeward_partition::Input;
-use edgeward_paxos::{Member, PartitionId};
+use edgeward_paxos::{Member, PartitionId, Survey};
 use edgeward_schema::creation::is_issued_generation;
 use edgeward_schema::{Header, PeerMessage, SurveyAnswer};
-use edgeward_topology::{NodeId, NodeState};
+use edgeward_topology::{NodeId, Zone};
 
-use crate::partitions::{Partitions, is_survey_due, take_report};
+use crate::partitions::{Partitions, survey_due, take_report};
 use crate::traffic::Traffic;
 
 /// A round asks about at most so many partitions.
@@ -28,31 +31,22 @@ const SLOWEST: Duration = Duration::from_secs(2);
 /// A disk of each node, and its run if one is known.
 type Runs = BTreeMap<NodeId, (Member, Option<u32>)>;
 
-/// The round that is under way, if any.
-#[derive(Default)]
-pub(crate) struct Surveys {
-    round: u32,
-    /// What it asks about. There is no round while this is empty.
-    ids: Vec<PartitionId>,
-    answered: Runs,
-    /// Those that were known when it began.
-    expected: Runs,
-    ask_at: Instant,
-    patience: Duration,
+/// The surveys of both kinds, so that one which waits for a node does not hold up one that need not.
+pub(crate) struct Surveys([Rounds; 2]);
+
+impl Default for Surveys {
+    fn default() -> Self {
+        Self([Survey::Partial, Survey::Full].map(Rounds::new))
+    }
 }
 
 impl Surveys {
-    /// The nodes that the round waits for. In a cluster that has only ever had three, a partition can leave
-    /// a group only by replacing a lost disk, which takes both the others.
+    /// The nodes that a round waits for.
     pub(crate) fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
-        let must_ask = !self.ids.is_empty() && view.topology().nodes().count() > 3;
-        let nodes = view.topology().nodes().filter(move |_| must_ask);
-        let present = nodes.filter(|it| it.state != NodeState::Removed).map(|it| it.id);
-        let me = view.me().node;
-        present.filter(move |node| *node != me && !self.answered.contains_key(node))
+        self.0.iter().flat_map(move |it| it.unanswered(view))
     }
 
-    /// Ends a round that is complete, begins the next, and sends the questions that are due. Returns
+    /// Ends the rounds that are complete, begins the next, and sends the questions that are due. Returns
     /// whether some replica may vote now.
     pub(crate) fn advance(
         &mut self,
@@ -60,31 +54,13 @@ impl Surveys {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let mut has_surveyed = false;
-        if has_ended(partitions, view) {
-            return false;
-        }
-        if !self.ids.is_empty() && self.unanswered(view).next().is_none() {
-            has_surveyed = self.answered == self.expected;
-            for id in self.ids.extract_if(.., |_| has_surveyed) {
-                if let Some(index) = partitions.table().find(id) {
-                    partitions.handle(index, Input::Surveyed, traffic, view);
-                }
-            }
-            self.begin(partitions, view);
-        } else if self.ids.is_empty() {
-            self.begin(partitions, view);
-        }
-        if view.now() >= self.ask_at {
-            self.ask(partitions, traffic, view);
-        }
-        has_surveyed
+        self.0.each_mut().map(|it| it.advance(partitions, traffic, view)).contains(&true)
     }
 
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
     pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
-        if !self.answered.contains_key(&node) {
-            (self.ask_at, self.patience) = (now, Duration::ZERO);
+        for rounds in self.0.iter_mut().filter(|it| !it.answered.contains_key(&node)) {
+            (rounds.ask_at, rounds.patience) = (now, Duration::ZERO);
         }
     }
 
@@ -106,10 +82,74 @@ impl Surveys {
                 PeerMessage::SurveyWanted { round, ids } => {
                     answer(header, (round, ids), partitions, traffic, view);
                 }
-                PeerMessage::Survey(it) => self.on_answer(header, *it, partitions, traffic, view),
+                PeerMessage::Survey(it) => {
+                    self.0[it.round as usize % 2].on_answer(header, *it, partitions, traffic, view);
+                }
                 _ => {}
             }
         }
+    }
+}
+
+/// The round of one kind that is under way, if any.
+struct Rounds {
+    kind: Survey,
+    /// Even for one kind, and odd for the other.
+    round: u32,
+    /// How many nodes of each zone it can do without.
+    spare: usize,
+    /// What it asks about. There is no round while this is empty.
+    ids: Vec<PartitionId>,
+    answered: Runs,
+    /// Those that were known when it began.
+    expected: Runs,
+    ask_at: Instant,
+    patience: Duration,
+}
+
+impl Rounds {
+    fn new(kind: Survey) -> Self {
+        let (ids, answered, expected, ask_at, patience) = Default::default();
+        Self { kind, round: kind as u32, spare: 0, ids, answered, expected, ask_at, patience }
+    }
+
+    /// Whether it can do without the nodes that are not `heard`.
+    fn is_covered(&self, heard: impl Fn(NodeId) -> bool, view: View) -> bool {
+        let missing = |zone: &Zone| {
+            let asked = zone.nodes.iter().filter(|it| must_ask(**it, view));
+            asked.filter(|it| !heard(**it)).count()
+        };
+        view.topology().zones().iter().all(|zone| missing(zone) <= self.spare)
+    }
+
+    fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
+        let nodes = view.topology().nodes().filter(|_| !self.ids.is_empty()).map(|it| it.id);
+        nodes.filter(move |node| must_ask(*node, view) && !self.answered.contains_key(node))
+    }
+
+    fn advance(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) -> bool {
+        let mut has_surveyed = false;
+        if has_ended(partitions, view) {
+            return false;
+        }
+        if !self.ids.is_empty() && self.is_covered(|it| self.answered.contains_key(&it), view) {
+            let is_expected = |node| {
+                self.answered.get(&node).is_some_and(|it| self.expected.get(&node) == Some(it))
+            };
+            has_surveyed = self.is_covered(is_expected, view);
+            for id in self.ids.extract_if(.., |_| has_surveyed) {
+                if let Some(index) = partitions.table().find(id) {
+                    partitions.handle(index, Input::Surveyed(self.kind), traffic, view);
+                }
+            }
+            self.begin(partitions, view);
+        } else if self.ids.is_empty() {
+            self.begin(partitions, view);
+        }
+        if view.now() >= self.ask_at {
+            self.ask(partitions, traffic, view);
+        }
+        has_surveyed
     }
 
     /// Takes what a node holds of the round's partitions.
@@ -147,21 +187,26 @@ impl Surveys {
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
         // The sweep that has found one may take seconds to reach the rest, on a node that is short of CPU.
-        let first = partitions.queues_mut().surveys().first().copied();
-        if first.is_some_and(|id| needs_survey(id, partitions)) {
+        let first = partitions.queues_mut().surveys(self.kind).first().copied();
+        if first.is_some_and(|id| needs_survey(id, self.kind, partitions)) {
             let replicas = partitions.table().iter().map(|it| it.replica());
-            let due = replicas.filter(|it| is_survey_due(it.acceptor(), partitions.neighbours()));
+            let due = replicas
+                .filter(|it| survey_due(it.acceptor(), partitions.neighbours()) == Some(self.kind));
             let due = Vec::from_iter(due.map(|it| it.id()));
-            partitions.queues_mut().surveys().extend(due);
+            partitions.queues_mut().surveys(self.kind).extend(due);
         }
         while self.ids.len() < ROUND_PARTITIONS {
-            let Some(id) = partitions.queues_mut().surveys().pop_first() else { break };
-            if needs_survey(id, partitions) && !self.ids.contains(&id) {
+            let Some(id) = partitions.queues_mut().surveys(self.kind).pop_first() else { break };
+            if needs_survey(id, self.kind, partitions) && !self.ids.contains(&id) {
                 self.ids.push(id);
             }
         }
         if !self.ids.is_empty() {
-            self.round = self.round.wrapping_add(1);
+            self.round = self.round.wrapping_add(2);
+            let replicas = self.ids.iter().filter_map(|id| partitions.table().get(*id));
+            let live = replicas.flat_map(|it| it.replica().acceptor().intents().live());
+            let f_d = live.map(|it| it.tolerance()).filter(|it| it.f_z > 0).map(|it| it.f_d).min();
+            self.spare = f_d.filter(|_| self.kind == Survey::Partial).map_or(0, usize::from);
             self.answered.clear();
             let known = |node| (node, (view.peers().member(node), view.runs().last_of(node)));
             self.expected = self.unanswered(view).map(known).collect();
@@ -175,7 +220,7 @@ impl Surveys {
         let asked = Vec::from_iter(self.unanswered(view).map(|it| view.peers().member(it)));
         self.ask_at = view.now() + self.patience.max(view.margin(&asked).min(SLOWEST));
         // A replica that has learned of a later floor waits for nobody.
-        self.ids.retain(|id| needs_survey(*id, partitions));
+        self.ids.retain(|id| needs_survey(*id, self.kind, partitions));
         for node in self.unanswered(view) {
             let question = PeerMessage::SurveyWanted { round: self.round, ids: self.ids.clone() };
             traffic.send(node, question, view);
@@ -203,7 +248,14 @@ fn has_ended(partitions: &Partitions, view: View) -> bool {
     partitions.disk().is_untrusted() || view.is_stopped()
 }
 
-fn needs_survey(id: PartitionId, partitions: &Partitions) -> bool {
+/// In a cluster that has only ever had three nodes, a partition can leave a group only by replacing a lost
+/// disk, which takes both the others.
+fn must_ask(node: NodeId, view: View) -> bool {
+    let topology = view.topology();
+    node != view.me().node && !topology.is_removed(node) && topology.nodes().nth(3).is_some()
+}
+
+fn needs_survey(id: PartitionId, kind: Survey, partitions: &Partitions) -> bool {
     let acceptor = partitions.table().get(id).map(|it| it.replica().acceptor());
-    acceptor.is_some_and(|it| it.needs_survey(partitions.neighbours()))
+    acceptor.is_some_and(|it| it.survey_needed(partitions.neighbours()) == Some(kind))
 }

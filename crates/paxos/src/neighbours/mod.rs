@@ -582,20 +582,28 @@ impl Neighbours {
         let Some(own) = of.mates_of(self.me).filter(|_| self.may_be_old && !self.is_trusted) else {
             return false;
         };
-        let is_unheard = |it: &Member| !self.reporters.contains_key(it) && self.may_be_lost(*it);
-        if own.len() == of.members().len() {
-            let is_proven = |at| self.has_majority(own, at, |it| it.proven.contains(own));
-            return own.iter().any(is_unheard) && !self.moments(own).any(is_proven);
-        }
+        let is_proven = |at| self.has_majority(own, at, |it| it.proven.contains(own));
+        own.iter().any(|it| self.is_lost_unheard(*it))
+            && match own.len() == of.members().len() {
+                true => !self.moments(own).any(is_proven),
+                false => self.has_too_many_doubtful_groups(of),
+            }
+    }
+
+    /// Whether its own group and f_z others have no sound majority, so that all who knew of a move may be old.
+    pub(crate) fn has_too_many_doubtful_groups(&self, of: &Configuration) -> bool {
+        let Some(own) = of.mates_of(self.me).filter(|_| self.may_be_old) else { return false };
         // An old disk beside a lost one takes itself for sound, if it has no record of the partition.
         let is_sound = |group: &[Member]| {
-            !group.iter().any(is_unheard)
+            !group.iter().any(|it| self.is_lost_unheard(*it))
                 && self.moments(group).any(|at| self.is_sound(group, of, at))
         };
         let doubtful = || of.groups().filter(|it| *it == own || !is_sound(it));
-        !self.is_vouched_for(own, of)
-            && own.iter().any(is_unheard)
-            && doubtful().count() > of.tolerance().f_z.into()
+        !self.is_vouched_for(own, of) && doubtful().count() > of.tolerance().f_z.into()
+    }
+
+    fn is_lost_unheard(&self, disk: Member) -> bool {
+        !self.reporters.contains_key(&disk) && self.may_be_lost(disk)
     }
 
     /// Whether this run may be old, and has had no report from that other disk.

@@ -18,7 +18,7 @@ use edgeward_topology::NodeId;
 
 use super::lost_disks::{LostDisks, Unrepaired};
 use crate::heirs::heirs;
-use crate::partitions::{Index, Partitions, is_survey_due};
+use crate::partitions::{Index, Partitions, survey_due};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
@@ -372,12 +372,14 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
         missing.insert(node);
         stale.insert(node);
     }
-    let to_survey = is_survey_due(acceptor, neighbours).then(|| replica.id());
+    let to_survey = survey_due(acceptor, neighbours).map(|kind| (kind, replica.id()));
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
     if neighbours.may_vote(acceptor.intents()) {
         partitions.usage_mut().set_stats_stale(true);
     }
-    partitions.queues_mut().surveys().extend(to_survey);
+    if let Some((kind, id)) = to_survey {
+        partitions.queues_mut().surveys(kind).insert(id);
+    }
     missing.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask(*node));
     stale.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask_again(*node));
     if is_withheld {

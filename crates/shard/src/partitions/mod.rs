@@ -15,13 +15,13 @@ use edgeward_cluster::View;
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
     Accept, Acceptor, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId,
-    Reach, Replica, Report,
+    Reach, Replica, Report, Survey,
 };
 use edgeward_schema::creation::is_birth;
 use edgeward_schema::issued::Forgotten;
 use edgeward_schema::{Descriptor, Failure, Pace, PeerMessage, Response, SYSTEM_KEYSPACE};
 use edgeward_storage::{Error, Reader};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, Zone};
 use rustc_hash::FxHashSet;
 
 use elections::Elections;
@@ -443,6 +443,7 @@ impl Partitions {
         self.run(index, traffic, view, Partition::start);
         for (from, report) in self.table.take_reports(id) {
             take_report(self, id, from, report, traffic, view);
+            suspect_move(self, id, traffic, view);
         }
         index
     }
@@ -508,10 +509,39 @@ pub(crate) fn take_report(
     }
 }
 
+/// A partition that is in a node's first report may be older than this run, and have left meanwhile.
+pub(crate) fn suspect_move(
+    partitions: &mut Partitions,
+    id: PartitionId,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let Some(index) = partitions.table.find(id) else { return };
+    let intents = partitions.table[index].replica().acceptor().intents();
+    if !partitions.neighbours().is_trusted()
+        && intents.live().any(|it| could_be_left_unseen(it, view))
+    {
+        partitions.handle(index, Input::MayHaveLeft, traffic, view);
+    }
+}
+
+/// Whether some zone has a majority of a group outside `configuration`. If none has, the members' reports
+/// are a partial survey already.
+fn could_be_left_unseen(configuration: &Configuration, view: View) -> bool {
+    let tolerance = configuration.tolerance();
+    let is_outside = |node: &&NodeId| {
+        !view.topology().is_removed(**node)
+            && configuration.members().iter().all(|it| it.node != **node)
+    };
+    let has_room =
+        |zone: &Zone| zone.nodes.iter().filter(is_outside).count() > tolerance.f_d.into();
+    tolerance.f_d > 0 && tolerance.f_z > 0 && view.topology().zones().iter().any(has_room)
+}
+
 /// Its mates' reports may spare it a survey, so they come first. Those of an intent that is never led may not come.
-pub(crate) fn is_survey_due(acceptor: &Acceptor, neighbours: &Neighbours) -> bool {
-    acceptor.needs_survey(neighbours)
-        && neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()))
+pub(crate) fn survey_due(acceptor: &Acceptor, neighbours: &Neighbours) -> Option<Survey> {
+    let has_heard_mates = || neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()));
+    acceptor.survey_needed(neighbours).filter(|_| has_heard_mates())
 }
 
 /// A neighbour cannot report the names that it has forgotten. They may have finished with a vote

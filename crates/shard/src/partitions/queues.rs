@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use edgeward_cluster::{Instant, View};
 use edgeward_partition::{DirectoryTask, Effect, Priority};
-use edgeward_paxos::PartitionId;
+use edgeward_paxos::{PartitionId, Survey};
 use edgeward_schema::Address;
 use edgeward_topology::NodeId;
 
@@ -35,8 +35,8 @@ pub(crate) struct Queues {
     /// forgotten between two answers.
     recalls: BTreeMap<PartitionId, BTreeSet<NodeId>>,
     unsent_recalls: Vec<Address>,
-    /// The partitions that every node is to be asked about.
-    surveys: BTreeSet<PartitionId>,
+    /// The partitions that the other nodes are to be asked about, in each kind of survey.
+    surveys: [BTreeSet<PartitionId>; 2],
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
     /// This need not be saved. A member that was not told takes this node for its leader. So if this
@@ -105,8 +105,8 @@ impl Places {
 }
 
 impl Queues {
-    pub(crate) fn surveys(&mut self) -> &mut BTreeSet<PartitionId> {
-        &mut self.surveys
+    pub(crate) fn surveys(&mut self, kind: Survey) -> &mut BTreeSet<PartitionId> {
+        &mut self.surveys[kind as usize]
     }
 
     /// Acts on an effect that puts a partition in a queue, and gives any other back.

@@ -243,32 +243,88 @@ fn a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it() -> Re
     cluster.finish()
 }
 
-/// No disk is lost, so nobody makes a survey.
+fn write_through(mut cluster: Cluster, former: Nodes) -> Result<(), Violation> {
+    cluster.wait(3000)?;
+    for node in former.iter() {
+        read_and_write(&mut cluster, node)?;
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Each data zone has two old disks, and the other members were away.
+#[test]
+fn old_disks_alone_do_not_revive_the_former_zones_of_a_regional_partition() {
+    let mut cluster = led_by(NodeId(21), 8, 3, Tolerance::REGIONAL).unwrap();
+    let former = cluster.members(0);
+    let leader = cluster.replica(NodeId(21), 0).and_then(|it| it.leader()).unwrap();
+    let groups = leader.configuration().data_groups();
+    let old = Nodes::from_iter(groups.flat_map(|it| [it[0].node, it[1].node]));
+    leave_and_forget(&mut cluster, former - old, old).unwrap();
+    cluster.isolate(former);
+    write_through(cluster, former).unwrap();
+}
+
+/// The two members that `leader` names first in each of its data groups.
+fn data_pairs(cluster: &Cluster, leader: NodeId) -> Vec<[NodeId; 2]> {
+    let leader = cluster.replica(leader, 0).and_then(|it| it.leader()).expect("it is there");
+    leader.configuration().data_groups().map(|it| [it[0].node, it[1].node]).collect()
+}
+
+#[test]
+fn two_old_disks_do_not_revive_a_regional_partition_with_a_zone_that_has_lost_disks()
+-> Result<(), Violation> {
+    for (zone, count) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
+        let mut cluster = led_by(NodeId(21), 8, 3, Tolerance::REGIONAL)?;
+        let (former, pairs) = (cluster.members(0), data_pairs(&cluster, NodeId(21)));
+        let knew = Nodes::from_iter(pairs.concat());
+        let lost = Nodes::from_iter(pairs[zone][..count].iter().copied());
+        leave_and_forget(&mut cluster, former - knew, knew - lost)?;
+        cluster.isolate(former);
+        cluster.wait(7000)?;
+        write_through(cluster, former)?;
+    }
+    Ok(())
+}
+
+/// The partition keeps one of the zones whose disks go back, so only the silent zone knows of the move.
+#[test]
+fn a_survey_does_not_do_without_a_whole_zone() -> Result<(), Violation> {
+    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
+    let (former, old) = (cluster.members(0), Nodes::from_iter(data_pairs(&cluster, A).concat()));
+    cluster.inflict(Harm::Kill.on(former - old));
+    cluster.wait(500)?;
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    let elsewhere = (cluster.all() - former).iter().last().expect("a zone is left");
+    cluster.move_to(0, elsewhere)?;
+    cluster.put(0)?;
+    cluster.wait(3000)?;
+    cluster.put(0)?;
+    cluster.inflict(Harm::Kill.on(old));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.isolate(former);
+    write_through(cluster, former)
+}
+
+/// That is what a partial survey costs.
+#[test]
+fn after_a_power_cut_a_regional_partition_waits_for_most_of_every_zone() -> Result<(), Violation> {
+    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
+    let dark = cluster.all() - cluster.members(0);
+    cluster.inflict(Harm::Kill.on(dark));
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dark), 100);
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, A)?);
+    assert_eq!(awaited(&cluster, A), dark);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// No disk is lost, so no member of a `local` group makes a survey.
 mod known_issues {
     use super::*;
-
-    fn write_through(mut cluster: Cluster, former: Nodes) -> Result<(), Violation> {
-        cluster.wait(3000)?;
-        for node in former.iter() {
-            read_and_write(&mut cluster, node)?;
-        }
-        cluster.heal();
-        cluster.finish()
-    }
-
-    /// Each data zone has two old disks, and the other members were away.
-    #[test]
-    #[should_panic(expected = "TwoValues")]
-    fn old_disks_alone_do_not_revive_the_former_zones_of_a_regional_partition() {
-        let mut cluster = led_by(NodeId(21), 8, 3, Tolerance::REGIONAL).unwrap();
-        let former = cluster.members(0);
-        let leader = cluster.replica(NodeId(21), 0).and_then(|it| it.leader()).unwrap();
-        let groups = leader.configuration().data_groups();
-        let old = Nodes::from_iter(groups.flat_map(|it| [it[0].node, it[1].node]));
-        leave_and_forget(&mut cluster, former - old, old).unwrap();
-        cluster.isolate(former);
-        write_through(cluster, former).unwrap();
-    }
 
     /// There are two zones, and no link is cut.
     #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use edgeward_paxos::Value;
 use edgeward_paxos::{
     Acceptor, Ballot, Era, Floor, Gaps, Incarnation, Intents, Leader, Member, Message, Mistake,
-    Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Report, Slot, Snapshot,
+    Neighbours, Notice, Outbox, Reach, ReadRound, Record, Replica, Report, Slot, Snapshot, Survey,
     Testimony, WriteId,
 };
 
@@ -149,7 +149,7 @@ impl Node {
     pub(super) fn take_survey(&mut self, answers: &[(Member, Report)]) {
         let replica = &mut self.memory.as_mut().unwrap().replica;
         answers.iter().for_each(|(from, it)| replica.take_report(*from, it, &mut self.outbox));
-        replica.on_surveyed();
+        replica.on_surveyed(Survey::Full);
     }
 
     /// Every reporter that is still alive says so at once, and nothing else. No delay could let it vote sooner.
