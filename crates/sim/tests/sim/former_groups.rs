@@ -287,25 +287,33 @@ fn two_old_disks_do_not_revive_a_regional_partition_with_a_zone_that_has_lost_di
     Ok(())
 }
 
-/// The partition keeps one of the zones whose disks go back, so only the silent zone knows of the move.
-#[test]
-fn a_survey_does_not_do_without_a_whole_zone() -> Result<(), Violation> {
-    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
-    let (former, old) = (cluster.members(0), Nodes::from_iter(data_pairs(&cluster, A).concat()));
+/// The partition keeps one of the two zones whose disks go back, and takes in the last zone. The `silent`
+/// nodes there are then cut off, and any others go back too.
+fn keep_a_zone_and_forget(silent: Nodes) -> Result<(), Violation> {
+    let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?;
+    let (former, knew) = (cluster.members(0), data_pairs(&cluster, NodeId(15)).concat());
+    let old = Nodes::from_iter(knew) | (cluster.zone(ZoneId(7)) - silent);
     cluster.inflict(Harm::Kill.on(former - old));
     cluster.wait(500)?;
     let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
-    let elsewhere = (cluster.all() - former).iter().last().expect("a zone is left");
-    cluster.move_to(0, elsewhere)?;
+    cluster.move_to(0, NodeId(21))?;
     cluster.put(0)?;
     cluster.wait(3000)?;
     cluster.put(0)?;
+    assert_eq!(cluster.members(0) - former, cluster.zone(ZoneId(7)));
     cluster.inflict(Harm::Kill.on(old));
     cluster.wait(200)?;
     backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
     cluster.heal();
-    cluster.isolate(former);
+    cluster.isolate(silent);
     write_through(cluster, former)
+}
+
+#[test]
+fn a_survey_does_not_do_without_most_of_a_zone() -> Result<(), Violation> {
+    let pair = Nodes::from(NodeId(21)) | NodeId(22);
+    keep_a_zone_and_forget(pair)?;
+    keep_a_zone_and_forget(pair | NodeId(23))
 }
 
 /// That is what a partial survey costs.
@@ -322,9 +330,16 @@ fn after_a_power_cut_a_regional_partition_waits_for_most_of_every_zone() -> Resu
     cluster.finish()
 }
 
-/// No disk is lost, so no member of a `local` group makes a survey.
+/// No disk is lost, so nobody waits for every node.
 mod known_issues {
     use super::*;
+
+    /// Three zones have two old disks each, and the one node that knows of the move is silent.
+    #[test]
+    #[should_panic(expected = "NotDurable")]
+    fn old_disks_do_not_revive_a_regional_partition_that_one_silent_node_has() {
+        keep_a_zone_and_forget(NodeId(21).into()).unwrap();
+    }
 
     /// There are two zones, and no link is cut.
     #[test]
