@@ -41,16 +41,31 @@ The cost above is real: one dead node now holds up partitions that do not includ
 
 **What no design can do.** If most of a former `local` group's disks go back, and none is lost, the nodes are in exactly the state of a zone that has had a power cut and is cut off. That [must serve](../docs/guarantees.md).
 
+## The partial survey
+
+**How it showed.** A `regional` partition left, and two disks in each of its former data zones went back. None was lost, so nobody surveyed, and two values were committed in one slot.
+
+**Fix.** A replica that finds f_z + 1 groups doubtful now abstains until all but f_d nodes of each zone have [said what they hold](../docs/protocol.md#restart). Only partitions in a node's first report are surveyed:
+what a mate said of itself at the start is seldom asked again, so every later creation would otherwise survey too. The two kinds of survey have separate rounds, so that a full one holds up no partial one.
+
+**Tests.** In `former_groups`: `old_disks_alone_do_not_revive_the_former_zones_of_a_regional_partition`, and the three after it. The last shows the cost.
+
+**Cost.** No format changes. **After a power cut of two of its zones, or of the whole cluster, a `regional` partition refuses while any zone has two silent nodes**, although it has no member there. That includes the root and the directory.
+`status` names the nodes. Each restarted node asks every other about its partitions, 1,024 to a round, and takes 32 bytes more for each. Clusters of three zones of three are unchanged, and so is a founding.
+
+**What we did not take.** Doing without f_z whole zones as well. A move often keeps one of its data zones, and if that has gone back, only the new zone knows. `a_survey_does_not_do_without_most_of_a_zone` then loses a write.
+
 ## What is left
 
-A second reviewer agrees with that argument, but it covers only a `local` group that is cut off. `former_groups::known_issues` shows two cases beyond it. In both, two values are committed in one slot.
+A second reviewer agrees with that argument, but it covers only a `local` group that is cut off. `former_groups::known_issues` shows two cases beyond it. In both, a committed value is replaced.
 
-- **`regional`, with two old disks in each data zone.** Such a group need not serve while all other zones are silent, so a fix may exist. With a lost disk among the four, the survey stopped it.
+- **`regional`, with two old disks in each former data zone, if no zone has two others that know of the move.** The test has six old disks and one silent node. By reading, a transferee that is paused before it has told its new mates would do too.
+  Only waiting for every node would close that. Groups of one make no partial survey, and are like a `local` group.
 - **`local`, with every node reachable.** With two zones the group revived in 12 of 12 stories, and with three or eight in none of 24. No rule ensures that: it revived there too if the other nodes paused for 2 s.
   Asking whichever nodes answer would narrow this. It could not close it, since a slow node looks like one that is cut off.
 
 **The attempt that failed.** We surveyed whenever f_z + 1 groups were doubtful, with or without a lost disk. The `regional` stories then stalled, which we did not trace, and 21 tests of `paxos` failed.
-It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids. A fix needs a survey that can do without some nodes.
+It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids.
 
 That reviewer also read both fixes of the first review, the leader's repeated declaration and [the late reports in a group of five](five-with-a-new-disk.md), and played 30,000 random stories of restarts and reports in such a group, with up to two disks old or lost. None lost a write.
 

@@ -8,5 +8,5 @@
 
 **Test.** `a_zone_that_restarts_with_all_its_disks_needs_no_survey_for_those_of_another` in `paxos`, and the seed.
 
-**Cost.** The wider test caught some cases beyond the tolerance: two old disks in one former zone, while in another those that knew of the move are lost or old. Such a configuration can now serve again, with stale reads and lost writes.
-That lies within the limit that [the guarantees](../docs/guarantees.md) already stated. A node cannot tell it from seed 976. A survey that does without a few silent nodes might serve both, and has not been attempted.
+**Cost.** The wider test caught some cases beyond the tolerance: two old disks in one former zone, while in another those that knew of the move are lost or old. A node cannot tell that from seed 976.
+The [partial survey](former-groups.md#the-partial-survey), which does without a few silent nodes, serves both.

@@ -1,4 +1,4 @@
-//! Asks every node of the cluster about the partitions that may have left this node's group.
+//! Asks the nodes of the cluster about the partitions that may have left this node's group.
 //!
 //! An old disk hears of a move from the mates that took part in it. If their disks are lost, only the
 //! nodes to which the partition went know of it, and those may never have heard of this one. `paxos`
