@@ -519,7 +519,9 @@ pub(crate) fn suspect_move(
     let Some(index) = partitions.table.find(id) else { return };
     let intents = partitions.table[index].replica().acceptor().intents();
     if !partitions.neighbours().is_trusted()
-        && intents.live().any(|it| could_be_left_unseen(it, view))
+        && intents
+            .live()
+            .any(|it| it.members().contains(&view.me()) && could_be_left_unseen(it, view))
     {
         partitions.handle(index, Input::MayHaveLeft, traffic, view);
     }
