@@ -47,6 +47,7 @@ The cost above is real: one dead node now holds up partitions that do not includ
 
 **Fix.** A replica that finds f_z + 1 groups doubtful now abstains until all but f_d nodes of each zone have [said what they hold](../docs/protocol.md#restart). Only partitions in a node's first report are surveyed:
 what a mate said of itself at the start is seldom asked again, so every later creation would otherwise survey too. The two kinds of survey have separate rounds, so that a full one holds up no partial one.
+The suspicion ends when the replica has caught up. In the first version it outlived that, so a later move out of a dark zone waited for that very zone (seed 2000124).
 
 **Tests.** In `former_groups`: `old_disks_alone_do_not_revive_the_former_zones_of_a_regional_partition`, and the three after it. The last shows the cost.
 
