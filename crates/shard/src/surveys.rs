@@ -136,7 +136,9 @@ impl Rounds {
             let is_expected = |node| {
                 self.answered.get(&node).is_some_and(|it| self.expected.get(&node) == Some(it))
             };
-            has_surveyed = self.is_covered(is_expected, view);
+            // One that was removed before it answered may have passed a partition on to one that had.
+            has_surveyed = self.is_covered(is_expected, view)
+                && self.expected.keys().all(|it| must_ask(*it, view) || is_expected(*it));
             for id in self.ids.extract_if(.., |_| has_surveyed) {
                 if let Some(index) = partitions.table().find(id) {
                     partitions.handle(index, Input::Surveyed(self.kind), traffic, view);
