@@ -441,9 +441,18 @@ impl Partitions {
         let id = replica.id();
         let index = self.table.insert(Partition::new(replica));
         self.run(index, traffic, view, Partition::start);
-        for (from, report) in self.table.take_reports(id) {
+        // Their senders count as having reported, so it would seem to have caught up before it has taken them.
+        let kept = self.table.take_reports(id);
+        let must_withhold = !kept.is_empty() && !self.neighbours().is_withheld(id);
+        if must_withhold {
+            self.outbox.neighbours_mut().withhold(id);
+        }
+        for (from, report) in kept {
             take_report(self, id, from, report, traffic, view);
             suspect_move(self, id, traffic, view);
+        }
+        if must_withhold {
+            self.outbox.neighbours_mut().release(id);
         }
         index
     }
