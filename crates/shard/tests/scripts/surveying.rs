@@ -2,15 +2,20 @@
 
 use edgeward_cluster::{Route, TICK, first_floor, ms};
 use edgeward_paxos::{
-    Accept, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member, Message,
-    Slot,
+    Accept, Ballot, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member,
+    Message, Slot,
 };
+use edgeward_schema::creation::Entry;
 use edgeward_schema::issued::{Forgotten, IssuedName};
-use edgeward_schema::{Address, Descriptor, Header, PeerMessage, Position, SurveyAnswer};
-use edgeward_store::RequestId;
+use edgeward_schema::{
+    Address, Answer, Catalog, Descriptor, Forward, Header, PeerMessage, Position, ReportPage,
+    SurveyAnswer,
+};
+use edgeward_store::{Finding, Found, Item, RequestId, Version};
+use edgeward_topology::{NodeState, Topology};
 
 use crate::reporting::promises;
-use crate::script::{ME, RUN_ID, Script, ballot, floor, header, member};
+use crate::script::{ME, RUN_ID, Script, ballot, done, floor, header, hint, member};
 
 /// The header of node 2, once it has an empty disk.
 fn new_disk() -> Header {
@@ -154,5 +159,92 @@ fn a_survey_is_needed_as_soon_as_a_mates_new_disk_has_reported() {
         assert!(!promises(&mut script, &floor, 1));
         answer_round(&mut script, |_, _| {});
         assert!(promises(&mut script, &floor, 1));
+    }
+}
+
+/// Node 5 may have been drained meanwhile, and have passed the partition on to one that had answered.
+#[test]
+fn a_round_does_not_count_if_a_node_was_removed_before_it_answered() {
+    let floor = floor([1, 2, ME]);
+    let mut script = beside_a_lost_disk(&floor);
+    answer_round(&mut script, |_, answer| answer.run_id += 1);
+    let catalog = Catalog::clone(script.cluster.view().catalog());
+    let mut file = catalog.topology.file().clone();
+    file.zones[0].sites[5].nodes[0].state = NodeState::Removed;
+    let topology = Topology::new(file).expect("removed nodes keep their entries");
+    script.cluster.adopt_catalog(Catalog { version: 1, topology, ..catalog });
+    script.run(ms(3000));
+    assert!(!promises(&mut script, &floor, 1));
+    answer_round(&mut script, |_, _| {});
+    assert!(promises(&mut script, &floor, 1));
+}
+
+/// This disk is older than the match, and the registry has yet to hear of its moves. Node 1 slept through the last.
+#[test]
+fn a_record_that_the_registry_gave_has_not_caught_up_before_it_has_taken_the_kept_reports() {
+    let id = RequestId::new(1_000_000, 7);
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 5000, id };
+    let address = Address::new("local".into(), name.encode());
+    let first = first_floor(&address, floor([1, 3, ME]).configuration);
+    let configuration = floor([1, 2, ME]).configuration;
+    let second = Floor { ballot: first.ballot.next_hop(), configuration, ..first.clone() };
+    let mut reporter = Script::new();
+    promises(&mut reporter, &second, 1);
+    let report = reporter.shard.replica(address.id()).expect("it has promised").acceptor().report();
+
+    let (mut script, mut forgotten) = (Script::unreported(), Forgotten::default());
+    script.agree_on_time(1_001_000);
+    forgotten.insert(&name);
+    script.hear_report(3, forgotten);
+    let (reports, (era, groups, gaps, forgotten)) =
+        (vec![(address.id(), report)], Default::default());
+    let page =
+        ReportPage { run_id: RUN_ID, start: 0, era, next: None, reports, groups, gaps, forgotten };
+    script.shard.on_reports(&header(1), page, script.cluster.view());
+    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+    script.hear_report_with(&new_disk(), Forgotten::default());
+    assert!(!promises(&mut script, &second, 2));
+    for (to, message) in script.sent() {
+        if let PeerMessage::Where(registry) = message {
+            script.hear(to, PeerMessage::There(registry, Some(Box::new(hint(1, [3, 4, 5])))));
+        }
+    }
+    let asked = script.sent().into_iter().find_map(|(to, message)| match message {
+        PeerMessage::Forward(forward) => Some((to, Forward::clone(&forward))),
+        _ => None,
+    });
+    let (key, value) = (Entry::key(address.id()), Entry::of_record(first).encode());
+    let item = Item { key, value, version: Version(1), expires_at_ms: None };
+    let found = Found { version: Version(1), finding: Finding::Item(Some(item.into())) };
+    script.reply(&asked.expect("it asks the registry"), done(Ok(Answer::Found(found))));
+    assert!(script.shard.replica(address.id()).is_some());
+    assert!(!promises(&mut script, &second, 2), "it has made no survey");
+    answer_round(&mut script, |_, _| {});
+    assert!(promises(&mut script, &second, 2));
+}
+
+/// A partition is written off without a word to its members, so they need not know of its next generation.
+#[test]
+fn catching_up_in_one_generation_spares_no_survey_in_the_next() {
+    for has_seen_mate_join in [false, true] {
+        let (mut script, first) = (Script::unreported(), floor([1, 3, ME]));
+        [1, 3].into_iter().for_each(|node| script.hear_report(node, Forgotten::default()));
+        assert!(promises(&mut script, &first, 1));
+        let id = Descriptor::of(&first).address().id();
+        if has_seen_mate_join {
+            let next = Floor { ballot: ballot(2, 1), ..floor([1, 4, ME]) };
+            promises(&mut script, &next, 3);
+        }
+        script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+        let restored = Floor { ballot: Ballot::origin(1), ..floor([1, 2, ME]) };
+        let ballot = Ballot { generation: 1, ..ballot(1, 1) };
+        let promises = |script: &mut Script| {
+            let (intents, commit) = (Box::new(Intents::new(restored.clone())), Slot(0));
+            script.hear(1, PeerMessage::Paxos(id, Message::Prepare { ballot, intents, commit }));
+            script.shard.replica(id).is_some_and(|it| it.acceptor().promised() == ballot)
+        };
+        assert!(!promises(&mut script), "it has made no survey");
+        answer_round(&mut script, |_, _| {});
+        assert!(promises(&mut script));
     }
 }
