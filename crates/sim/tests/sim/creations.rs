@@ -254,7 +254,10 @@ fn system_holders(cluster: &Cluster) -> Nodes {
     leaders.flat_map(|it| it.configuration().data_members()).map(|member| member.node).collect()
 }
 
-fn check_creation_through_a_power_cut(tolerance: Tolerance) -> Result<(), Violation> {
+fn check_creation_through_a_power_cut(
+    tolerance: Tolerance,
+    lost: &[NodeId],
+) -> Result<(), Violation> {
     let unrelated = NodeId(11);
     for wait_ms in 0..5 {
         let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[tolerance]))?;
@@ -263,7 +266,7 @@ fn check_creation_through_a_power_cut(tolerance: Tolerance) -> Result<(), Violat
         cluster.wait_until(|it| it.replica(CREATOR, 0).is_some())?;
         cluster.wait(wait_ms)?;
         cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
-        cluster.wipe(CREATOR);
+        lost.iter().for_each(|node| cluster.wipe(*node));
         cluster.await_catching_up()?;
         cluster.inflict(Harm::Kill.on(unrelated));
         let is_served = cluster.put(0).is_ok();
@@ -280,7 +283,12 @@ fn check_creation_through_a_power_cut(tolerance: Tolerance) -> Result<(), Violat
 
 #[test]
 fn a_local_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node() {
-    check_creation_through_a_power_cut(Tolerance::LOCAL).unwrap();
+    check_creation_through_a_power_cut(Tolerance::LOCAL, &[CREATOR]).unwrap();
+}
+
+#[test]
+fn a_regional_creation_that_lost_only_its_creator_in_a_power_cut_needs_no_unrelated_node() {
+    check_creation_through_a_power_cut(Tolerance::REGIONAL, &[CREATOR]).unwrap();
 }
 
 mod known_issues {
@@ -290,6 +298,6 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "it waits for a node of another zone")]
     fn a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node() {
-        check_creation_through_a_power_cut(Tolerance::REGIONAL).unwrap();
+        check_creation_through_a_power_cut(Tolerance::REGIONAL, &[CREATOR, NodeId(6)]).unwrap();
     }
 }
