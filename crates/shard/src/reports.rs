@@ -36,9 +36,7 @@ pub(crate) struct Reports {
     seen: Option<(u64, u32)>,
     /// The checksum of the records from which `paxos` has its lost disks.
     disks_checksum: u32,
-    started_at: Instant,
-    /// Whether this is the disk's first run, as when the cluster is founded.
-    is_first_run: bool,
+    start: Start,
     /// When a neighbour that is awaited last sent a page, or else when the node started.
     progress_at: Instant,
     /// When a disk last finished its first report.
@@ -54,6 +52,14 @@ pub(crate) struct Reports {
     has_confirmation: bool,
     /// The run, place and era of the last page that each node was sent, and when that was.
     sent: BTreeMap<NodeId, ((u32, u32, Era), Instant)>,
+}
+
+/// How this run began.
+#[derive(Default)]
+struct Start {
+    at: Instant,
+    /// Whether it is the disk's first, as when the cluster is founded.
+    is_first_run: bool,
 }
 
 #[derive(Default)]
@@ -80,7 +86,7 @@ struct Progress {
 
 impl Reports {
     pub(crate) fn new(now: Instant, is_first_run: bool) -> Self {
-        Self { started_at: now, progress_at: now, is_first_run, ..Self::default() }
+        Self { start: Start { at: now, is_first_run }, progress_at: now, ..Self::default() }
     }
 
     /// Whether a node that has just started had better not serve yet. It had if a neighbour is still
@@ -244,7 +250,7 @@ impl Reports {
         }
         for (id, report) in page.reports {
             take_report(partitions, id, from, report, traffic, view);
-            if progress.reported.is_none() && !self.is_first_run {
+            if progress.reported.is_none() && !self.start.is_first_run {
                 suspect_move(partitions, id, traffic, view);
             }
         }
@@ -283,7 +289,7 @@ impl Reports {
         if neighbours.must_ask_everybody() {
             // In a cold start, strangers that heard of each other before they served would all connect.
             // Its partitions ask those that they need meanwhile.
-            self.has_news = view.now() - self.started_at < timeouts::START
+            self.has_news = view.now() - self.start.at < timeouts::START
                 && view.topology().nodes().count() > view.settings().mesh_limit;
             if !self.has_news {
                 neighbours.ask_everybody(view.topology().nodes().map(|it| it.id));
