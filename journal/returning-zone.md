@@ -114,7 +114,7 @@ In the cluster's scripts: `a_node_that_is_busy_with_an_outage_finds_no_further_n
 A real spike within 10 s of a zone's loss or return is refused late.
 
 **Not traced in the city.** We had no quiet machine for it, so that these were the causes of its 25,079 failures is an inference.
-Two pairs of runs of a smaller `zone-loss` (12 nodes, 15,000 partitions and 6,000 writes a second on four cores) failed no request after the return, with the fix or at `60aa3444`.
+Two pairs of runs of a smaller `zone-loss` (12 nodes, 15,000 partitions and 6,000 writes a second on four cores) failed no request after the return, with the fix or on a build from before it.
 Their recovery p99 was 4,751 and 1,319 ms with it, against 3,473 and 1,122. The machine was crowded, but **the fix may well slow that recovery**.
 
 ## Refused as `not_serving`
@@ -122,7 +122,7 @@ Their recovery p99 was 4,751 and 1,319 ms with it, against 3,473 and 1,122. The 
 One run of the audit's `five-zones` (seed 390312125), on a machine whose load reached 288, failed 54 requests as `not_serving` while a zone returned. Its logs were not kept.
 That is not overload. By reading, a running node gives it to a client only if its disk has kept it waiting for over a second or is out of room, or if it is starting, stopping or untrusted. A peer's `not_serving` is never passed on.
 We found no way for another zone's return to cause any of those, so we suspect the machine's shared disk or cores, but **have not shown that**.
-The seed kept that promise in three more runs at `60aa3444`, one of them on a real disk, in four returns in a row, and in one run with the fix above.
+The seed kept that promise in three more runs on a build from before it, one of them on a real disk, in four returns in a row, and in one run with the fix above.
 
 **Review.** A second reader found nothing that starves, by reading. Work that gives way keeps a fifth of its time and at least one step of each turn, and a node is lenient only until 3 s after its last storm.
 In the simulator, a leader that turned slow just as another zone went dark was replaced after at most 8.2 s, against 2.5 s with no outage.

@@ -215,7 +215,7 @@ fn a_record_that_the_registry_gave_has_not_caught_up_before_it_has_taken_the_kep
     });
     let (key, value) = (Entry::key(address.id()), Entry::of_record(first).encode());
     let item = Item { key, value, version: Version(1), expires_at_ms: None };
-    let found = Found { version: Version(1), finding: Finding::Item(Some(item.into())) };
+    let found = Found { version: Version(1), finding: Finding::Item(Some(item)) };
     script.reply(&asked.expect("it asks the registry"), done(Ok(Answer::Found(found))));
     assert!(script.shard.replica(address.id()).is_some());
     assert!(!promises(&mut script, &second, 2), "it has made no survey");
