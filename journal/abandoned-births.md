@@ -31,6 +31,8 @@ and passes over a node that is still down from an earlier fault. It now also wai
 **Cost.** `status --check` passes no sooner than 3 s after a loss, plus 20 ms or more for each page and each live match that is asked for. In a cluster that has ever replaced or drained a disk,
 the same holds after a registry changes its leader. Like every count in `status`, this one follows a change of leader only with the node's next sweep.
 
+**Review.** A second reader found the changed test as strict. The added wait asks of each node what `status --check` does, the seeds and the assertion are the same, and it fails if registries are left out of the count. Reading the fix found nothing.
+
 ## While repairs come first
 
 **How it showed.** `chaos` on one core passed, but left about five births with no quorum. All that we looked at had their first floor, and had applied nothing. The run's targets do not count those.

@@ -18,3 +18,5 @@ It is set aside once no replica names it, or once none has left it for 45 s. The
 And a zone in which every running node had a failing disk could create no partition, for as long as those disks were needed. The registry now counts the vote, and a disk is emptied only while another node of its zone is up with a sound one.
 The tests are `births::an_abandoned_birth_is_repaired_with_the_vote_of_a_failing_disk` and `damage::partitions_are_created_on_failing_disks_if_no_other_is_up`.
 No quorum rule counts a failing disk as lost. Zones of four and five with up to five failing disks lost nothing, and nor did one whose failing disk had the last sound state.
+
+A third reader found nothing in those two fixes, by reading.

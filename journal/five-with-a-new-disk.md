@@ -39,3 +39,5 @@ In that second case a *new* partition is given the new disk, so it cannot be cre
 
 The two cannot simply vote. For all that they know the group is an old one, they have both gone back, and the silent node alone holds a write. They could if they knew that the new disk was made after they started.
 That needs one more field in a report, and a new step in the argument, which must hold even if two processes run as one node. It has not been attempted.
+
+**Review.** A further reader found nothing in the fixes for restarts, by reading. A disk that its present run made has forgotten no vote, so a majority that includes it still meets every quorum in a member that remembers.

@@ -56,6 +56,10 @@ The suspicion ends when the replica has caught up. In the first version it outli
 
 **What we did not take.** Doing without f_z whole zones as well. A move often keeps one of its data zones, and if that has gone back, only the new zone knows. `a_survey_does_not_do_without_most_of_a_zone` then loses a write.
 
+**Review.** A second reader found that this had weakened the full survey. A round counted although a node was removed before it answered, and that node may have passed the partition on to one that had. Such a round now begins again.
+The test is `a_round_does_not_count_if_a_node_was_removed_before_it_answered`, in the shard's `surveying`. No wait without end was found. With four and six zones, the partition served after a power cut in which another zone's disks were wiped or moved,
+and after the lost-zone runbook's adoption and removal. With a zone gone, that adoption took nine of nine other nodes, or twelve of fifteen.
+
 ## What is left
 
 A second reviewer agrees with that argument, but it covers only a `local` group that is cut off. `former_groups::known_issues` shows two cases beyond it. In both, a committed value is replaced.
@@ -75,6 +79,7 @@ That reviewer also read both fixes of the first review, the leader's repeated de
 A member that has no record of a partition counts as caught up, and begins its survey only when it learns of the partition. If the creation was interrupted, that can be long after the restart.
 A node that is silent by then holds it up, even one of another zone, and even if the faults are otherwise within the tolerance. Seeds 92000172, 93100366, 94100718 and 94600889 showed it, the last at `1d784776` and the others just before, for partitions that span zones,
 and [five others](refusing-for-a-stalled-repair.md) for abandoned births. The expected failure is `a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node`, in the simulator's `creations`.
-It has a `regional` partition. The same story with a `local` one has passed since [surveys were narrowed](survey-for-another-zone.md), and is kept beside it.
+It has a `regional` partition, and a lost disk in each of two zones. With only its creator's disk lost, the story has passed since the partial survey, and with a `local` partition since [surveys were narrowed](survey-for-another-zone.md).
+Both are kept beside it. A second reader found these changes as strict as before: the earlier forms keep their faults, timing and assertions, and must now pass.
 
 No fix was tried. The survey cannot simply be skipped, since an old disk also has no record of a partition that came and left meanwhile.

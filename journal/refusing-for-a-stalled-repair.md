@@ -13,3 +13,5 @@ A single late turn brings back the 45 s.
 
 **Cost.** If nodes have time only because they refuse clients, and no repair ends, they now take clients after each 10 s until they are late again. A mate that is starting on the same core loses that time.
 This was not measured with `chaos` on one core. The survey itself still waits for the silent node.
+
+**Review.** A second reader found nothing, by reading. The change can only shorten the refusing, and no vote depends on it.

@@ -12,3 +12,14 @@
 
 **What we did not take.** Going by the order of a node's disks, which rests on clocks if a disk is short-lived. And noting it in any replica that has caught up:
 one that the partition has left can catch up in a configuration that has ended, and then hear of a later one in which it has forgotten its votes.
+
+## Review
+
+A second reader found two ways in which an old disk came to skip a survey that it needed, and then voted beside a lost one. Each has a test in the shard's `surveying` that fails without its fix. Those show the vote, and no story has gone on to a lost write.
+
+- **A record that the registry gave.** A disk that is older than a match keeps its mates' reports until the registry lists the name. If the registry's floor was out of date, the new record seemed to have caught up in it, and took the first kept report for a mate's joining.
+  The name is now withheld until all the kept reports are taken. The test is `a_record_that_the_registry_gave_has_not_caught_up_before_it_has_taken_the_kept_reports`.
+- **A later generation.** A partition is written off without its members, so catching up among them says nothing of the next generation. A replica that learns of one now forgets that it has surveyed, or need not, which can cost one more survey.
+  The test is `catching_up_in_one_generation_spares_no_survey_in_the_next`.
+
+By reading, nothing else came of groups of five, of a record that a message made, or of names that were withheld already.
