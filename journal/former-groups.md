@@ -54,6 +54,9 @@ The suspicion ends when the replica has caught up. In the first version it outli
 **Cost.** No format changes. **After a power cut of two of its zones, or of the whole cluster, a `regional` partition refuses while any zone has two silent nodes**, although it has no member there. That includes the root and the directory.
 `status` names the nodes. Each restarted node asks every other about its partitions, 1,024 to a round, and takes 32 bytes more for each. Clusters of three zones of three are unchanged, and so is a founding.
 
+**A zone that had been given up.** The check of the promises found that the survey also waited for a dead zone after `lost restore`, so that `cluster remove` found no root after a power cut (`lost-zones`, seed 122801392).
+It now does without a fenced zone that is silent. If such a zone has come back, and is the only one to know of a move, it can be missed. The test is `after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up`.
+
 **What we did not take.** Doing without f_z whole zones as well. A move often keeps one of its data zones, and if that has gone back, only the new zone knows. `a_survey_does_not_do_without_most_of_a_zone` then loses a write.
 
 **Review.** A second reader found that this had weakened the full survey. A round counted although a node was removed before it answered, and that node may have passed the partition on to one that had. Such a round now begins again.

@@ -119,7 +119,8 @@ impl Rounds {
             let asked = zone.nodes.iter().filter(|it| must_ask(**it, view));
             asked.filter(|it| !heard(**it)).count()
         };
-        view.topology().zones().iter().all(|zone| missing(zone) <= self.spare)
+        let is_spared = |zone: &Zone| self.kind == Survey::Partial && is_given_up(zone, view);
+        view.topology().zones().iter().all(|zone| missing(zone) <= self.spare || is_spared(zone))
     }
 
     fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
@@ -255,6 +256,13 @@ fn has_ended(partitions: &Partitions, view: View) -> bool {
 fn must_ask(node: NodeId, view: View) -> bool {
     let topology = view.topology();
     node != view.me().node && !topology.is_removed(node) && topology.nodes().nth(3).is_some()
+}
+
+/// Whether an operator has declared the zone lost, and it is still silent. Removing it takes the root, which
+/// must therefore not wait for it.
+fn is_given_up(zone: &Zone, view: View) -> bool {
+    view.catalog().fences.iter().any(|fence| fence.zone == zone.name)
+        && !zone.nodes.iter().any(|node| view.peers().is_node_up(*node))
 }
 
 fn needs_survey(id: PartitionId, kind: Survey, partitions: &Partitions) -> bool {

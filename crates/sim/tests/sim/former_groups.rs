@@ -330,6 +330,22 @@ fn after_a_power_cut_a_regional_partition_waits_for_most_of_every_zone() -> Resu
     cluster.finish()
 }
 
+#[test]
+fn after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up() -> Result<(), Violation> {
+    let leader = NodeId(15);
+    let mut cluster = led_by(leader, 8, 3, Tolerance::REGIONAL)?;
+    let lost = cluster.zone(ZoneId(0));
+    assert!((cluster.members(0) & lost).is_empty());
+    cluster.inflict(Harm::Kill.on(lost));
+    cluster.wait(30_000)?;
+    cluster.fence_first_zone(true, false)?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - lost), 100);
+    cluster.wait(10_000)?;
+    assert!(cluster.try_put(leader, 0)?.is_ok());
+    cluster.heal();
+    cluster.finish()
+}
+
 /// No disk is lost, so nobody waits for every node.
 mod known_issues {
     use super::*;
