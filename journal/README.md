@@ -319,4 +319,6 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Some promises had no check, and the known issues no scene](checks-that-were-missing.md)
 - [Go's race detector crashed now and then](race-detector-crash.md)
 - [The check of the promises on `25d2672`](the-check-of-25d2672.md)
+- [The check of the promises on `607112e0`](the-check-of-607112e0.md), and the runs that were repeated on `1b5ab4ac`.
+- [What the check of the promises found on `98a802c3`](the-check-of-98a802c3.md): a survey that waited for a lost zone, and an overloaded machine.
 - [The seeds never reached a limit](small-limits.md).
