@@ -77,7 +77,7 @@ largely chance, and we found nothing that points to the earlier fixes. That mach
 A real spike that meets a recovery is refused at its calls' cutoff, or after twelve seconds, and not within one. A zone that has too little to spare still fails the calls that wait until their cutoff:
 with an outage of 3 s in the same story, one seed of five failed 5.
 
-**It still happens in the city.** [Three later runs](what-the-fixes-cost.md), with this fix, failed 0, 0 and 25,079 requests after the return. We have not traced the third.
+**It still happens in the city.** [Three later runs](what-the-fixes-cost.md#earlier-measurements), with this fix, failed 0, 0 and 25,079 requests after the return. We have not traced the third.
 The simulator showed the same outcome with a tenth more load than the story above: 21 requests failed, and none if the zone stayed up.
 
 ## The third attempt
@@ -126,3 +126,11 @@ The seed kept that promise in three more runs on a build from before it, one of 
 
 **Review.** A second reader found nothing that starves, by reading. Work that gives way keeps a fifth of its time and at least one step of each turn, and a node is lenient only until 3 s after its last storm.
 In the simulator, a leader that turned slow just as another zone went dark was replaced after at most 8.2 s, against 2.5 s with no outage.
+
+## The city after the third attempt
+
+**It still happens.** [Three runs of `zone-loss`](what-the-fixes-cost.md) at `98a802c3` failed 17,560, 0 and 1 requests after the return. In turn with them, `d9b77cb` failed 54,069, 72,897 and 3,074. No run gave a wrong answer.
+The bad run's commonest error was `overloaded`. It had seed 1977918449, which had failed 25,079 before this fix, and the hypervisor took 7.5% of the cores' time, against 6.5% and 1.9% in the other two.
+We have not traced it, so we do not know whether the seed or the host matters. The city shows this bug, and no simulator test does. It is one of the README's known issues.
+
+Recovery from the zone's loss had a p99 of 1,057 ms against 856, which is 23% longer. Before this fix it was 8% longer, on a quieter host. That fits the fear that the fix slows recovery, but other fixes came between.

@@ -1,9 +1,10 @@
 # What the fixes cost
 
-The fixes under "Bugs" in [the index](README.md) were made for correctness, and nothing was tuned afterwards. We measured the code before them, `d9b77cb`, against **`891f52fb`**, which has nearly all of them.
-A few fixes came later, and were not measured.
+The fixes under "Bugs" in [the index](README.md) were made for correctness, and nothing was tuned afterwards. We measured the code before them, `d9b77cb`, against **`98a802c3`**.
+One small fix to the surveys, `d7f4675c`, came later, and was not measured.
 
-Each commit ran three times, in turn with the other, on one AMD EPYC machine of 32 virtual cores that did nothing else. Each ran under its own lab, with fresh seeds.
+Each commit ran three times, in turn with the other, on one AMD EPYC machine of 32 virtual cores that did nothing else. Each ran under its own lab, on a real disk.
+Seeds were fresh, but the first `zone-loss` of each had `--seed 1977918449`, which had failed most requests [before](#earlier-measurements).
 
 ```sh
 cargo build --release --locked --bin edgeward
@@ -12,55 +13,62 @@ edgeward lab run scenarios/node-loss.toml --duration 20s --out DIR
 edgeward lab run scenarios/zone-loss.toml --duration 45s --out DIR
 ```
 
-**All 18 runs passed their checks, with no violation.** The hypervisor took 5.0% of the cores' time in the old code's first `zone-loss`, 2.4% and 1.2% in the new code's first `peak` and `node-loss`, and under 0.7% in every other run.
-That is measured only before a fault. The table gives the median, and the worst run in brackets. Times are in ms, and a failed request counts as infinitely slow.
+**All 18 runs passed their checks, with no violation.** But **the host was busy**: the hypervisor took 0.8 to 15.2% of the cores' time, which is measured only before a fault. So compare the two columns with each other, and not with earlier figures.
+The table gives the median, and the worst run in brackets. Times are in ms, and a failed request counts as infinitely slow.
 
-| | target | `d9b77cb` | `891f52fb` |
+| | target | `d9b77cb` | `98a802c3` |
 |---|---|---|---|
-| `peak`: write p50 | < 7.5 | 8.77 (9.02) | **9.92 (11.52)** |
-| write p99 | < 15 | 12.35 (12.80) | **14.91 (22.14)** |
-| read p99 | < 8 | 9.92 (10.43) | **11.01 (16.77)** |
-| `regional` write p99, over the round trip | < 12 | 11.65 (12.16) | **14.21 (20.99)** |
-| CPU µs a write | ≤ 250 | 333 (341) | **348 (354)** |
+| `peak`: write p50 | < 7.5 | 11.20 (12.22) | **14.53 (16.00)** |
+| write p99 | < 15 | 18.05 (20.99) | **23.81 (28.67)** |
+| read p99 | < 8 | 13.63 (15.62) | **17.28 (20.35)** |
+| `regional` write p99, over the round trip | < 12 | 17.28 (19.84) | **22.91 (27.52)** |
+| CPU µs a write | ≤ 250 | 310 (323) | 317 (355) |
 | failed requests | | 0 (0) | 0 (0) |
-| `node-loss`: recovery p99 | < 200 | 375 (377) | 381 (434) |
-| slowest recovery | | 385 (442) | 455 (459) |
-| CPU µs a write, before the loss | | 326 (330) | **352 (354)** |
+| `node-loss`: recovery p99 | < 200 | 389 (401) | 387 (463) |
+| slowest recovery | | 408 (446) | 461 (504) |
+| CPU µs a write, before the loss | | 308 (312) | **334 (338)** |
 | failed requests | 0 | 0 (0) | 0 (0) |
-| `zone-loss`: recovery p99 | < 500 | 852 (860) | **922 (942)** |
-| slowest recovery | < 1,000 | 1,204 (1,311) | 1,130 (1,294) |
-| recovery p99 for other zones' clients, over the round trip | < 500 | 729 (1,614) | 1,098 (1,147) |
-| bystanders' p99 | < 15 | 1,524 (2,638) | 942 (**infinite**) |
-| CPU µs a write, before the loss | | 347 (353) | **369 (369)** |
-| failed requests, of about 4.8 million operations | | 3,754 (3,934) | 474 (**25,484**) |
-| those after the zone came back | | 3,396 (3,584) | 0 (**25,079**) |
+| `zone-loss`: recovery p99 | < 500 | 856 (864) | **1,057 (1,196)** |
+| slowest recovery | < 1,000 | 856 (1,311) | **1,352 (1,614)** |
+| recovery p99 for other zones' clients, over the round trip | < 500 | 758 (909) | **1,090 (1,122)** |
+| bystanders' p99 | < 15 | infinite (infinite) | 3,899 (infinite) |
+| CPU µs a write, before the loss | | 335 (338) | **350 (364)** |
+| failed requests, of about 4.8 million operations | | 55,495 (73,333) | 427 (17,969) |
+| those after the zone came back | | 54,069 (72,897) | 1 (**17,560**) |
 
-| seeds, in order | `d9b77cb` | `891f52fb` |
+| seeds in order, and the hypervisor's share | `d9b77cb` | `98a802c3` |
 |---|---|---|
-| `peak` | 1939436438, 4175193128, 956078518 | 1874318747, 2607400650, 3923280866 |
-| `node-loss` | 927015905, 72607925, 3443191945 | 3710971221, 347074162, 2447628477 |
-| `zone-loss` | 2903563434, 2281196389, 1644336740 | 1320929637, 615826564, 1977918449 |
+| `peak` | 1823302509 (13.1%), 3408068181 (9.6%), 2351222056 (2.9%) | 106165218 (15.2%), 3196735634 (12.3%), 880240907 (3.8%) |
+| `node-loss` | 2657521754 (6.8%), 2801850280 (4.7%), 549258503 (4.8%) | 1388865707 (6.0%), 443155429 (4.7%), 1907818043 (0.8%) |
+| `zone-loss` | 1977918449 (8.5%), 1521716509 (4.6%), 75181232 (5.1%) | 1977918449 (7.5%), 3503186291 (6.5%), 4079182813 (1.9%) |
 
 ## What they cost
 
-**Peak is slower.** A write takes 1.2 ms longer at p50 and 2.6 ms at p99, and a read 1.1 ms at p99. Every new run was slower than every old one. The worst is the run on a busy host, but the other two had a quiet one.
-`regional` writes now miss their target in every run, where the old code missed it once. `local` writes barely meet theirs at p99, and missed it in that worst run. We have not traced which fixes cost this.
+**Peak is slower.** A write took 3.3 ms longer at p50 and 5.8 ms at p99, and a read 3.7 ms at p99. At p99 every new run was slower than every old one.
+In each round the hypervisor took 1 to 3 points more from the new code, so some of that may be the host's. But the quietest round had a write p99 of 21.5 ms against 14.0, with 3.8% and 2.9% taken.
+The p99 of a sync was also longer in each round: 9.8, 6.5 and 6.5 ms against 6.5, 4.4 and 2.9. We have not traced whether the code or the disk did that, nor which fixes cost this.
 
-**A write costs 4 to 8% more CPU** at the median. In each scenario, every new run is above every old one.
+**A write costs 2 to 8% more CPU** at the median. At peak the runs overlap. In the other two scenarios every new run is above every old one.
 
-**Recovery is slower.** After a zone's loss the p99 is 8% longer, again with no overlap. Clients in other zones waited half as long again at the median, though the old code had the worst run.
-After a node's loss the medians are just above the old code's range, and the runs overlap.
+**Recovery from a zone's loss is slower.** The p99 is 23% longer, and 44% for clients in other zones, with no overlap. The slowest recovery now misses its target in every run, where the old code missed it once.
+After a node's loss the p99 is the same at the median, and the slowest recovery is 13% longer, with runs that overlap.
 
-**A zone's return can still fail thousands of requests.** The new code failed 0, 0 and 25,079 after the return, and the old code 3,584, 0 and 3,396. In those three bad runs the commonest error was `overloaded`.
-So [the second attempt at a fix](returning-zone.md#the-second-attempt) has not ended this in the city, and three runs do not show that it made it rarer. We have not traced the run that failed.
+**A zone's return can still fail thousands of requests.** The new code failed 17,560, 0 and 1 after the return, and the old code 54,069, 72,897 and 3,074. In the four bad runs the commonest error was `overloaded`.
+The new code's bad run had the seed that failed before, and also the busiest host of its three. So [the third attempt at a fix](returning-zone.md#the-third-attempt) has not ended this in the city. We have not traced that run.
+The new code failed fewer than the old in each round, but the old code's figure has ranged from 0 to 72,897, and three runs prove little.
 
-In all six runs the zone was back, after 29 s, before the repair had finished. So the return fell among the repairs, and the target for repair was not shown.
+In all six runs the zone was back before the repair had finished, so the target for repair was not shown. In none was [latency back to normal](../docs/lab.md) in the 9 s that were left.
 
 These scenarios do not show the cost in availability: [a restart beside a silent node](old-disks.md) now waits for that node. Each bug's entry has its own cost.
 
-## An earlier measurement
+## Earlier measurements
 
-We had compared `c82b5e1`, which has fewer of the fixes, with `d9b77cb` in the same way. All 18 runs passed. A write cost 2 to 3% more CPU, and no time showed at peak (a write p99 of 11.65 ms against 11.78) or when a node was lost.
+We had compared `891f52fb`, from before the third attempt and other late fixes, with `d9b77cb` in the same way. The hypervisor took under 0.7% in 15 of the 18 runs, and all passed.
+At peak a write took 9.92 ms against 8.77 at p50, and 14.91 against 12.35 at p99. It cost 4 to 8% more CPU. Recovery from a zone's loss had a p99 of 922 ms against 852.
+After the return it failed 0, 0 and 25,079 requests (seeds 1320929637, 615826564 and 1977918449), and the old code 3,584, 0 and 3,396.
+The gaps in time are wider now. We cannot tell how much of that is the later fixes, and how much the busy host.
+
+Before that we had compared `c82b5e1`, which has fewer of the fixes, with `d9b77cb` in the same way. All 18 runs passed. A write cost 2 to 3% more CPU, and no time showed at peak (a write p99 of 11.65 ms against 11.78) or when a node was lost.
 So the cost at peak seems to have come after `c82b5e1`. After the zone's return it failed 1,097, 0 and 23,468 requests (seeds 2745858319, 633004202 and 158023225), which led to the second attempt.
 `d9b77cb` failed none then, and its bystanders' p99 was 311 ms. Those two figures vary widely on the same code.
 
