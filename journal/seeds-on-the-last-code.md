@@ -9,4 +9,4 @@ We meant to run 50,000 fresh seeds on `d7f4675c`, and got verdicts for **16,000*
 | 100009066 | A restarted node never caught up. | No survey was under way, and we did not trace it. It is the expected failure in `seeds::known_issues`. |
 
 **The 2,000 seeds from 100012000 gave no verdict**, and may hide other failures. One of them was still running after twelve minutes, and we stopped it.
-That was probably 100013220, whose nodes send some 300,000 messages in a simulated second. We did not find out why, and no test shows it.
+That was probably 100013220, whose nodes send some 300,000 messages in a simulated second. That [has since been fixed](floods.md).

@@ -134,6 +134,7 @@ impl Cluster {
         while !is_done(self) {
             let Some(event) = self.agenda.next(limit) else { return Ok(false) };
             self.transcript.fold(self.agenda.now());
+            self.checks.floods.on_event(self.agenda.now())?;
             self.handle(event)?;
         }
         Ok(true)

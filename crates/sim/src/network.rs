@@ -34,6 +34,7 @@ impl Cluster {
         mut frame: Frame,
     ) -> Result<(), Violation> {
         let weather = self.plan.weather;
+        self.checks.floods.sent(from, &frame.messages, self.agenda.now())?;
         self.meter_frame(from, to, &frame);
         let leaves_zone = self.zone_of(from) != self.zone_of(to);
         self.tally.note_frame(&frame, leaves_zone);

@@ -9,6 +9,9 @@ use crate::plan::Weather;
 use crate::transcript::say;
 use crate::{Cluster, Nodes, Plan, Rare, Sink, Step, Tally, Violation};
 
+/// What a node may send in a second. The busiest node of a thousand seeds sends about 4,000.
+const MOST_MESSAGES: u64 = 20_000;
+
 /// What came of one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
@@ -29,6 +32,7 @@ pub struct Report {
 /// Runs a plan, such as [`Plan::draw`] gives, and tells `sink` what happens.
 pub fn run(plan: Plan, sink: Option<Sink>) -> Report {
     let mut cluster = Cluster::new(plan, sink);
+    cluster.limit_messages(MOST_MESSAGES);
     let result = catch_unwind(AssertUnwindSafe(|| cluster.live())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(ToString::to_string);
         Err(Violation::Panic(text.or(panic.downcast_ref().cloned()).unwrap_or_default()))

@@ -13,6 +13,7 @@ mod directory_tasks;
 mod directory_tombstone;
 mod forward;
 mod hints;
+mod inquiries;
 mod locator;
 mod own_records;
 mod recheck;
@@ -20,7 +21,7 @@ mod recheck;
 use edgeward_cluster::{
     Instant, TICK, View, first_successor, puts_repairs_first, successors, timeouts, unavailable,
 };
-use edgeward_partition::{Input, RequestKey};
+use edgeward_partition::{DirectoryTask, Input, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{
@@ -36,6 +37,7 @@ pub(crate) use directory_tasks::listed_entry;
 pub use directory_tombstone::{Listing, WriteOff};
 use forward::forward;
 use hints::is_defunct;
+use inquiries::Inquiries;
 use locator::Locator;
 use recheck::Recheck;
 
@@ -43,11 +45,15 @@ use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::traffic::Traffic;
 
+/// A request follows so many redirects at once, and any others at the next tick.
+const PROMPT_REDIRECTS: u16 = 8;
+
 pub(crate) struct Router {
     run_id: u32,
     locator: Locator,
     recheck: Recheck,
     births: Births,
+    inquiries: Inquiries,
     /// Requests for this node's own record of a partition, which wait for its pages.
     reading: FxHashMap<PartitionId, Vec<RequestKey>>,
     ticked_at: Instant,
@@ -61,6 +67,7 @@ impl Router {
             locator: Locator::new(),
             recheck: Recheck::default(),
             births: Births::default(),
+            inquiries: Inquiries::default(),
             reading: FxHashMap::default(),
         }
     }
@@ -221,7 +228,7 @@ impl Router {
             } else if let Some((kind, id, response)) = traffic.poll_directory_response() {
                 self.on_directory_response(kind, id, response.result, partitions, traffic, view);
             } else if let Some((task, index)) = partitions.queues_mut().pop_directory_task() {
-                directory_tasks::start(task, index, partitions, traffic, view);
+                directory_tasks::start(task, index, &mut self.inquiries, partitions, traffic, view);
             } else if let Some(address) = partitions.queues_mut().pop_recall() {
                 directory::look_up(DirectoryRequest::Recall, &address, traffic, view);
             } else {
@@ -339,7 +346,7 @@ impl Router {
                 hints.insert(id, hint);
                 let name = IssuedName::parse(pending.request().address.name());
                 hints.set_end(id, name.map(|name| name.ends_ms()));
-                traffic.requests_mut().reroute(key);
+                follow_redirect(key, traffic, view);
             }
             // The hint is nothing new, so the next member is tried.
             Some(hint) if hint.ballot <= pending.heard_of() => {
@@ -353,7 +360,7 @@ impl Router {
                 if !proposed {
                     pending.add_miss();
                 }
-                traffic.requests_mut().reroute(key);
+                follow_redirect(key, traffic, view);
             }
             pointer => {
                 pending.set_place(Place::Held);
@@ -426,8 +433,12 @@ impl Router {
             | DirectoryRequest::PutTombstone
             | DirectoryRequest::PutEpitaph(..)
             | DirectoryRequest::Vouch(_) => {
+                let is_due = kind == DirectoryRequest::Inquire && self.inquiries.end(id);
                 if let Ok(answer) = answer {
                     directory_tasks::finish(kind, id, answer, partitions, traffic, view);
+                }
+                if let Some(index) = partitions.table().find(id).filter(|_| is_due) {
+                    partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
                 }
             }
         }
@@ -441,6 +452,17 @@ pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
     puts_repairs_first(view)
         && **address.keyspace() != *SYSTEM_KEYSPACE
         && !is_registry(address.name())
+}
+
+/// Redirects can go round in a circle. A leader that has handed off names its transferee, which names
+/// that leader until the handoff arrives.
+fn follow_redirect(key: RequestKey, traffic: &mut Traffic, view: View) {
+    let pending = &mut traffic.requests_mut()[key];
+    if pending.add_redirect() > PROMPT_REDIRECTS {
+        pending.set_place(Place::Resting { until: view.now() });
+    } else {
+        traffic.requests_mut().reroute(key);
+    }
 }
 
 /// Tries the hint's leader and no other node. An election, or a search at each retry, would take time

@@ -4,6 +4,7 @@ mod agreement;
 mod answers;
 mod disks;
 mod durability;
+mod floods;
 mod history;
 mod matches;
 mod names;
@@ -45,6 +46,8 @@ pub enum Violation {
     Stuck(String),
     #[error("the cluster did not cope with its load: {0}")]
     Collapsed(String),
+    #[error("a node flooded the others with messages: {0}")]
+    Flood(String),
     #[error("a panic: {0}")]
     Panic(String),
     #[error("a second run of the same seed went differently")]
@@ -59,6 +62,7 @@ pub(crate) struct Checks {
     pub(crate) durability: durability::Durability,
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
+    pub(crate) floods: floods::Floods,
     pub(crate) history: history::History,
     pub(crate) matches: matches::Matches,
     pub(crate) names: names::Names,
@@ -72,6 +76,7 @@ impl Checks {
             durability: durability::Durability::new(plan, topology),
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
+            floods: floods::Floods::default(),
             history: history::History::default(),
             matches: matches::Matches::default(),
             names: names::Names::default(),
