@@ -57,14 +57,8 @@ fn a_replay_tells_the_same_story_and_telling_it_changes_nothing() {
     assert_ne!(run(Plan::draw(8), None).fingerprint, report.fingerprint);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The cause is not known, so there is no story. A change that shifts the seeds can hide it.
-    #[test]
-    #[should_panic(expected = "a node that had restarted never caught up")]
-    fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
-        let summary = run_seeds(100_009_066..100_009_067, 1);
-        assert!(summary.violations.is_empty(), "{summary}");
-    }
+#[test]
+fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
+    let summary = run_seeds(100_009_066..100_009_067, 1);
+    assert!(summary.violations.is_empty(), "{summary}");
 }
