@@ -205,6 +205,7 @@ Partitions that stopped serving although their disks were there.
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).
 - [A review of the failure detector](review-of-the-detector.md) found those two.
 - [A group of five stopped voting when a new disk reported](five-with-a-new-disk.md) while a node was down. One form is open.
+- [A node stayed in debt for a log with no slots](debts-for-no-slots.md), and so never caught up.
 - [A zone that had all its disks surveyed for those of another](survey-for-another-zone.md), and so waited for a paused node.
 - [A node that was wiped twice made its mates survey](wiped-twice.md), although they had never stopped.
 - [A repeated handoff filled a slow link](repeated-handoffs.md)

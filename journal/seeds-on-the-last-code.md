@@ -6,7 +6,7 @@ We meant to run 50,000 fresh seeds on `d7f4675c`, and got verdicts for **16,000*
 |---|---|---|
 | 100002199, 100010645 | A partition refused. | At the end its members were still waiting for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was cut off. |
 | 100000150 | A partition with f_d = 2 found no leader. | Surveys and reports were still being asked for at the end. We did not trace it. |
-| 100009066 | A restarted node never caught up. | No survey was under way, and we did not trace it. It is the expected failure in `seeds::known_issues`. |
+| 100009066 | A restarted node never caught up. | It was [in debt for a log with no slots](debts-for-no-slots.md), which is fixed. |
 
 **The 2,000 seeds from 100012000 gave no verdict**, and may hide other failures. One of them was still running after twelve minutes, and we stopped it.
 That was probably 100013220, whose nodes send some 300,000 messages in a simulated second. That [has since been fixed](floods.md).

@@ -66,10 +66,11 @@ impl Extent {
         self.stamp
     }
 
-    /// The last slot that an election above `floor` may need from this log, if it may need the log at
-    /// all. The floor's own quorum holds all that lower ballots committed.
+    /// The last slot that an election above `floor` may need from this log, if it may need any. The
+    /// floor's own quorum holds all that lower ballots committed.
     pub(crate) fn needed(self, floor: Ballot) -> Option<Slot> {
-        (self.stamp >= floor).then_some(if self.stamp == floor { self.stamped } else { self.last })
+        let last = if self.stamp == floor { self.stamped } else { self.last };
+        (self.stamp >= floor && last > Slot(0)).then_some(last)
     }
 
     /// Whether a debt for `other` takes in one for this.
