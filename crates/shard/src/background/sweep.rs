@@ -12,6 +12,7 @@ use edgeward_cluster::{
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::{Member, Reach};
+use edgeward_schema::creation::is_creation;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
@@ -373,8 +374,11 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
         stale.insert(node);
     }
     let to_survey = survey_due(acceptor, neighbours).map(|kind| (kind, replica.id()));
+    // The survey may wait for a silent node. The directory cancels a creation that is overdue, and the name
+    // then starts again on disks that are there.
+    let may_be_cancelled = to_survey.is_some() && is_creation(acceptor.intents().floor());
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
-    if neighbours.may_vote(acceptor.intents()) {
+    if may_be_cancelled || neighbours.may_vote(acceptor.intents()) {
         partitions.usage_mut().set_stats_stale(true);
     }
     if let Some((kind, id)) = to_survey {
@@ -382,7 +386,7 @@ fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRi
     }
     missing.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask(*node));
     stale.iter().for_each(|node| partitions.outbox_mut().neighbours_mut().ask_again(*node));
-    if is_withheld {
+    if is_withheld || may_be_cancelled {
         partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
     }
     at_risk.behind += 1;
