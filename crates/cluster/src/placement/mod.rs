@@ -29,3 +29,4 @@ pub use quota::Quota;
 pub use registrars::registrars;
 pub use room::SATURATED_US;
 pub use rule::Rule;
+pub use voters::with_enough_voters;

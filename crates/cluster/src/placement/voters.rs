@@ -8,13 +8,14 @@ use edgeward_paxos::{Configuration, Member, Reach, is_majority};
 
 use crate::view::View;
 
-/// `next`, but with the `current` group of each zone whose new one would have too few voters.
-pub(super) fn with_enough_voters(
+/// `next`, but with the present group of each zone whose new one would have too few voters. `current` is
+/// `None` for a new partition, which takes the group that the others have kept.
+pub fn with_enough_voters(
     next: Configuration,
-    current: &Configuration,
+    current: Option<&Configuration>,
     view: View,
 ) -> Configuration {
-    if next.tolerance().f_d < 2 || next.tolerance() != current.tolerance() {
+    if next.tolerance().f_d < 2 || current.is_some_and(|it| it.tolerance() != next.tolerance()) {
         return next;
     }
     let choose = |group: &[Member]| {
@@ -26,9 +27,20 @@ pub(super) fn with_enough_voters(
         let is_held_up = group.iter().any(|it| view.is_up(*it) && waits(*it))
             && !is_majority(group, |it| view.is_up(it) && !waits(it));
         let zone = view.zone_of(group[0].node);
-        let present = current.groups().find(|it| view.zone_of(it[0].node) == zone);
-        let has_voters = |old: &&[Member]| is_majority(old, |it| view.votes_in(it, old));
-        present.filter(|it| is_held_up && has_voters(it)).unwrap_or(group).to_vec()
+        let present = match current {
+            Some(it) => it.groups().find(|it| view.zone_of(it[0].node) == zone).map(Vec::from),
+            None => with_kept_disk(group, view),
+        };
+        let has_voters = |old: &Vec<Member>| is_majority(old, |it| view.votes_in(it, old));
+        present.filter(|it| is_held_up && has_voters(it)).unwrap_or_else(|| group.to_vec())
     };
     Configuration::new(next.groups().map(choose).collect())
+}
+
+/// `group`, but with the lost disk that one of its members still votes beside.
+fn with_kept_disk(group: &[Member], view: View) -> Option<Vec<Member>> {
+    let up = group.iter().filter(|it| view.is_up(**it));
+    let mut kept = up.filter_map(|it| view.load(it.node).kept_disk);
+    let disk = kept.find(|disk| group.iter().any(|it| it.node == disk.node))?;
+    Some(group.iter().map(|it| if it.node == disk.node { disk } else { *it }).collect())
 }

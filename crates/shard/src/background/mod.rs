@@ -91,6 +91,10 @@ impl Background {
         self.sweeper.creditors()
     }
 
+    pub(crate) fn kept_disk(&self) -> Option<Member> {
+        self.sweeper.kept_disk()
+    }
+
     /// Whether the elections that no request waits for had better wait for the clients.
     fn must_give_way(&self) -> bool {
         self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()

@@ -11,7 +11,7 @@ use edgeward_cluster::{
     AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
-use edgeward_paxos::{Member, Reach};
+use edgeward_paxos::{Intents, Member, Neighbours, Reach};
 use edgeward_schema::creation::is_creation;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
@@ -64,6 +64,8 @@ pub(crate) struct Sweeper {
 struct Findings {
     /// The nodes to which a replica is in debt.
     creditors: BTreeSet<NodeId>,
+    /// A lost disk that a group keeps, for want of voters in the next.
+    kept_disk: Option<Member>,
     /// The registries that this node leads.
     registries: Vec<Address>,
     /// What peers and this node had said of new disks when it began. A repair may have waited for that.
@@ -153,6 +155,10 @@ impl Sweeper {
     pub(super) fn creditors(&self) -> NodeMask {
         let due = self.pass.iter().map(|pass| &pass.purpose).chain(&self.next);
         due.flat_map(|it| &it.reporters).chain(&self.findings.creditors).copied().collect()
+    }
+
+    pub(super) fn kept_disk(&self) -> Option<Member> {
+        self.findings.kept_disk
     }
 
     pub(super) fn registries(&self) -> &[Address] {
@@ -290,6 +296,9 @@ impl Pass {
         self.findings
             .creditors
             .extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
+        if self.findings.kept_disk.is_none() {
+            self.findings.kept_disk = kept_disk(acceptor.intents(), partitions.neighbours());
+        }
         if partitions.table()[index].is_leading() {
             let descriptor = Descriptor::of(acceptor.intents().floor());
             self.findings
@@ -356,6 +365,16 @@ fn needs_urgent_repair(partition: &Partition, view: View) -> bool {
     let mut members =
         partition.replica().leader().into_iter().flat_map(|it| it.configuration().members());
     members.any(|member| is_repair_urgent(*member, view))
+}
+
+/// The one lost disk in a group where this node votes, although a mate has yet to report. It may be unable to
+/// vote beside the disk that would take its place.
+fn kept_disk(intents: &Intents, neighbours: &Neighbours) -> Option<Member> {
+    let group = neighbours.own_groups(intents).next().filter(|it| it.len() > 3)?;
+    let mut lost = group.iter().copied().filter(|it| neighbours.is_lost(*it));
+    let is_awaited = |it: &Member| neighbours.awaited().any(|node| node == it.node);
+    let disk = lost.next().filter(|_| lost.next().is_none())?;
+    (group.iter().any(is_awaited) && neighbours.may_vote(intents)).then_some(disk)
 }
 
 /// Counts a replica that has yet to catch up since the node started, and asks those that it waits for.

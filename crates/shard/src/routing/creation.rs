@@ -1,8 +1,10 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Placer, View, may_be_false_alarm, too_few_nodes, without_unreported_disks};
+use edgeward_cluster::{
+    Placer, View, may_be_false_alarm, too_few_nodes, with_enough_voters, without_unreported_disks,
+};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, has_time_jumped};
-use edgeward_paxos::Floor;
+use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::shares::Claim;
@@ -73,6 +75,7 @@ pub(super) fn plan_creation(
     if !knows_disks || !configuration.holds_data(view.peers().member(leader)) {
         return Ok(Creation::Later);
     }
+    let (leader, configuration) = with_voters(leader, configuration, view);
     let update = if is_birth {
         let leader =
             (view.peers().member(leader), view.peers().run_id(leader).unwrap_or(view.runs().own()));
@@ -85,4 +88,13 @@ pub(super) fn plan_creation(
         Some(player) => update.claimed_by(Claim::new(player, address, view.catalog())),
         None => update,
     })))
+}
+
+/// A group that keeps a lost disk cannot be led by that node, so a mate takes its place.
+fn with_voters(leader: NodeId, members: Configuration, view: View) -> (NodeId, Configuration) {
+    let members = with_enough_voters(members, None, view);
+    let home = members.groups().next().unwrap_or_default();
+    let voters = home.iter().filter(|it| view.is_up(**it)).map(|it| it.node);
+    let is_member = members.holds_data(view.peers().member(leader));
+    (voters.min().filter(|_| !is_member).unwrap_or(leader), members)
 }

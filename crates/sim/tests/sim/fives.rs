@@ -93,24 +93,71 @@ fn all_that_restart_in_turn_beside_a_dead_node_serve_again() -> Result<(), Viola
     cluster.finish()
 }
 
+#[test]
+fn a_partition_is_created_beside_a_dead_node_and_a_new_disk_after_two_have_restarted() {
+    let tolerance = Tolerance { f_d: 2, f_z: 0 };
+    let mut cluster = restarted_beside_a_dead_node(tolerance, &[2, 3]).unwrap();
+    cluster.wipe(NodeId(0));
+    cluster.wait(10_000).unwrap();
+    let is_created = (0..10).any(|_| {
+        cluster.wait(3000).unwrap();
+        cluster.try_put(NodeId(1), 1).unwrap().is_ok()
+    });
+    cluster.heal();
+    cluster.wait(15_000).unwrap();
+    assert!(cluster.try_put(NodeId(1), 1).unwrap().is_ok());
+    cluster.finish().unwrap();
+    assert!(is_created, "two of five are within the tolerance");
+}
+
+/// n0 itself cannot lead such a partition, and n5 is in another zone.
+#[test]
+fn so_it_is_whichever_node_is_asked_and_however_many_disks_that_one_has_had()
+-> Result<(), Violation> {
+    for (f_z, asked, wipes) in [(0, 0, 1), (0, 2, 2), (1, 0, 2), (1, 1, 1), (1, 5, 1)] {
+        let tolerance = Tolerance { f_d: 2, f_z };
+        let mut cluster = restarted_beside_a_dead_node(tolerance, &[2, 3])?;
+        for _ in 0..wipes {
+            cluster.wipe(NodeId(0));
+            cluster.wait(10_000)?;
+        }
+        let answer = cluster.try_put(NodeId(asked), 1)?;
+        assert!(answer.is_ok(), "{tolerance}, at n{asked}: {answer:?}");
+        cluster.issue(tolerance, NodeId(asked), 5000)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// Two members have never heard n4, but the second restarted only after n0's new disk had joined.
+#[test]
+fn a_new_partition_has_the_new_disk_if_the_others_do() -> Result<(), Violation> {
+    let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z: 0 }, &[2])?;
+    cluster.wipe(NodeId(0));
+    cluster.wait(10_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
+    cluster.wait(10_000)?;
+    cluster.try_put(NodeId(1), 1)?.expect("four of five are well");
+    cluster.wait(1000)?;
+    assert!(cluster.holders(1).contains(NodeId(0)));
+    cluster.heal();
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "two of five are within the tolerance")]
-    fn a_partition_is_created_beside_a_dead_node_and_a_new_disk_after_two_have_restarted() {
+    #[should_panic(expected = "the lost disk is still a member")]
+    fn a_lost_disk_is_replaced_beside_a_dead_node_after_two_have_restarted() {
         let tolerance = Tolerance { f_d: 2, f_z: 0 };
         let mut cluster = restarted_beside_a_dead_node(tolerance, &[2, 3]).unwrap();
         cluster.wipe(NodeId(0));
-        cluster.wait(10_000).unwrap();
-        let is_created = (0..10).any(|_| {
-            cluster.wait(3000).unwrap();
-            cluster.try_put(NodeId(1), 1).unwrap().is_ok()
-        });
+        cluster.wait(60_000).unwrap();
+        let is_replaced = cluster.holders(0).contains(NodeId(0));
         cluster.heal();
-        cluster.wait(15_000).unwrap();
-        assert!(cluster.try_put(NodeId(1), 1).unwrap().is_ok());
         cluster.finish().unwrap();
-        assert!(is_created, "two of five are within the tolerance");
+        assert!(is_replaced, "the lost disk is still a member");
     }
 }
