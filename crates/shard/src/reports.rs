@@ -286,7 +286,9 @@ impl Reports {
             return;
         }
         let neighbours = partitions.outbox_mut().neighbours_mut();
-        if neighbours.must_ask_everybody() {
+        // Repairs wait for such a disk, which may stay in debt for as long as some partition has no leader.
+        let has_unsound_mate = self.neighbours.values().any(|it| it.is_unsound_successor);
+        if neighbours.must_ask_everybody() || has_unsound_mate && neighbours.needs_sound_mates() {
             // In a cold start, strangers that heard of each other before they served would all connect.
             // Its partitions ask those that they need meanwhile.
             self.has_news = view.now() - self.start.at < timeouts::START

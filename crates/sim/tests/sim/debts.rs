@@ -239,6 +239,48 @@ fn a_new_partition_does_not_name_a_disk_that_died_before_it_reported() -> Result
     cluster.finish()
 }
 
+/// The new disk joins partition 0 while a mate is paused, and restarts in debt. That partition is then lost.
+#[test]
+fn a_new_disk_that_stays_in_debt_in_a_lost_partition_is_named_in_others() -> Result<(), Violation> {
+    let mut plan = Plan::calm([6, 3, 1], &[Tolerance::REGIONAL; 9]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    let (home, holders) = (cluster.zone(cluster.zone_of(leader)), cluster.holders(0));
+    let witnesses = cluster.members(0) - holders;
+    let [paused, mate, wiped] = Vec::from_iter((holders - home).iter())[..] else { panic!() };
+    cluster.inflict_for(Harm::Kill.on(paused), 300);
+    cluster.wait(400)?;
+    cluster.await_catching_up()?;
+    cluster.wait(2000)?;
+    cluster.inflict(Harm::Pause.on(paused));
+    cluster.wait(2000)?;
+    cluster.wipe(wiped);
+    cluster.wait(5000)?;
+    assert!(cluster.holders(0).contains(wiped));
+    cluster.inflict(Harm::Kill.on(wiped));
+    cluster.start_putting(leader, 0);
+    cluster.wait(100)?;
+    let lost = [leader].into_iter().chain((home - leader).iter().take(1));
+    lost.chain(witnesses.iter().take(2)).for_each(|node| cluster.wipe(node));
+    cluster.heal();
+    cluster.wait(20_000)?;
+    assert!(cluster.leader(0).is_none() && !cluster.node(wiped).expect("it runs").has_caught_up());
+    // Some of the directory is lost too.
+    let mut created = 0;
+    for partition in 1..9 {
+        if cluster.try_put(mate, partition)?.is_ok() {
+            cluster.wait(10_000)?;
+            assert!(cluster.holders(partition).contains(wiped), "{partition} lacks the new disk");
+            created += 1;
+        }
+    }
+    assert!(created > 0);
+    Ok(())
+}
+
 /// Only the leader has the last slot, and has not synced it. Its followers restart, and are in debt for it.
 /// The leader then comes back on a copy without the slot, which nobody can prove to be old. Returns the leader.
 fn in_debt_for_what_a_copy_has_forgotten() -> Result<(Cluster, NodeId), Violation> {
