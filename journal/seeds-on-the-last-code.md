@@ -4,8 +4,8 @@ We meant to run 50,000 fresh seeds on `d7f4675c`, and got verdicts for **16,000*
 
 | seed | what happened | what is known |
 |---|---|---|
-| 100002199, 100010645 | A partition refused. | At the end its members were still waiting for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was cut off. |
-| 100000150 | A partition with f_d = 2 found no leader. | Surveys and reports were still being asked for at the end. We did not trace it. |
+| 100002199, 100010645 | A partition refused. | At the end its members were still waiting for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was cut off. That is fixed. |
+| 100000150 | A partition with f_d = 2 found no leader. | Each sweep asked the registries again about the same few names. Those reads queued for 19 s between two members, and so did the reports that they needed to vote. |
 | 100009066 | A restarted node never caught up. | It was [in debt for a log with no slots](debts-for-no-slots.md), which is fixed. |
 
 **The 2,000 seeds from 100012000 gave no verdict**, and may hide other failures. One of them was still running after twelve minutes, and we stopped it.
