@@ -30,7 +30,7 @@ That freed the room, but a review lost a partition with it, so it was undone. Th
 4. The new leader's disk is lost. That is the only disk to fail, and it had the only state.
 
 `a_low_node_that_was_offered_a_snapshot_is_a_whole_copy_when_a_drain_counts_on_it` in the simulator failed with the attempt, and passes without it.
-A replica that is really damaged is counted in the same way, but its damage is then a second failed disk.
+A replica that was really damaged was counted in the same way, [until votes came to say so](damaged-copies.md).
 
 A move could wait while a node's load says that it has damage, but that word comes late, and a state can be dropped after the move is declared. A safe fix must have each vote say whether its sender has a state, and raise no floor on one that has none.
 The bug costs one node's share of the service until it is given room, which is less than the attempt could cost.

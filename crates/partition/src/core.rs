@@ -47,7 +47,8 @@ impl Core {
 
     pub(crate) fn from_row(id: PartitionId, row: Row) -> Self {
         let content = Content::saved(&row);
-        let replica = Replica::restore(id, row.acceptor);
+        let mut replica = Replica::restore(id, row.acceptor);
+        replica.set_has_state(!content.is_damaged());
         let mut core = Self { content, known_leader: row.leader, ..Self::new(replica) };
         core.snapshots.add_spare_pages(row.spare);
         core

@@ -3,6 +3,7 @@
 //! Its promise and its slots are unharmed, so it goes on voting, and it still tells each candidate how
 //! much is committed. It never counts as empty: a candidate that lacks those slots has to fetch them,
 //! and cannot win on this replica's word. But it applies nothing, leads nothing and sends no snapshot.
+//! Its votes say that it has no state, so that no other member drops a copy on their strength.
 //!
 //! All replicas may meet damage together that later goes away, as when files are put back. So the
 //! state is left on the disk, and a replica that has long had no leader tries it again. It then no longer
@@ -54,6 +55,7 @@ pub(crate) fn give_up_state(why: String, core: &mut Core, env: &mut Env) -> bool
         core.save(env);
     }
     core.content_mut().0.mark_damaged(env);
+    core.replica_mut().set_has_state(false);
     core.release_orphaned_pages(env);
     core.save(env);
     env.wake_now();
@@ -82,6 +84,7 @@ pub(crate) fn retry(election: &mut Election, core: &mut Core, env: &mut Env) -> 
     core.content_mut().0.set(Mark::RetryDue, false);
     if is_back {
         core.content_mut().0.retry(env);
+        core.replica_mut().set_has_state(true);
         env.push(Effect::StatsChanged);
     }
     is_back

@@ -1384,6 +1384,8 @@ type Stats struct {
 	Stranded []*Stranded `protobuf:"bytes,11,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// Those of the partitions that it leads which are the root or part of the directory.
 	LeadingSystem uint64 `protobuf:"varint,12,opt,name=leading_system,json=leadingSystem,proto3" json:"leading_system,omitempty"`
+	// Those of its replicas that are damaged, and have yet to be sent the state again.
+	Damaged       uint64 `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1500,13 @@ func (x *Stats) GetStranded() []*Stranded {
 func (x *Stats) GetLeadingSystem() uint64 {
 	if x != nil {
 		return x.LeadingSystem
+	}
+	return 0
+}
+
+func (x *Stats) GetDamaged() uint64 {
+	if x != nil {
+		return x.Damaged
 	}
 	return 0
 }
@@ -4728,7 +4737,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
 	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
-	"\x0fPHASE_UNFOUNDED\x10\a\"\xbc\x03\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xd6\x03\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
@@ -4748,7 +4757,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\n" +
 	" \x01(\x04R\x0ecatalogVersion\x121\n" +
 	"\bstranded\x18\v \x03(\v2\x15.edgeward.v1.StrandedR\bstranded\x12%\n" +
-	"\x0eleading_system\x18\f \x01(\x04R\rleadingSystem\"`\n" +
+	"\x0eleading_system\x18\f \x01(\x04R\rleadingSystem\x12\x18\n" +
+	"\adamaged\x18\r \x01(\x04R\adamaged\"`\n" +
 	"\bStranded\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1e\n" +

@@ -63,15 +63,22 @@ impl Leader {
     }
 
     pub(super) fn collect_if_replicated(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        if self.collection != Collection::Replicating {
+            return;
+        }
+        // A member with a damaged state holds its slots, but the disks that the floor empties may have
+        // the only other copy of what came before them.
+        let needs_states =
+            self.followers.iter().any(|it| !it.has_state) && self.empties_a_disk(acceptor, port);
         // One commit in this ballot would not do. Members accept above holes, so older slots may
         // still be only on the old configuration, which is about to drop them.
         let is_replicated = |leader: &Self, counts: Counts<'_>| {
-            leader.has_quorum(|it| it.joined && it.matched >= leader.inherited && counts(it.member))
+            leader.has_quorum(|it| {
+                (it.joined && it.matched >= leader.inherited && counts(it.member))
+                    && (it.has_state || !needs_states)
+            })
         };
-        if self.collection != Collection::Replicating
-            || !self.is_decided(port, is_replicated)
-                && !port.makes(Mistake::CollectingAtFirstAccept)
-        {
+        if !self.is_decided(port, is_replicated) && !port.makes(Mistake::CollectingAtFirstAccept) {
             return;
         }
         let intents = acceptor.intents();
@@ -92,6 +99,12 @@ impl Leader {
         acceptor.learn(&Intents::new(floor), port);
         self.collection = Collection::Raising(self.configuration.members().into());
         self.untold(acceptor).for_each(|member| send_floor(member, acceptor, port));
+    }
+
+    /// Whether its floor would make a past data member drop its copy. A disk that is gone has none.
+    fn empties_a_disk(&self, acceptor: &Acceptor, port: &Port<'_>) -> bool {
+        let mut past = acceptor.intents().below(self.ballot).flat_map(|it| it.data_members());
+        past.any(|it| !self.configuration.holds_data(*it) && !port.neighbours().is_lost(*it))
     }
 
     pub(crate) fn handle_collected(

@@ -82,6 +82,8 @@ struct Follower {
     joined: bool,
     /// Whether its introduction may leave the intents out.
     knows_intents: bool,
+    /// By its last vote.
+    has_state: bool,
     matched: Slot,
     /// Whatever it lacks up to here was lost, and must be sent again.
     lost_through: Slot,
@@ -95,11 +97,12 @@ struct Follower {
 impl Follower {
     fn new(member: Member) -> Self {
         let (matched, lost_through, resent_through, confirmed, stall) = Default::default();
-        let (joined, knows_intents) = (false, false);
+        let (joined, knows_intents, has_state) = (false, false, true);
         Self {
             member,
             joined,
             knows_intents,
+            has_state,
             matched,
             lost_through,
             resent_through,
@@ -108,8 +111,9 @@ impl Follower {
         }
     }
 
+    /// One that has no state is asked again, since the vote that follows its repair may be lost.
     fn lags(&self, last_sent: Slot) -> bool {
-        !self.joined || self.matched < last_sent
+        !self.joined || self.matched < last_sent || !self.has_state
     }
 }
 

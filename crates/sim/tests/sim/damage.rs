@@ -447,3 +447,50 @@ fn the_scrubber_does_not_read_the_head_that_a_snapshot_has_replaced() -> Result<
     assert_eq!((cluster.tally().get(Rare::ReplicaDamaged), damaged(&cluster, node)), (1, 0));
     cluster.finish()
 }
+
+/// The leader, a sound follower, and one that has given its state up. Any other node is down, and a snapshot
+/// takes ten seconds.
+fn with_a_damaged_follower(nodes: usize) -> Result<(Cluster, [NodeId; 3]), Violation> {
+    let mut plan = Plan::calm([1, nodes, 1], &[Tolerance::LOCAL]);
+    let settings = &mut plan.settings;
+    (settings.cache_bytes, settings.placement.follow) = (0, false);
+    settings.snapshot_bytes_per_second = 150_000;
+    let (mut cluster, leader) = (Cluster::start(plan)?, NODES[0]);
+    cluster.fill(0, cluster.site_of(leader))?;
+    cluster.enlarge(0, 30_000)?;
+    cluster.settle()?;
+    let followers = Vec::from_iter((cluster.members(0) - leader).iter());
+    let (sound, harmed) = (followers[0], followers[1]);
+    cluster.inflict(Harm::Kill.on(cluster.all() - cluster.members(0)));
+    cluster.wait(8000)?;
+    cluster.rot(harmed, 0, false);
+    cluster.rot(harmed, 0, true);
+    (0..2).try_for_each(|_| cluster.put(0))?;
+    cluster.wait_until(|it| damaged(it, harmed) == 1)?;
+    Ok((cluster, [leader, sound, harmed]))
+}
+
+#[test]
+fn a_drain_does_not_count_a_damaged_replica_as_a_copy() -> Result<(), Violation> {
+    let (mut cluster, [drained, sound, _]) = with_a_damaged_follower(4)?;
+    cluster.drain(drained)?;
+    cluster.wait_until(|it| !it.holders(0).contains(drained))?;
+    cluster.wipe(sound);
+    cluster.heal();
+    cluster.wait(20_000)?;
+    cluster.put(0).expect("the drain left two copies");
+    cluster.finish()
+}
+
+/// That empties no disk, and the new member's vote may be needed before any snapshot has arrived.
+#[test]
+fn a_lost_disk_is_replaced_without_waiting_for_a_damaged_replica() -> Result<(), Violation> {
+    let (mut cluster, [leader, lost, harmed]) = with_a_damaged_follower(3)?;
+    cluster.wipe(lost);
+    cluster.wait_until(|cluster| {
+        let floor = cluster.replica(leader, 0).map(|it| it.acceptor().intents().floor());
+        floor.is_some_and(|it| !it.configuration.holds_data(Member::founding(lost)))
+    })?;
+    assert_eq!(damaged(&cluster, harmed), 1);
+    cluster.finish()
+}

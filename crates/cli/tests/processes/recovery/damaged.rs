@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use edgeward_client::{Partition, Reason};
 use edgeward_link::{Cut, Rules};
+use edgeward_storage::folder;
 use edgeward_topology::NodeId;
 use serde_json::{Value as Json, json};
 
 use super::{names, text};
+use crate::clients::{run, shell};
 use crate::scrub::{MARK, plant};
 use crate::support::{PATIENCE, TestCluster, until};
 
@@ -103,8 +105,8 @@ async fn a_last_replica_that_is_damaged_is_not_deleted_before_its_sound_pages_ar
     check_is_as_the_backup_has_it(&cluster, &ada, &words(&backup)).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_place() {
+/// Like `with_news`, once every replica has met damage in the relic's page.
+async fn with_no_sound_replica() -> (TestCluster, Partition, String) {
     let (cluster, ada, backup) = with_news().await;
     let zone = cluster.zone("z2");
     damage(&cluster, &zone).await;
@@ -117,11 +119,31 @@ async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_pl
         assert!(ada.get("relic").timeout(Duration::from_secs(1)).await.is_err());
     }
     until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada"]);
+    (cluster, ada, backup)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_whose_replicas_are_all_damaged_is_listed_and_restored_in_place() {
+    let (cluster, ada, backup) = with_no_sound_replica().await;
     let restore = format!("lost restore z2 --from {backup} --confirm z2");
-    salvage(&cluster, &zone);
+    salvage(&cluster, &cluster.zone("z2"));
     check_is_as_the_backup_has_it(&cluster, &ada, &restore).await;
     assert_eq!(ada.locate().await.unwrap().zone, "z2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_was_set_aside_is_kept_while_any_replica_is_damaged() {
+    let ((cluster, _, backup), node) = (with_no_sound_replica().await, NodeId(1));
+    cluster.kill(node).unwrap();
+    folder::set_aside(&cluster.data_folder(node)).unwrap();
+    cluster.start(node).unwrap();
+    let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
+    until("the new disk", || cluster.is_ready(node));
+    until("the reason", || run(&cluster, 1, prune).contains("has damaged replicas"));
+
+    salvage(&cluster, &cluster.zone("z2"));
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    until("the restore", || shell(&cluster, prune).status.success());
 }
 
 /// Like `with_news`, but z2's first node led, was cut off and took writes that failed. The zone is left

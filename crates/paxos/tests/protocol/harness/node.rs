@@ -271,7 +271,10 @@ impl Node {
             Action::Crash => self.crash(),
             Action::Offload => self.offload(),
             Action::Damage => {
-                self.memory.iter_mut().for_each(|it| it.is_damaged = it.is_follower());
+                for it in self.memory.iter_mut() {
+                    it.is_damaged = it.is_follower();
+                    it.replica.set_has_state(!it.is_damaged);
+                }
             }
             Action::Campaign(..) if self.is_damaged() => {}
             Action::Campaign(..) => {

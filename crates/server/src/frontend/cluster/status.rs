@@ -69,6 +69,7 @@ fn stats(stats: &Stats) -> api::Stats {
         catalog_version, leading_system;
         cached_bytes: stats.memory.cached_bytes,
         leaderless: stats.at_risk.leaderless,
+        damaged: stats.at_risk.damaged,
         short_of_replicas: stats.at_risk.short_or_behind(),
         stranded: stranded.collect()
     })
