@@ -301,6 +301,7 @@ Backups, restores, imports and lost zones.
 Calls that did not end, and watches that stopped.
 
 - [One frozen node hung the C# client](csharp-blocked-send.md): a send that spins on a socket that does not block.
+- [A deleted partition took six minutes to retire](slow-to-retire.md): after a restart of the whole cluster it kept its changes for too long.
 - [A slow link was taken for a dead node](slow-links.md): a node that speaks while bytes arrive, and a client that adds no copies.
 - [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.

@@ -36,7 +36,7 @@ the elections that false silences cause are more load. We did not run older code
 **How it showed.** In `crashes`, one `regional` partition was created, moved and deleted in the last seconds of the load, while nodes were taking each other for silent. It was never watched.
 Five minutes later it had a leader and one live intent, and all six members still had their empty copy, at the right version and the same slot. It had been handed off three times.
 
-**Cause.** Not found. By reading, a leader retires a partition only once it has told every past member, and sets no new timer if the time comes while it may not propose. We have shown neither, and there is no test.
+**Cause.** [Found later](slow-to-retire.md): it was keeping its changes, since the whole cluster had restarted shortly before.
 
 ## False alarms
 

@@ -145,8 +145,15 @@ fn answer(
 
 /// Whether changes that a watcher may still want could seem old, since the agreed time has jumped ahead.
 #[inline]
-pub fn has_time_jumped(view: View) -> bool {
-    view.time().since_jump_ms(view.now()).is_some_and(|it| it < KEEP_CHANGES_MS)
+pub(super) fn has_time_jumped(view: View) -> bool {
+    keep_after_jump_ms(view).is_some()
+}
+
+/// For how much longer a watcher may come back that relies on a renewal from before that jump.
+#[inline]
+pub fn keep_after_jump_ms(view: View) -> Option<u64> {
+    let since_ms = view.time().since_jump_ms(view.now())?;
+    (since_ms < KEEP_CHANGES_MS).then(|| KEEP_CHANGES_MS - since_ms)
 }
 
 /// Has the state keep its changes for a while longer, if it would soon stop.

@@ -3,7 +3,7 @@
 use edgeward_cluster::{
     Placer, View, may_be_false_alarm, too_few_nodes, with_enough_voters, without_unreported_disks,
 };
-use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, has_time_jumped};
+use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, keep_after_jump_ms};
 use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
@@ -61,11 +61,11 @@ pub(super) fn plan_creation(
         return Ok(Creation::At(leader));
     }
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
-    // A jump of the time may have expired the name's watch marker.
-    let is_watched = is_watched || has_time_jumped(view);
+    // A jump of the time may have expired the name's watch marker, which would have ended by then anyway.
+    let keep_ms = if is_watched { Some(KEEP_CHANGES_MS) } else { keep_after_jump_ms(view) };
     // A name that has a tombstone has its entry already.
     let player = pending.request().player.filter(|_| tombstone.is_none());
-    let keep_changes_until_ms = if is_watched { view.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
+    let keep_changes_until_ms = keep_ms.map_or(0, |it| view.agreed_ms() + it);
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));

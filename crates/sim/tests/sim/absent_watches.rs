@@ -115,6 +115,55 @@ fn a_watcher_is_given_the_first_writes_although_a_jump_of_the_time_expired_its_m
     Ok(())
 }
 
+/// Its node still relies on the expired marker when it last asks.
+#[test]
+fn a_watcher_that_leaves_after_a_jump_of_the_time_may_be_away_for_almost_five_minutes()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    step(&mut cluster, 0, Operation::FROM_NOW)?;
+    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.wait(58_000)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    for wait_ms in [100_000, 198_000] {
+        cluster.wait(wait_ms)?;
+        cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+    }
+    assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 2);
+    Ok(())
+}
+
+/// The nodes must assume that the time has jumped, and that some marker has expired early.
+#[test]
+fn a_partition_that_is_created_after_a_power_cut_waits_only_for_watchers_from_before()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    cluster.wait(30_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(115_000)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(200_000)?;
+    assert!(!cluster.holders(0).is_empty(), "a watcher may still come back for its changes");
+    cluster.wait(65_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
+/// Only other names are watched, but one of them shares its marker.
+#[test]
+fn a_partition_that_shares_a_marker_retires_once_its_changes_are_no_longer_kept()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(200)?;
+    (1..200).try_for_each(|other| step(&mut cluster, other, Operation::FROM_NOW).map(drop))?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(300_000)?;
+    assert!(!cluster.holders(0).is_empty(), "a watcher may still come back for its changes");
+    cluster.wait(75_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
 /// The creation begins before the watch, after it, or between its lookup and its marker.
 #[test]
 fn a_watch_that_races_a_creation_misses_nothing() -> Result<(), Violation> {
