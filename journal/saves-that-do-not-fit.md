@@ -35,6 +35,13 @@ A replica that was really damaged was counted in the same way, [until votes came
 A move could wait while a node's load says that it has damage, but that word comes late, and a state can be dropped after the move is declared. A safe fix must have each vote say whether its sender has a state, and raise no floor on one that has none.
 The bug costs one node's share of the service until it is given room, which is less than the attempt could cost.
 
+**Weighed again, and not built.** Votes now say that, which closes step 3. Dropping the state is still not plainly safe:
+
+- The leader's word is still true only when it is given. A lost disk is replaced on a vote with no state, and a failing disk is given up on a node's late word about damage. Each would need an argument, and stories, for a state that goes on purpose.
+- Nothing says that the snapshot fits once the old pages are gone. If it does not, the replica has no state for as long as the node stays low. That now holds up every move that needs its vote, and `disk prune` in the whole cluster, which may be what would free the room.
+
+Setting the whole disk aside, as for damage that no snapshot repairs, frees nothing, since its remains are kept.
+
 The attempt had turned the `full_disk` test round, with the same steps and the same bound. The review found that as strict. It is now as it was before.
 
 **What was kept.** Between a snapshot and the next save, the scrubber read the head that the snapshot had replaced. If that was the damaged one, the replica gave up a sound state and needed a second snapshot.
