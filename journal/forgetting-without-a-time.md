@@ -26,7 +26,9 @@ We did not forget results by elapsed time alone. IDs from a zone's fast clocks w
 
 **Cost.** The time reached stands still while the whole zone is down, so results are kept that much longer, and a partition that reads much can still meet `results_full` after a long outage.
 A zone cannot tell an hour's outage from clocks that are an hour ahead. `results::known_issues` shows it.
-It could forget by elapsed time only if it kept each such ID and dropped just what it had read, which the stored results do not allow.
+Forgetting by elapsed time alone is right for the outage. For the fast clocks it forgets IDs from the coming hour, and every write is then refused when that hour comes, with all links and clocks mended.
+The partition gets the same commands in both cases, so no choice of horizon serves both, and we keep the refusal that is retryable and ends with the cut.
+What could serve both is to keep each such ID and drop just what it had read. That needs a new command, a new kind of stored result and a rewrite of sealed pages, and **was not attempted**.
 
 ## A time that was logged under fast clocks
 
@@ -42,5 +44,15 @@ every result, and the retry of a write from just before failed as `request_id_ex
 **Cost.** In a cut-off zone whose clocks are slow by a few minutes, results are kept that much longer. If they are slower, only a write that finds no other in flight forgets any.
 IDs that a node made from the stale time are still forgotten, with the [usual effect](../docs/clocks.md#what-a-partition-forgets) when that time comes.
 
-**What is left.** This needs the disks' time or the zone's clocks to be right. If both are wrong, a timely result can still be forgotten, which `clocks::known_issues` shows.
-Never going beyond the node's own clock would mend it for slow clocks only, and would bring `results_full` back to every cut-off zone whose clocks are slow, which takes one fault less.
+### When the zone's clocks were wrong too
+
+**How it showed.** That fix needed the disks' time or the zone's clocks to be right. If both were wrong, slow or fast, a timely result could still be forgotten.
+
+**Fix.** It is replaced by a rule that trusts no wall clock. With no agreed time, a leader notes the earliest ID that has come in each eighth of a result time, by its monotonic clock
+(`leading/recent_ids.rs`). No horizon passes an ID that came within the last result time. It knows nothing of what came before it began, so at first it forgets nothing.
+The rule only ever lowers a horizon below what the time reached allows, and an ID that is forgotten is still refused, so nothing can apply twice.
+
+**Tests.** The two stories in `clocks` that begin with `a_zone_whose_clocks_and_logged_time_are_both_`.
+
+**Cost.** Only in a zone with no agreed time. Results stay up to an eighth longer, and up to twice as long after a change of leader. While leaders change more often than once in a result time, none is forgotten.
+A client whose clock is slow has all its partition's results kept that much longer, since its IDs look just like timely ones under a wrong time. Each of these can bring `results_full` sooner.

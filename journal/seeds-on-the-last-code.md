@@ -10,3 +10,13 @@ We meant to run 50,000 fresh seeds on `d7f4675c`, and got verdicts for **16,000*
 
 **The 2,000 seeds from 100012000 gave no verdict**, and may hide other failures. One of them was still running after twelve minutes, and we stopped it.
 That was probably 100013220, whose nodes send some 300,000 messages in a simulated second. That [has since been fixed](floods.md).
+
+## The 3,250 seeds from 100018000
+
+These ran on `bc8c47a6`. **None broke safety. Four got stuck.**
+
+| seed | what happened | cause |
+|---|---|---|
+| 100020346, 100020771 | A new partition refused. | Its members waited for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was silent. |
+| 100018146 | A match with f_z = 2 found no leader. | Its first floor had lost most disks of three groups. The birth was listed late, and named a disk that the first round of faults had taken. The second round began before the registry's walk had repaired it: the check of recovery does not wait for a walk, although `status` does. So the faults were beyond the tolerance. The check is unchanged. |
+| 100020160 | A partition committed nothing for over 20 s. | Both followers needed a snapshot, and each held all that it may above its hole. The snapshot was being sent throughout, at the 1 MiB/s that the seed allows, where the default is 24. The checks of settling excuse a low bandwidth, and that of commits does not. It is unchanged. |

@@ -73,11 +73,6 @@ impl Retention {
             && id != RequestId::REPEATABLE
     }
 
-    /// Whether a result may be kept for an ID with a time in `times`.
-    pub fn keeps_any(&self, times: ops::Range<u64>) -> bool {
-        self.kept().any(|range| range.kept_ms < times.end && times.start < range.end_ms)
-    }
-
     /// Notes that a result is now kept for `id`, which must not be forgotten.
     #[inline]
     pub fn record(&mut self, id: RequestId, horizon_ms: u64) {

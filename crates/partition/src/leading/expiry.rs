@@ -2,12 +2,15 @@
 //!
 //! Each of these goes through the log, so that replicas agree on it whatever their clocks say.
 
+use std::num::NonZeroU64;
+
 use edgeward_cluster::{View, ms};
 use edgeward_schema::Descriptor;
 use edgeward_store::{Clock, Command, Stage, State};
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
 use super::watchers::has_time_jumped;
+use super::writes::Writes;
 use crate::core::Core;
 use crate::env::Env;
 use crate::residency;
@@ -18,12 +21,12 @@ const LONGEST_SLEEP_MS: u64 = 60_000;
 #[derive(Default)]
 pub(super) struct Expiry {
     /// When something in the state is next due, by the agreed clock.
-    next_ms: Option<u64>,
+    next_ms: Option<NonZeroU64>,
 }
 
 impl Expiry {
     pub(super) fn is_due(&self, view: View) -> bool {
-        self.next_ms.is_some_and(|at| at <= view.agreed_ms())
+        self.next_ms.is_some_and(|at| at.get() <= view.agreed_ms())
     }
 
     /// Looks at a state that has changed, and sets the timer for whatever is due next.
@@ -45,15 +48,22 @@ impl Expiry {
             }
             next_ms = retirement_ms(core, env);
         }
-        self.next_ms = next_ms.into_iter().chain(large_results_expiry_ms(core, env.view())).min();
+        let next_ms = next_ms.into_iter().chain(large_results_expiry_ms(core, env.view())).min();
+        self.next_ms = next_ms.and_then(|at| NonZeroU64::new(at.max(1)));
         self.set_timer(env);
     }
 
-    pub(super) fn on_timer(&self, generation: &mut Generation, core: &mut Core, env: &mut Env) {
+    pub(super) fn on_timer(
+        &self,
+        generation: &mut Generation,
+        writes: &mut Writes,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
         if !self.is_due(env.view()) {
             self.set_timer(env);
         } else if !env.view().is_time_agreed() {
-            forget_large_results(generation, core, env);
+            forget_large_results(generation, writes, core, env);
             env.wake(env.now() + ms(1000));
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             expire_or_retire(generation, core, env);
@@ -62,7 +72,7 @@ impl Expiry {
 
     fn set_timer(&self, env: &mut Env) {
         if let Some(at) = self.next_ms {
-            let wait_ms = at.saturating_sub(env.view().agreed_ms()).min(LONGEST_SLEEP_MS);
+            let wait_ms = at.get().saturating_sub(env.view().agreed_ms()).min(LONGEST_SLEEP_MS);
             env.wake(env.now() + ms(wait_ms));
         }
     }
@@ -91,14 +101,21 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     }
 }
 
-/// With no agreed time nothing expires, but results go once they are old by a time that has surely come.
-fn forget_large_results(generation: &mut Generation, core: &mut Core, env: &mut Env) {
+/// With no agreed time nothing expires, but results go once they are old by every clock that it has.
+fn forget_large_results(
+    generation: &mut Generation,
+    writes: &mut Writes,
+    core: &mut Core,
+    env: &mut Env,
+) {
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
-    let past_ms = view.time().reached_ms(view.now()).unwrap_or(0).min(now_ms);
+    let ttl_ms = result_ttl_ms(core, view);
+    let latest_ms = writes.latest_horizon_ms(ttl_ms, view).saturating_add(ttl_ms);
+    let past_ms = view.time().reached_ms(view.now()).unwrap_or(0).min(now_ms).min(latest_ms);
     if large_results_expiry_ms(core, view).is_some_and(|at| at <= past_ms)
         && generation.may_propose(core)
     {
-        let horizon_ms = past_ms.saturating_sub(result_ttl_ms(core, view));
+        let horizon_ms = past_ms.saturating_sub(ttl_ms);
         let tick = Command::Tick(Clock { now_ms, horizon_ms, ..Clock::default() });
         generation.propose(&tick, core, env);
     }

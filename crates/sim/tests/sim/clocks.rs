@@ -174,10 +174,20 @@ fn a_time_that_was_logged_under_fast_clocks_forgets_no_timely_result() -> Result
     check_retry_after_fast_clocks(0)
 }
 
+#[test]
+fn a_zone_whose_clocks_and_logged_time_are_both_wrong_forgets_no_timely_result() {
+    check_retry_after_fast_clocks(-3_600_000).unwrap();
+}
+
+#[test]
+fn a_zone_whose_clocks_and_logged_time_are_both_ahead_forgets_no_timely_result() {
+    check_retry_after_fast_clocks(WEEK_MS).unwrap();
+}
+
 /// One node is down while the clocks are corrected, so its disk still has the wrong time. Its zone
 /// then restarts cut off, with clocks that are wrong by `error_ms`.
 fn check_retry_after_fast_clocks(error_ms: i64) -> Result<(), Violation> {
-    for is_in_flight in [false, true] {
+    for (is_in_flight, has_led_for_long) in [(false, false), (true, false), (true, true)] {
         let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
         cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
         cluster.wait(15_000)?;
@@ -191,6 +201,11 @@ fn check_retry_after_fast_clocks(error_ms: i64) -> Result<(), Violation> {
         }
         restart(&mut cluster, zone)?;
 
+        // A leader that has only just begun forgets nothing at all.
+        if has_led_for_long {
+            assert!(cluster.try_put(HOME, LOCAL)?.is_ok());
+            cluster.wait(150_000)?;
+        }
         let timely = cluster.draw_put(LOCAL);
         if is_in_flight {
             has(&mut cluster, "k99")?;
@@ -413,14 +428,4 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
         cluster.start_move(LOCAL, HOME);
         cluster.await_leader(LOCAL, HOME.into()).map(drop)
     })
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it was forgotten within its time: Err(Rejected(RequestIdExpired))")]
-    fn a_zone_whose_clocks_and_logged_time_are_both_wrong_forgets_no_timely_result() {
-        check_retry_after_fast_clocks(-3_600_000).unwrap();
-    }
 }
