@@ -55,7 +55,7 @@ The suspicion ends when the replica has caught up. In the first version it outli
 `status` names the nodes. Each restarted node asks every other about its partitions, 1,024 to a round, and takes 32 bytes more for each. Clusters of three zones of three are unchanged, and so is a founding.
 
 **A zone that had been given up.** The check of the promises found that the survey also waited for a dead zone after `lost restore`, so that `cluster remove` found no root after a power cut (`lost-zones`, seed 122801392).
-It now does without a fenced zone that is silent. If such a zone has come back, and is the only one to know of a move, it can be missed. The test is `after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up`.
+It now does without a fenced zone that is silent, unless that [has been back](#the-brief-survey). The test is `after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up`.
 
 **What we did not take.** Doing without f_z whole zones as well. A move often keeps one of its data zones, and if that has gone back, only the new zone knows. `a_survey_does_not_do_without_most_of_a_zone` then loses a write.
 
@@ -63,14 +63,37 @@ It now does without a fenced zone that is silent. If such a zone has come back, 
 The test is `a_round_does_not_count_if_a_node_was_removed_before_it_answered`, in the shard's `surveying`. No wait without end was found. With four and six zones, the partition served after a power cut in which another zone's disks were wiped or moved,
 and after the lost-zone runbook's adoption and removal. With a zone gone, that adoption took nine of nine other nodes, or twelve of fifteen.
 
+## The brief survey
+
+**How it showed.** With no disk lost, a `local` group never surveyed. Two old disks revived it in 12 of 12 stories with two zones, although no link was cut, and with more zones if the other nodes paused for 2 s.
+Groups of one did the same. A partial survey ended as soon as all but f_d nodes of each zone had answered, so a node that alone knew of the move had only to be the slowest.
+
+**Fix.** A member of a single group abstains until it has asked every node, unless f_d + 1 of its mates are sound, and it does not say that it is sound itself until then. That survey is *brief*: it does without a node that it has asked in vain for 3 s.
+A partial survey now waits as long for the nodes that it can spare, and a `regional` partition that needs none makes a brief one if any node is outside it. The silence is counted over all rounds, and hardly while the asker stands still. An answer that cannot count, as from an older catalog, does not end it, but its reports are taken.
+No mate reports a partition with one member, or a match whose birth all have forgotten. So the first is suspected at the start, and the second if its name is older than the run.
+
+**A zone that came back.** A fence is for good, so a partial survey did without any silent zone that had ever been given up. The zone's servers now record its return among the catalog's extras, and the next fence takes that back.
+
+**Tests.** In `former_groups`: `old_disks_alone_do_not_revive_a_group_that_can_reach_its_partition`, which was an expected failure, and those after it. In `surveying`, `a_birth_from_before_the_restart_gets_no_vote_without_a_survey`.
+With processes, `a_zone_that_was_given_up_has_its_return_recorded`. In `paxos`, a story and a model catch the mistakes `TrustingRestartedMates` and `VouchingUnsurveyed`.
+
+`a_half_moved_partition_does_not_leave_the_fence_by_two_elections` demands that one of its seeds elect a leader of the replaced generation. None does now, since the returning zone's survey finds the new one.
+Each seed is still played as it was, and again with that zone's disks adopted, which make no survey. The demand holds for those.
+
+**Cost.** No format changes. A node that restarts beside mates that kept running asks nobody, but keeps up to 32 bytes more for each replica. Members that restart together ask every node, 4,096 partitions and one round trip to the furthest at a time.
+**If any node of the cluster is silent, their partitions refuse for 3 s more.** In the simulator, a zone that lost power while it was cut off served again after 4.7 s.
+A zone that was given up, came back and died again holds up a partial survey like any other.
+
+**What we did not take.** Asking the silent nodes again later. The former group elects within seconds, and its ballot may then be the higher. To join the two histories would lose the writes of one, and nothing says which.
+
 ## What is left
 
-A second reviewer agrees with that argument, but it covers only a `local` group that is cut off. `former_groups::known_issues` shows two cases beyond it. In both, a committed value is replaced.
+Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows both forms, and in each a committed value is replaced.
 
-- **`regional`, with two old disks in each former data zone, if no zone has two others that know of the move.** The test has six old disks and one silent node. By reading, a transferee that is paused before it has told its new mates would do too.
-  Only waiting for every node would close that. Groups of one make no partial survey, and are like a `local` group.
-- **`local`, with every node reachable.** With two zones the group revived in 12 of 12 stories, and with three or eight in none of 24. No rule ensures that: it revived there too if the other nodes paused for 2 s.
-  Asking whichever nodes answer would narrow this. It could not close it, since a slow node looks like one that is cut off.
+- **`local`, or f_d = 0.** The members are in exactly the state of a zone that has had a power cut and is cut off, which must serve.
+- **`regional`, with two old disks in each former data zone, if no zone has two others that know of the move.** The test has six old disks and one silent node. The rest are in exactly the state of a cluster that has had a power cut,
+  and has one dead node outside the partition, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` requires to serve.
+  A zone that is given up is left out altogether, so the same holds if it comes back, takes the partition, and falls silent again before its return has been recorded. That takes one write to the root, for which moves do not wait.
 
 **The attempt that failed.** We surveyed whenever f_z + 1 groups were doubtful, with or without a lost disk. The `regional` stories then stalled, which we did not trace, and 21 tests of `paxos` failed.
 It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids.

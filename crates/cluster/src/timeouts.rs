@@ -29,7 +29,9 @@ pub const STALL: Duration = SLOW_HEARTBEAT;
 
 /// How long a node that starts waits for silent peers, and for an agreed time.
 pub const START: Duration = ms(1500);
-/// How long such a node waits for a newer catalog, once the peers that have it are silent.
+/// How long a survey waits for a silent node, if it may do without that. One that takes longer can be missed.
+pub const SURVEY: Duration = SLOW_HEARTBEAT.saturating_mul(3);
+/// How long a node that starts waits for a newer catalog, once the peers that have it are silent.
 pub(crate) const NEWER_CATALOG: Duration = ms(3500);
 
 /// The least time for which an idle partition waits for a silent leader. With a random quarter on top,

@@ -28,7 +28,7 @@ pub enum Input<'a> {
     /// What a neighbour held of it, after this node had started.
     Report(Member, &'a Report),
     /// It may be older than this run, and have left for nodes that have not reported.
-    MayHaveLeft,
+    MayHaveLeft(Survey),
     /// Those nodes have said what they hold of it.
     Surveyed(Survey),
     /// The directory has answered.

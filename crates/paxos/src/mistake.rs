@@ -63,6 +63,10 @@ pub enum Mistake {
     TrustingOwnZone,
     /// A node says that it is sound while it still lacks slots that were reported to it.
     VouchingInDebt,
+    /// A group within one zone takes its partition to have stayed, although most of it has restarted.
+    TrustingRestartedMates,
+    /// A member of such a group says that it is sound before it has made its survey.
+    VouchingUnsurveyed,
     /// A debt counts as covered by its creditor's promise, although that is in debt itself.
     TrustingIndebtedCreditor,
     /// A debt ends as soon as a later run of the creditor has reported less, although both may be old.
@@ -93,7 +97,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that do harm only if a disk goes back, which this crate's tests must catch too.
-    pub const WITH_OLD_DISKS: [Self; 19] = [
+    pub const WITH_OLD_DISKS: [Self; 21] = [
         Self::VotingUnreported,
         Self::IgnoringDebts,
         Self::CountingEarlierRuns,
@@ -105,6 +109,8 @@ impl Mistake {
         Self::HandingOffUnwitnessed,
         Self::TrustingOwnZone,
         Self::VouchingInDebt,
+        Self::TrustingRestartedMates,
+        Self::VouchingUnsurveyed,
         Self::TrustingIndebtedCreditor,
         Self::ForgivingOnCreditorsWord,
         Self::CountingEndedReporters,

@@ -19,6 +19,8 @@ pub const SYSTEM_KEYSPACE: &str = "_system";
 pub const CATALOG_KEY: &[u8] = b"catalog";
 
 const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
+/// With a zone's name after it, the extra which says that the zone has run since it was last fenced.
+const RETURNED: &str = "returned/";
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +34,8 @@ pub struct Catalog {
     pub topology: Topology,
     /// By name.
     pub keyspaces: BTreeMap<String, Keyspace>,
-    /// What servers want spread with the rest, such as revoked tokens. Nodes do not look inside.
+    /// What servers want spread with the rest, such as revoked tokens. Nodes look only for
+    /// [a zone's return](Self::note_return).
     pub extras: BTreeMap<String, Bytes>,
     /// One for each zone and keyspace whose partitions have been given up as lost.
     pub fences: Vec<Fence>,
@@ -116,8 +119,20 @@ impl Catalog {
     /// Puts up a fence, or renews it, as part of the next version.
     pub fn fence(&mut self, zone: &str, keyspace: &str, is_settled: bool) {
         self.fences.retain(|fence| fence.zone != zone || fence.keyspace != keyspace);
+        self.extras.remove(&format!("{RETURNED}{zone}"));
         let (zone, keyspace) = (zone.to_owned(), keyspace.to_owned());
         self.fences.push(Fence { zone, keyspace, catalog_version: self.version + 1, is_settled });
+    }
+
+    /// Whether an operator has declared the zone lost, and none of its nodes has said otherwise since.
+    pub fn is_given_up(&self, zone: &str) -> bool {
+        self.fences.iter().any(|fence| fence.zone == zone)
+            && !self.extras.contains_key(&format!("{RETURNED}{zone}"))
+    }
+
+    /// A node of the zone knows of its fences, and runs. The fences stay.
+    pub fn note_return(&mut self, zone: &str) {
+        self.extras.insert(format!("{RETURNED}{zone}"), Bytes::new());
     }
 
     /// The catalog version of the keyspace's latest fence, or zero.

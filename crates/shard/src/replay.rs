@@ -14,7 +14,7 @@ use edgeward_storage::{Error, Lsn, Reader, Save};
 use rand::rngs::SmallRng;
 
 use crate::disk::Key;
-use crate::partitions::{Index, Partitions};
+use crate::partitions::{Index, Partitions, suspect_births_before, suspect_move};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
 
@@ -111,12 +111,21 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         for index in (0..partitions.table().len() as u32).map(Index) {
             partitions.run(index, &mut traffic, view, Partition::start);
             read_pages(reader, &mut partitions, &mut traffic, view);
+            // No mate will report a partition that has a single member.
+            let replica = partitions.table()[index].replica();
+            if replica.acceptor().intents().live().any(|it| it.members() == [view.me()]) {
+                let id = replica.id();
+                suspect_move(&mut partitions, id, &mut traffic, view);
+            }
         }
         partitions.disk().error().map_or(Ok(()), Err)?;
         for (id, floor) in founding_floors(view.topology(), |_| true) {
             if floor.configuration.members().contains(&view.me()) {
                 partitions.learn(id, &floor, &mut traffic, view);
             }
+        }
+        if found.boot > 0 {
+            suspect_births_before(&mut partitions, view.now());
         }
         Ok(Shard::new(partitions, traffic, run_id, found.boot == 0, view.now()))
     }

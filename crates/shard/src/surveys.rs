@@ -4,13 +4,14 @@
 //! nodes to which the partition went know of it, and those may never have heard of this one. `paxos`
 //! decides [which replicas need a survey](edgeward_paxos::Acceptor::needs_survey), and they abstain meanwhile.
 //!
-//! If no disk is lost, but too many groups have restarted, all those mates may be old instead. Then the
-//! survey is *partial*: it does without f_d nodes of each zone. Each kind has rounds of its own.
+//! If no disk is lost, but too many mates have restarted, all those may be old instead. A power cut looks the
+//! same, so that survey does without nodes that stay silent: a *brief* one without any number, and a *partial*
+//! one without f_d of each zone. Each kind has rounds of its own.
 //!
 //! A partition could move from a node that is yet to answer to one that has, and the first then lose its
 //! disk. So a round counts only if each run that answered had been heard of before it: all were alive when it began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
@@ -25,25 +26,32 @@ use crate::traffic::Traffic;
 
 /// A round asks about at most so many partitions.
 const ROUND_PARTITIONS: usize = 1024;
+/// The same in a brief survey, which may be for all that a node has. Each round takes the longest round trip.
+const BRIEF_ROUND_PARTITIONS: usize = 4096;
+/// A round's number, modulo their count, is its kind's place here.
+const KINDS: [Survey; 3] = [Survey::Brief, Survey::Partial, Survey::Full];
 /// The longest time between two questions to a node that does not answer.
 const SLOWEST: Duration = Duration::from_secs(2);
 
 /// A disk of each node, and its run if one is known.
 type Runs = BTreeMap<NodeId, (Member, Option<u32>)>;
 
-/// The surveys of both kinds, so that one which waits for a node does not hold up one that need not.
-pub(crate) struct Surveys([Rounds; 2]);
+/// The surveys of each kind, so that one which waits for a node does not hold up one that need not.
+pub(crate) struct Surveys {
+    rounds: [Rounds; 3],
+    silences: Silences,
+}
 
 impl Default for Surveys {
     fn default() -> Self {
-        Self([Survey::Partial, Survey::Full].map(Rounds::new))
+        Self { rounds: KINDS.map(Rounds::new), silences: Silences::default() }
     }
 }
 
 impl Surveys {
     /// The nodes that a round waits for.
     pub(crate) fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
-        self.0.iter().flat_map(move |it| it.unanswered(view))
+        self.rounds.iter().flat_map(move |it| it.unanswered(view))
     }
 
     /// Ends the rounds that are complete, begins the next, and sends the questions that are due. Returns
@@ -54,12 +62,14 @@ impl Surveys {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.0.each_mut().map(|it| it.advance(partitions, traffic, view)).contains(&true)
+        self.silences.on_tick(self.unanswered(view).collect(), view.now());
+        let advance = |it: &mut Rounds| it.advance(&self.silences, partitions, traffic, view);
+        self.rounds.each_mut().map(advance).contains(&true)
     }
 
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
     pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
-        for rounds in self.0.iter_mut().filter(|it| !it.answered.contains_key(&node)) {
+        for rounds in self.rounds.iter_mut().filter(|it| !it.answered.contains_key(&node)) {
             (rounds.ask_at, rounds.patience) = (now, Duration::ZERO);
         }
     }
@@ -83,7 +93,14 @@ impl Surveys {
                     answer(header, (round, ids), partitions, traffic, view);
                 }
                 PeerMessage::Survey(it) => {
-                    self.0[it.round as usize % 2].on_answer(header, *it, partitions, traffic, view);
+                    // One whose answers never count must not hold up a survey for longer than a silent one.
+                    if knows_the_same(header, view)
+                        || header.catalog_version > view.catalog().version
+                    {
+                        self.silences.lengths.remove(&header.from.node);
+                    }
+                    let rounds = &mut self.rounds[it.round as usize % KINDS.len()];
+                    rounds.on_answer(header, *it, partitions, traffic, view);
                 }
                 _ => {}
             }
@@ -91,15 +108,43 @@ impl Surveys {
     }
 }
 
+/// For how long each node has been asked in vain. That carries over to the next round, so that a zone which is
+/// cut off waits only once.
+#[derive(Default)]
+struct Silences {
+    lengths: BTreeMap<NodeId, Duration>,
+    ticked_at: Instant,
+    /// When a round last waited for anybody.
+    waited_at: Instant,
+}
+
+impl Silences {
+    fn on_tick(&mut self, unanswered: BTreeSet<NodeId>, now: Instant) {
+        // If this node has stood still, the answers may be waiting to be read.
+        let step = (now - std::mem::replace(&mut self.ticked_at, now)).min(timeouts::STALL / 2);
+        if now - self.waited_at > timeouts::SURVEY && unanswered.is_empty() {
+            self.lengths.clear();
+        }
+        for node in unanswered {
+            *self.lengths.entry(node).or_default() += step;
+            self.waited_at = now;
+        }
+    }
+
+    fn is_long(&self, node: NodeId, view: View) -> bool {
+        let longest = || timeouts::SURVEY + view.peers().margin([node], view.now());
+        self.lengths.get(&node).is_some_and(|it| *it >= longest())
+    }
+}
+
 /// The round of one kind that is under way, if any.
 struct Rounds {
     kind: Survey,
-    /// Even for one kind, and odd for the other.
     round: u32,
-    /// How many nodes of each zone it can do without.
+    /// How many silent nodes of each zone it can do without.
     spare: usize,
     /// What it asks about. There is no round while this is empty.
-    ids: Vec<PartitionId>,
+    ids: BTreeSet<PartitionId>,
     answered: Runs,
     /// Those that were known when it began.
     expected: Runs,
@@ -114,32 +159,50 @@ impl Rounds {
     }
 
     /// Whether it can do without the nodes that are not `heard`.
-    fn is_covered(&self, heard: impl Fn(NodeId) -> bool, view: View) -> bool {
-        let missing = |zone: &Zone| {
-            let asked = zone.nodes.iter().filter(|it| must_ask(**it, view));
-            asked.filter(|it| !heard(**it)).count()
-        };
-        let is_spared = |zone: &Zone| self.kind == Survey::Partial && is_given_up(zone, view);
-        view.topology().zones().iter().all(|zone| missing(zone) <= self.spare || is_spared(zone))
+    fn is_covered(&self, heard: impl Fn(NodeId) -> bool, silences: &Silences, view: View) -> bool {
+        view.topology().zones().iter().all(|zone| {
+            let asked = zone.nodes.iter().copied().filter(|it| self.must_ask(*it, view));
+            let missing = asked.filter(|it| !heard(*it));
+            missing.clone().all(|it| silences.is_long(it, view))
+                && (missing.count() <= self.spare
+                    || self.kind == Survey::Partial && is_given_up(zone, view))
+        })
+    }
+
+    /// In a cluster that has only ever had three nodes, a partition can leave a group of three only by replacing a
+    /// lost disk, which takes both the others. A brief survey there is for a smaller group.
+    fn must_ask(&self, node: NodeId, view: View) -> bool {
+        let topology = view.topology();
+        node != view.me().node
+            && !topology.is_removed(node)
+            && (self.kind == Survey::Brief || topology.nodes().nth(3).is_some())
     }
 
     fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
         let nodes = view.topology().nodes().filter(|_| !self.ids.is_empty()).map(|it| it.id);
-        nodes.filter(move |node| must_ask(*node, view) && !self.answered.contains_key(node))
+        nodes.filter(move |node| self.must_ask(*node, view) && !self.answered.contains_key(node))
     }
 
-    fn advance(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) -> bool {
+    fn advance(
+        &mut self,
+        silences: &Silences,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
         let mut has_surveyed = false;
         if has_ended(partitions, view) {
             return false;
         }
-        if !self.ids.is_empty() && self.is_covered(|it| self.answered.contains_key(&it), view) {
+        if !self.ids.is_empty()
+            && self.is_covered(|it| self.answered.contains_key(&it), silences, view)
+        {
             let is_expected = |node| {
                 self.answered.get(&node).is_some_and(|it| self.expected.get(&node) == Some(it))
             };
             // One that was removed before it answered may have passed a partition on to one that had.
-            has_surveyed = self.is_covered(is_expected, view)
-                && self.expected.keys().all(|it| must_ask(*it, view) || is_expected(*it));
+            has_surveyed = self.is_covered(is_expected, silences, view)
+                && self.expected.keys().all(|it| self.must_ask(*it, view) || is_expected(*it));
             for id in self.ids.extract_if(.., |_| has_surveyed) {
                 if let Some(index) = partitions.table().find(id) {
                     partitions.handle(index, Input::Surveyed(self.kind), traffic, view);
@@ -164,11 +227,9 @@ impl Rounds {
         traffic: &mut Traffic,
         view: View,
     ) {
-        // With another catalog it may know of more nodes. And one that has yet to hear of a loss
-        // may still take up a handoff that the lost disk had sent.
-        let knows_the_same = header.catalog_version == view.catalog().version
-            && header.incarnations_checksum == view.peers().incarnations().checksum();
-        if (answer.run_id, answer.round) != (view.runs().own(), self.round) || !knows_the_same {
+        if (answer.run_id, answer.round) != (view.runs().own(), self.round)
+            || view.catalog().has_fenced_since(header.catalog_version, header.from.node)
+        {
             return;
         }
         for (id, report) in answer.reports {
@@ -185,7 +246,9 @@ impl Rounds {
                 partitions.outbox_mut().neighbours_mut().withhold(*id);
             }
         }
-        self.answered.insert(header.from.node, (header.from, Some(header.run_id)));
+        if knows_the_same(header, view) {
+            self.answered.insert(header.from.node, (header.from, Some(header.run_id)));
+        }
     }
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
@@ -198,18 +261,24 @@ impl Rounds {
             let due = Vec::from_iter(due.map(|it| it.id()));
             partitions.queues_mut().surveys(self.kind).extend(due);
         }
-        while self.ids.len() < ROUND_PARTITIONS {
+        let most =
+            if self.kind == Survey::Brief { BRIEF_ROUND_PARTITIONS } else { ROUND_PARTITIONS };
+        while self.ids.len() < most {
             let Some(id) = partitions.queues_mut().surveys(self.kind).pop_first() else { break };
-            if needs_survey(id, self.kind, partitions) && !self.ids.contains(&id) {
-                self.ids.push(id);
+            if needs_survey(id, self.kind, partitions) {
+                self.ids.insert(id);
             }
         }
         if !self.ids.is_empty() {
-            self.round = self.round.wrapping_add(2);
+            self.round = self.round.wrapping_add(KINDS.len() as u32);
             let replicas = self.ids.iter().filter_map(|id| partitions.table().get(*id));
             let live = replicas.flat_map(|it| it.replica().acceptor().intents().live());
             let f_d = live.map(|it| it.tolerance()).filter(|it| it.f_z > 0).map(|it| it.f_d).min();
-            self.spare = f_d.filter(|_| self.kind == Survey::Partial).map_or(0, usize::from);
+            self.spare = match self.kind {
+                Survey::Brief => usize::MAX,
+                Survey::Partial => f_d.map_or(0, usize::from),
+                Survey::Full => 0,
+            };
             self.answered.clear();
             let known = |node| (node, (view.peers().member(node), view.runs().last_of(node)));
             self.expected = self.unanswered(view).map(known).collect();
@@ -221,11 +290,15 @@ impl Rounds {
         self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
         // A node that is only late would otherwise answer many times over.
         let asked = Vec::from_iter(self.unanswered(view).map(|it| view.peers().member(it)));
-        self.ask_at = view.now() + self.patience.max(view.margin(&asked).min(SLOWEST));
+        let answer_time = view.furthest(&asked) + view.margin(&asked);
+        self.ask_at = view.now() + self.patience.max(answer_time.min(SLOWEST));
         // A replica that has learned of a later floor waits for nobody.
         self.ids.retain(|id| needs_survey(*id, self.kind, partitions));
         for node in self.unanswered(view) {
-            let question = PeerMessage::SurveyWanted { round: self.round, ids: self.ids.clone() };
+            let question = PeerMessage::SurveyWanted {
+                round: self.round,
+                ids: self.ids.iter().copied().collect(),
+            };
             traffic.send(node, question, view);
         }
     }
@@ -247,21 +320,21 @@ fn answer(
     traffic.send(header.from.node, PeerMessage::Survey(Box::new(answer)), view);
 }
 
-fn has_ended(partitions: &Partitions, view: View) -> bool {
-    partitions.disk().is_untrusted() || view.is_stopped()
+/// An answer counts only then. With another catalog its sender may know of more nodes. And one that has yet to
+/// hear of a loss may still take up a handoff that the lost disk had sent.
+fn knows_the_same(header: &Header, view: View) -> bool {
+    header.catalog_version == view.catalog().version
+        && header.incarnations_checksum == view.peers().incarnations().checksum()
 }
 
-/// In a cluster that has only ever had three nodes, a partition can leave a group only by replacing a lost
-/// disk, which takes both the others.
-fn must_ask(node: NodeId, view: View) -> bool {
-    let topology = view.topology();
-    node != view.me().node && !topology.is_removed(node) && topology.nodes().nth(3).is_some()
+fn has_ended(partitions: &Partitions, view: View) -> bool {
+    partitions.disk().is_untrusted() || view.is_stopped()
 }
 
 /// Whether an operator has declared the zone lost, and it is still silent. Removing it takes the root, which
 /// must therefore not wait for it.
 fn is_given_up(zone: &Zone, view: View) -> bool {
-    view.catalog().fences.iter().any(|fence| fence.zone == zone.name)
+    view.catalog().is_given_up(&zone.name)
         && !zone.nodes.iter().any(|node| view.peers().is_node_up(*node))
 }
 

@@ -602,6 +602,23 @@ impl Neighbours {
         !self.is_vouched_for(own, of) && doubtful().count() > of.tolerance().f_z.into()
     }
 
+    /// The same for a configuration that is a single group. Only the mates that are sound would know of a move.
+    pub(crate) fn is_alone_and_doubtful(&self, of: &Configuration) -> bool {
+        let Some(own) = of.mates_of(self.me).filter(|it| it.len() == of.members().len()) else {
+            return false;
+        };
+        let is_sound = |it| self.statements(it).iter().any(|it| it.testimony.gaps.spare(of));
+        let is_proven = |at| self.has_majority(own, at, |it| it.proven.contains(own));
+        let is_vouched_for = match own.len() > 3 {
+            true => self.moments(own).any(is_proven),
+            false => is_majority(own, is_sound),
+        };
+        self.may_be_old
+            && !self.is_trusted
+            && !is_vouched_for
+            && !self.makes(Mistake::TrustingRestartedMates)
+    }
+
     fn is_lost_unheard(&self, disk: Member) -> bool {
         !self.reporters.contains_key(&disk) && self.may_be_lost(disk)
     }

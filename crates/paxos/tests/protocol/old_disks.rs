@@ -90,6 +90,20 @@ fn story_across_zones(mistake: Mistake) -> &'static str {
              run n1,n2,n4,n5; lose; each roll-back n4,n5; each consult n4,n5 n4,n5,n6,n7,n8,n9; \
              campaign n6 ABC; run n4,n5,n6,n7,n8"
         }
+        // The partition leaves while n3 is away, and both that knew go back.
+        Mistake::TrustingRestartedMates => {
+            "found 6 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each back-up n1,n2; \
+             campaign n4 n4,n5,n6; run n1,n2,n4,n5,n6; propose n4 x; run n4,n5,n6; lose; \
+             each roll-back n1,n2; each suspect n1,n2; each consult n1,n2 n1,n2,n3; \
+             campaign n3 n1,n2,n3; run n2,n3"
+        }
+        // The same, but n1 has heard from every node before n2 asks it, and its survey is slow.
+        Mistake::VouchingUnsurveyed => {
+            "found 6 n1,n2,n3; old-disks 3; campaign n1 n1,n2,n3; run; each back-up n1,n2; \
+             campaign n4 n4,n5,n6; run n1,n2,n4,n5,n6; propose n4 x; run n4,n5,n6; lose; \
+             each roll-back n1,n2; each suspect n1,n2; delay-survey n1; \
+             consult n1 n2,n3,n4,n5,n6; refresh n1; consult n2 n1,n3; campaign n3 n1,n2,n3; run n2,n3"
+        }
         // They go back in turn, and n4 has not been sent x again when n5 asks it.
         Mistake::VouchingInDebt => {
             "found 9 ABC; old-disks 3; campaign n1 ABC; run; each back-up n4,n5; propose n1 x; \

@@ -11,7 +11,9 @@ mod surroundings;
 mod table;
 mod usage;
 
-use edgeward_cluster::View;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View};
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
     Accept, Acceptor, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId,
@@ -57,17 +59,28 @@ pub(crate) struct Partitions {
     usage: Usage,
     /// Most partitions have one of a few configurations, and share its memory.
     configurations: FxHashSet<Configuration>,
+    /// When this run began, unless it is the disk's first.
+    restarted_at: Option<Instant>,
 }
 
 impl Partitions {
     /// Starts with the partitions that have a saved row, except for those that it also returns.
     pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<(Self, Vec<PartitionId>), Error> {
-        let (effects, queues, elections, configurations) = Default::default();
+        let (effects, queues, elections, configurations, restarted_at) = Default::default();
         let ((table, left_out), outbox) = (Table::load(reader)?, Outbox::new(me));
         let usage = Usage::new(table.iter().map(Partition::unapplied_bytes).sum());
         let disk = Disk::new();
-        let loaded =
-            Self { table, disk, outbox, effects, queues, elections, usage, configurations };
+        let loaded = Self {
+            table,
+            disk,
+            outbox,
+            effects,
+            queues,
+            elections,
+            usage,
+            configurations,
+            restarted_at,
+        };
         Ok((loaded, left_out))
     }
 
@@ -454,6 +467,7 @@ impl Partitions {
         if must_withhold {
             self.outbox.neighbours_mut().release(id);
         }
+        suspect_old_birth(self, index, traffic, view);
         index
     }
 
@@ -527,26 +541,53 @@ pub(crate) fn suspect_move(
 ) {
     let Some(index) = partitions.table.find(id) else { return };
     let intents = partitions.table[index].replica().acceptor().intents();
-    if !partitions.neighbours().is_trusted()
-        && intents
-            .live()
-            .any(|it| it.members().contains(&view.me()) && could_be_left_unseen(it, view))
-    {
-        partitions.handle(index, Input::MayHaveLeft, traffic, view);
+    let own = intents.live().filter(|it| it.members().contains(&view.me()));
+    let survey = own.filter_map(|it| survey_to_find_successor(it, view)).max();
+    if let Some(survey) = survey.filter(|_| !partitions.neighbours().is_trusted()) {
+        partitions.handle(index, Input::MayHaveLeft(survey), traffic, view);
     }
 }
 
-/// Whether some zone has a majority of a group outside `configuration`. If none has, the members' reports
-/// are a partial survey already.
-fn could_be_left_unseen(configuration: &Configuration, view: View) -> bool {
-    let tolerance = configuration.tolerance();
-    let is_outside = |node: &&NodeId| {
-        !view.topology().is_removed(**node)
-            && configuration.members().iter().all(|it| it.node != **node)
+/// The disk has had an earlier run, so it may have forgotten the births before `now`.
+pub(crate) fn suspect_births_before(partitions: &mut Partitions, now: Instant) {
+    partitions.restarted_at = Some(now);
+}
+
+/// Nothing confirms a birth, so a late first floor could repeat one that all its members have forgotten.
+/// The clock only spares the names that are younger than this run a survey.
+fn suspect_old_birth(partitions: &mut Partitions, index: Index, traffic: &mut Traffic, view: View) {
+    let (Some(restarted_at), Some(name)) =
+        (partitions.restarted_at, partitions.table[index].issued_name())
+    else {
+        return;
     };
-    let has_room =
-        |zone: &Zone| zone.nodes.iter().filter(is_outside).count() > tolerance.f_d.into();
-    tolerance.f_d > 0 && tolerance.f_z > 0 && view.topology().zones().iter().any(has_room)
+    let age = Duration::from_millis(view.agreed_ms().saturating_sub(name.id.issued_ms()));
+    let floor = partitions.table[index].replica().acceptor().intents().floor();
+    if age > view.now() - restarted_at
+        && is_birth(floor)
+        && floor.configuration.members().contains(&view.me())
+        && survey_to_find_successor(&floor.configuration, view).is_some()
+    {
+        partitions.handle(index, Input::MayHaveLeft(Survey::Brief), traffic, view);
+        let id = partitions.table[index].replica().id();
+        partitions.queues.surveys(Survey::Brief).insert(id);
+    }
+}
+
+/// There is none if every node is a member. It is only brief if the partition must serve in a zone that is
+/// cut off, or if no zone has a majority of a group outside `configuration`, so that a partial one would ask no more.
+fn survey_to_find_successor(configuration: &Configuration, view: View) -> Option<Survey> {
+    let (tolerance, topology) = (configuration.tolerance(), view.topology());
+    let is_outside = |node: NodeId| {
+        !topology.is_removed(node) && configuration.members().iter().all(|it| it.node != node)
+    };
+    let has_room = |zone: &Zone| {
+        zone.nodes.iter().filter(|it| is_outside(**it)).count() > tolerance.f_d.into()
+    };
+    if tolerance.f_d > 0 && tolerance.f_z > 0 && topology.zones().iter().any(has_room) {
+        return Some(Survey::Partial);
+    }
+    topology.nodes().any(|it| is_outside(it.id)).then_some(Survey::Brief)
 }
 
 /// Its mates' reports may spare it a survey, so they come first. Those of an intent that is never led may not come.

@@ -36,7 +36,7 @@ pub(crate) struct Queues {
     recalls: BTreeMap<PartitionId, BTreeSet<NodeId>>,
     unsent_recalls: Vec<Address>,
     /// The partitions that the other nodes are to be asked about, in each kind of survey.
-    surveys: [BTreeSet<PartitionId>; 2],
+    surveys: [BTreeSet<PartitionId>; 3],
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
     /// This need not be saved. A member that was not told takes this node for its leader. So if this

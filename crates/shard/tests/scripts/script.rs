@@ -98,12 +98,19 @@ impl Script {
 
     /// A shard that has heard nothing of what its neighbours hold.
     pub(crate) fn unreported() -> Self {
+        Self::after_boots(0)
+    }
+
+    /// The same, on a disk that has been started so many times before.
+    pub(crate) fn after_boots(boot: u32) -> Self {
         let now = Now::default();
         let cluster = starting_cluster(now);
         let reader = Drive::new(0).open(1, ME, 1).expect("it is empty").recovered.reader;
         let (replay, _) = Replay::new(member(ME), &*reader, |_| Ok(()), SmallRng::seed_from_u64(0))
             .expect("it is empty");
-        let shard = replay.finish(Position::default(), 0, RUN_ID, cluster.view()).expect("so too");
+        let shard = replay
+            .finish(Position { boot, ..Position::default() }, 0, RUN_ID, cluster.view())
+            .expect("so too");
         let mut script = Self {
             shard,
             cluster,

@@ -248,3 +248,42 @@ fn catching_up_in_one_generation_spares_no_survey_in_the_next() {
         assert!(promises(&mut script));
     }
 }
+
+/// The node restarted at 999,000 ms, and neither mate is sound. Also gives a match's first floor.
+fn restarted_together(issued_ms: u64) -> (Script, Floor) {
+    let mut script = Script::after_boots(1);
+    script.agree_on_time(1_001_000);
+    [1, 2].into_iter().for_each(|node| script.hear_report(node, Forgotten::default()));
+    let id = RequestId::new(issued_ms, 7);
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 60_000, id };
+    let address = Address::new("local".into(), name.encode());
+    let first = first_floor(&address, floor([1, 2, ME]).configuration);
+    (script, Floor { ballot: ballot(1, 1), ..first })
+}
+
+#[test]
+fn answers_that_never_count_do_not_prolong_a_brief_survey() {
+    let (mut script, birth) = restarted_together(990_000);
+    assert!(!promises(&mut script, &birth, 2));
+    for _ in 0..8 {
+        script.run(ms(500));
+        let (reports, forgotten) = Default::default();
+        let answer = SurveyAnswer { run_id: RUN_ID, round: 3, reports, forgotten };
+        let header = Header { incarnations_checksum: 77, ..header(5) };
+        script.hear_with(&header, PeerMessage::Survey(Box::new(answer)));
+    }
+    assert!(promises(&mut script, &birth, 2));
+}
+
+/// All its members may have gone back to before the birth, while the registry has yet to hear that it has left.
+#[test]
+fn a_birth_from_before_the_restart_gets_no_vote_without_a_survey() {
+    for (issued_ms, is_older) in [(990_000, true), (1_000_000, false)] {
+        let (mut script, birth) = restarted_together(issued_ms);
+        assert_eq!(promises(&mut script, &birth, 2), !is_older);
+        script.run(ms(2000));
+        assert_eq!(promises(&mut script, &birth, 2), !is_older);
+        script.run(ms(2000));
+        assert!(promises(&mut script, &birth, 2), "the silent are not waited for any longer");
+    }
+}

@@ -287,12 +287,12 @@ fn two_old_disks_do_not_revive_a_regional_partition_with_a_zone_that_has_lost_di
     Ok(())
 }
 
-/// The partition keeps one of the two zones whose disks go back, and takes in the last zone. The `silent`
-/// nodes there are then cut off, and any others go back too.
-fn keep_a_zone_and_forget(silent: Nodes) -> Result<(), Violation> {
+/// The partition keeps one of the two zones whose disks go back, and takes in the last zone. All
+/// there go back too, except those that `know`. Returns the former members.
+fn keep_a_zone(know: Nodes) -> Result<(Cluster, Nodes), Violation> {
     let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?;
     let (former, knew) = (cluster.members(0), data_pairs(&cluster, NodeId(15)).concat());
-    let old = Nodes::from_iter(knew) | (cluster.zone(ZoneId(7)) - silent);
+    let old = Nodes::from_iter(knew) | (cluster.zone(ZoneId(7)) - know);
     cluster.inflict(Harm::Kill.on(former - old));
     cluster.wait(500)?;
     let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
@@ -305,6 +305,12 @@ fn keep_a_zone_and_forget(silent: Nodes) -> Result<(), Violation> {
     cluster.wait(200)?;
     backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
     cluster.heal();
+    Ok((cluster, former))
+}
+
+/// Those that know are then cut off.
+fn keep_a_zone_and_forget(silent: Nodes) -> Result<(), Violation> {
+    let (mut cluster, former) = keep_a_zone(silent)?;
     cluster.isolate(silent);
     write_through(cluster, former)
 }
@@ -346,7 +352,111 @@ fn after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up() -> Resu
     cluster.finish()
 }
 
-/// No disk is lost, so nobody waits for every node.
+/// There are two zones, and no link is cut.
+#[test]
+fn old_disks_alone_do_not_revive_a_group_that_can_reach_its_partition() {
+    let mut cluster = led_by(A, 2, 3, Tolerance::LOCAL).unwrap();
+    let former = cluster.members(0);
+    leave_and_forget(&mut cluster, C.into(), former - C).unwrap();
+    write_through(cluster, former).unwrap();
+}
+
+/// All the other nodes stand still for the first two seconds.
+fn is_found_although_slow(mut cluster: Cluster, former: Nodes) -> Result<(), Violation> {
+    cluster.inflict_for(Harm::Pause.on(cluster.all() - former), 2000);
+    for _ in 0..40 {
+        former.iter().for_each(|node| cluster.start_putting(node, 0));
+        cluster.wait(100)?;
+    }
+    write_through(cluster, former)
+}
+
+#[test]
+fn old_disks_do_not_revive_a_group_whose_partition_is_on_slow_nodes() -> Result<(), Violation> {
+    let five = Tolerance { f_d: 2, f_z: 0 };
+    for (zones, sites, it) in [(2, 3, Tolerance::LOCAL), (4, 3, Tolerance::LOCAL), (3, 5, five)] {
+        for away in [Nodes::default(), C.into()] {
+            let mut cluster = led_by(A, zones, sites, it)?;
+            let former = cluster.members(0);
+            leave_and_forget(&mut cluster, away, former - away)?;
+            is_found_although_slow(cluster, former)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn old_disks_alone_do_not_revive_groups_of_one() -> Result<(), Violation> {
+    for f_z in [0, 1] {
+        let mut cluster = led_by(NodeId(7), 8, 1, Tolerance { f_d: 0, f_z })?;
+        let former = cluster.members(0);
+        leave_and_forget(&mut cluster, Nodes::default(), former)?;
+        is_found_although_slow(cluster, former)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_survey_waits_for_the_one_slow_node_that_has_a_regional_partition() -> Result<(), Violation> {
+    let (mut cluster, former) = keep_a_zone(NodeId(21).into())?;
+    cluster.inflict_for(Harm::Pause.on(NodeId(21)), 2500);
+    for _ in 0..40 {
+        former.iter().for_each(|node| cluster.start_putting(node, 0));
+        cluster.wait(100)?;
+    }
+    write_through(cluster, former)
+}
+
+/// The zone has taken partitions since, so it counts like any other.
+#[test]
+fn a_survey_waits_for_a_zone_that_was_given_up_and_has_returned() -> Result<(), Violation> {
+    let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?;
+    let returned = cluster.zone(ZoneId(0));
+    cluster.fence_first_zone(true, false)?;
+    cluster.note_return_of_first_zone()?;
+    cluster.inflict(Harm::Kill.on(returned));
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - returned), 100);
+    cluster.wait(10_000)?;
+    assert!(!read_and_write(&mut cluster, NodeId(15))?);
+    assert_eq!(awaited(&cluster, NodeId(15)), returned);
+    cluster.heal();
+    cluster.finish()
+}
+
+/// That is what a brief survey costs.
+#[test]
+fn a_zone_that_restarts_cut_off_serves_after_one_short_wait() -> Result<(), Violation> {
+    let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
+    let home = cluster.zone(ZoneId(0));
+    cluster.isolate(home);
+    cluster.inflict_for(Harm::PowerCut.on(home), 100);
+    let began_ms = cluster.now_ms();
+    cluster.wait(2500)?;
+    assert_eq!(awaited(&cluster, A), cluster.all() - home);
+    while cluster.try_put(A, 0)?.is_err() {
+        cluster.wait(50)?;
+        assert!(cluster.now_ms() - began_ms < 6000);
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn nodes_that_restart_in_turn_wait_for_no_other_zone() -> Result<(), Violation> {
+    let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
+    let home = cluster.zone(ZoneId(0));
+    cluster.isolate(home);
+    for node in home.iter().chain(home.iter()) {
+        cluster.inflict_for(Harm::Kill.on(node), 100);
+        cluster.wait(2000)?;
+        assert_eq!(awaited(&cluster, node), Nodes::default());
+        assert!(cluster.try_put(node, 0)?.is_ok());
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Whoever knows of the move is silent. The others see a power cut, after which they must serve.
 mod known_issues {
     use super::*;
 
@@ -357,13 +467,14 @@ mod known_issues {
         keep_a_zone_and_forget(NodeId(21).into()).unwrap();
     }
 
-    /// There are two zones, and no link is cut.
     #[test]
     #[should_panic(expected = "TwoValues")]
-    fn old_disks_alone_do_not_revive_a_group_that_can_reach_its_partition() {
+    fn old_disks_alone_do_not_revive_a_group_that_is_cut_off() {
         let mut cluster = led_by(A, 2, 3, Tolerance::LOCAL).unwrap();
         let former = cluster.members(0);
         leave_and_forget(&mut cluster, C.into(), former - C).unwrap();
+        cluster.isolate(former);
+        cluster.wait(5000).unwrap();
         write_through(cluster, former).unwrap();
     }
 }

@@ -73,11 +73,13 @@ fn lose_first_zone_in_mid_move(seed: u64) -> Result<(Cluster, Nodes), Violation>
     Ok((cluster, target))
 }
 
-/// Says whether a survivor was elected in the replaced generation, which the story is about.
-fn elect_twice_after_half_a_move(seed: u64) -> Result<bool, Violation> {
+/// Says whether a survivor was elected in the replaced generation, which the story is about. The
+/// returning zone's survey usually finds the new generation first, but disks that are adopted make none.
+fn elect_twice_after_half_a_move(seed: u64, is_adopted: bool) -> Result<bool, Violation> {
     let (mut cluster, target) = lose_first_zone_in_mid_move(seed)?;
     assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
 
+    cluster.zone(ZoneId(0)).iter().filter(|_| is_adopted).for_each(|node| cluster.adopt(node));
     cluster.heal();
     for _ in 0..3000 {
         cluster.wait(1)?;
@@ -100,7 +102,12 @@ fn elect_twice_after_half_a_move(seed: u64) -> Result<bool, Violation> {
 
 #[test]
 fn a_half_moved_partition_does_not_leave_the_fence_by_two_elections() -> Result<(), Violation> {
-    let told: Vec<_> = (0..12).map(elect_twice_after_half_a_move).collect::<Result<_, _>>()?;
+    let mut told = Vec::new();
+    for seed in 0..12 {
+        for is_adopted in [false, true] {
+            told.push(elect_twice_after_half_a_move(seed, is_adopted)?);
+        }
+    }
     assert!(told.contains(&true), "no survivor was ever elected");
     Ok(())
 }

@@ -93,6 +93,21 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     regional.finish().await;
 }
 
+/// Partitions can move there again, so a survey must no longer do without it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_zone_that_was_given_up_has_its_return_recorded() {
+    let cluster = TestCluster::running(3, &[]);
+    let partition = cluster.client_at("z2-s0").await.partition("local", "kept");
+    partition.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    cluster.start_and_wait();
+    let log = |node| std::fs::read_to_string(cluster.log_path(node)).unwrap();
+    let has_recorded = |node| log(node).contains("this zone is no longer given up");
+    until("the return", || cluster.zone("z2").into_iter().any(has_recorded));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_was_moving_when_the_zone_went_is_kept_if_any_other_zone_has_it() {
     let cluster = TestCluster::create(grid(3), &[]);

@@ -72,6 +72,10 @@ pub(crate) enum Action {
     RollBack,
     /// Shows candidates its slots from now on. It still votes, but any vote may be lost.
     Doubt,
+    /// From now on it suspects a partition that is reported to it of having left.
+    Suspect,
+    /// Whether its surveys go unanswered for now.
+    DelaySurvey(bool),
     /// Hears of this member's present run, and sends it a report.
     Tell(Member),
     /// Takes the last report that this member sent to this run.
@@ -221,7 +225,7 @@ impl World {
         let (asker, neighbours) = (self.node(at), self.node(at).neighbours());
         let is_due =
             |it: &Acceptor| it.needs_survey(neighbours) && neighbours.may_vote(it.intents());
-        if asker.acceptor().is_some_and(is_due) {
+        if !asker.delays_survey && asker.acceptor().is_some_and(is_due) {
             let others = self.nodes().filter(|it| it.me != at && !neighbours.is_lost(it.me));
             let answer = |it: &Node| Some((it.me, it.acceptor()?.report_without_slots()));
             let answers = Vec::from_iter(others.filter_map(answer));

@@ -17,6 +17,8 @@ pub(crate) struct Node {
     pub(super) has_slow_disk: bool,
     pub(crate) is_lost: bool,
     shows_slots: bool,
+    suspects_moves: bool,
+    pub(super) delays_survey: bool,
     mistake: Option<Mistake>,
     outbox: Outbox,
     memory: Option<Holding>,
@@ -56,6 +58,8 @@ impl Node {
             has_slow_disk,
             is_lost: false,
             shows_slots: false,
+            suspects_moves: false,
+            delays_survey: false,
             mistake,
             outbox,
             memory,
@@ -138,7 +142,11 @@ impl Node {
         }
         if let Some(report) = report {
             self.open(report.intents().floor());
-            self.memory.as_mut().unwrap().replica.take_report(from, &report, &mut self.outbox);
+            let replica = &mut self.memory.as_mut().unwrap().replica;
+            replica.take_report(from, &report, &mut self.outbox);
+            if self.suspects_moves {
+                replica.suspect_move(Survey::Brief);
+            }
         }
         if is_instant {
             testimony.era = self.neighbours().era();
@@ -256,6 +264,8 @@ impl Node {
                 self.outbox.neighbours_mut().on_new_disk();
             }
             Action::Doubt => self.shows_slots = true,
+            Action::DelaySurvey(delays) => self.delays_survey = delays,
+            Action::Suspect => self.suspects_moves = true,
             Action::BackUp => self.backup.clone_from(&self.disk),
             Action::RollBack => {
                 self.forgotten.push(std::mem::replace(&mut self.disk, self.backup.clone()));

@@ -6,6 +6,7 @@ mod membership;
 mod recovery;
 mod refounding;
 mod reliance;
+mod returns;
 mod signing_keys;
 mod status;
 mod unreplicated;
@@ -20,6 +21,7 @@ use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
 use self::recovery::Recovery;
+pub(crate) use self::returns::announce_returns;
 pub(super) use self::status::status;
 pub(crate) use self::unreplicated::drop_replication;
 use super::answers::number;
