@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -173,7 +174,7 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 	}
 	reader, editor, writer := in.sign(token.Whole("read", "*")), in.sign(token.Whole("edit", "*")), in.sign(token.Whole("write", "*"))
 	elsewhere := in.sign(token.Whole("admin", "regional"))
-	ctx := context.Background()
+	ctx, left := context.Background(), patience(load.Patience)
 	for _, method := range methods() {
 		// A node closes a connection that has shown no valid token for 30 s, maybe in mid-request.
 		in.web.CloseIdleConnections()
@@ -183,10 +184,19 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 			if token == "" {
 				bearing = ctx
 			}
-			_, err := answered(bearing, node, method, body)
+			var failure *pb.Error
+			var err error
+			left.repeatWhile(func() bool {
+				failure, err = answered(bearing, node, method, body)
+				return in.namesUnknownKey(flaw, token) && failure.GetReason() == pb.Reason_REASON_NOT_SERVING
+			})
 			in.verdict.Require(check.Credentials, status.Code(err) == codes.Unauthenticated, "%s with a token that is %s: %v", method.Name(), flaw, err)
 			for _, path := range []string{route(method), "/v1/kv/local/p/k", "/metrics/.." + route(method)} {
-				code := in.fetch(ctx, node.ID, load.Pick(rng, []string{"GET", "POST", "PUT", "DELETE"}), path, token, []byte("{}"))
+				verb, code := load.Pick(rng, []string{"GET", "POST", "PUT", "DELETE"}), 0
+				left.repeatWhile(func() bool {
+					code = in.fetch(ctx, node.ID, verb, path, token, []byte("{}"))
+					return in.namesUnknownKey(flaw, token) && code == http.StatusServiceUnavailable
+				})
 				in.verdict.Require(check.Credentials, code >= 400 && code < 500 && code != http.StatusBadRequest, "%s with a token that is %s: HTTP %d", path, flaw, code)
 			}
 		}
@@ -200,6 +210,24 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 		}
 	}
 	return nil
+}
+
+// namesUnknownKey tells whether a bad token names a key that the cluster never had. A node that is not ready
+// cannot tell such a key from one that it has lost, and says `not_serving`. It must judge all other tokens at once.
+func (in *Intruder) namesUnknownKey(flaw, secret string) bool {
+	header, _, _ := strings.Cut(in.admin, ".")
+	return flaw == "foreign" || strings.HasPrefix(flaw, "altered") && !strings.HasPrefix(secret, header)
+}
+
+// patience is how much longer nodes that are not ready are waited for, all together.
+type patience time.Duration
+
+// repeatWhile makes an attempt, and again for as long as it says that the node was not ready.
+func (p *patience) repeatWhile(unready func() bool) {
+	for began := time.Now(); unready() && *p > 0; began = time.Now() {
+		time.Sleep(50 * time.Millisecond)
+		*p -= patience(time.Since(began))
+	}
 }
 
 // plausible is a request about the `local` keyspace that is sound enough to reach the access check.
