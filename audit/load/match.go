@@ -50,13 +50,22 @@ func (m *Match) newWorker() *worker {
 func (m *Match) Issue(through []int, wanted func(*record.Attempt) bool) bool {
 	w := m.newWorker()
 	var attempt *record.Attempt
+	var racing []<-chan *record.Attempt
+	deadline := time.Now().Add(Patience)
 	answered := Eventually(func() bool {
 		for range w.rng.IntN(3) {
-			w.send(m.issue.call, Pick(w.rng, through))
+			racing = append(racing, w.send(m.issue.call, Pick(w.rng, through)))
 		}
-		attempt = await(w.send(m.issue.call, Pick(w.rng, through)))
+		awaited := w.send(m.issue.call, Pick(w.rng, through))
+		if attempt = await(awaited); attempt == nil {
+			racing = append(racing, awaited)
+		}
 		return attempt != nil && (attempt.Succeeded() || isFinal(attempt) || wanted(attempt))
 	})
+	if answered && attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) {
+		// A call can outlast a short result time. Only the attempts that came in time are then told the name.
+		attempt = cmp.Or(firstSuccess(racing, deadline), attempt)
+	}
 	if answered && attempt.Succeeded() && !m.Named {
 		m.Name, m.Named = string(attempt.Reply.GetIssued().Partition), true
 		if !m.Deleted {
@@ -64,6 +73,21 @@ func (m *Match) Issue(through []int, wanted func(*record.Attempt) bool) bool {
 		}
 	}
 	return answered
+}
+
+// firstSuccess waits for attempts in turn until a deadline, and returns nil if none has succeeded.
+func firstSuccess(racing []<-chan *record.Attempt, deadline time.Time) *record.Attempt {
+	for _, done := range racing {
+		select {
+		case attempt := <-done:
+			if attempt.Succeeded() {
+				return attempt
+			}
+		case <-time.After(time.Until(deadline)):
+			return nil
+		}
+	}
+	return nil
 }
 
 // Play has two clients use and move a named match for some time, and repeat the call that issued it.
