@@ -306,6 +306,7 @@ Calls that did not end, and watches that stopped.
 - [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.
 - [A starved node answered after the deadline](late-answers.md): calls that were sent too late, and four tries at knowing when a node is well again.
+- [Disks that stall by turns](disks-that-stall-by-turns.md): silences that were not timeouts, and what a late answer waits for.
 - [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, work that took no notice of the clients' window, shifted load that was taken for a spike, and a busy node that was taken for slow.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [A detour was never agreed](probes-out-of-phase.md): each end gave the path up before its next probe could name it.

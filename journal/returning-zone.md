@@ -131,6 +131,10 @@ In the simulator, a leader that turned slow just as another zone went dark was r
 
 **It still happens.** [Three runs of `zone-loss`](what-the-fixes-cost.md) at `98a802c3` failed 17,560, 0 and 1 requests after the return. In turn with them, `d9b77cb` failed 54,069, 72,897 and 3,074. No run gave a wrong answer.
 The bad run's commonest error was `overloaded`. It had seed 1977918449, which had failed 25,079 before this fix, and the hypervisor took 7.5% of the cores' time, against 6.5% and 1.9% in the other two.
-We have not traced it, so we do not know whether the seed or the host matters. The city shows this bug, and no simulator test does. It is one of the README's known issues.
+We have not traced it, so we do not know whether the seed or the host matters. It is one of the README's known issues.
 
 Recovery from the zone's loss had a p99 of 1,057 ms against 856, which is 23% longer. Before this fix it was 8% longer, on a quieter host. That fits the fear that the fix slows recovery, but other fixes came between.
+
+**The test.** `overload::known_issues` has the last zone of the third attempt's table: 5,000 partitions, 4,400 requests a second, an outage of 9 s, and a surge of 4,000 at its end. Two seeds failed 1,144 and 27 requests,
+all as `overloaded`, from 2 to 6 s after the return. With no outage, the same load and surge fail none. The return is not the whole cause: with an outage of 20 s, failures began in the same second, just after the repairs had become urgent.
+That zone has no time for its clients, its elections and its repairs together, and the last two are promised or protect data. We made no fourth attempt.

@@ -29,7 +29,7 @@ The following came in the same runs or minutes. We did not trace them one by one
 | `lost-zones` | For a minute after a zone had lost all its disks, `lost salvage` knew of no partition that had lost them. [An overloaded check](the-check-of-607112e0.md#later-runs) had seen that before |
 
 **Cause.** Four of those seeds broke nothing with their data in memory and a larger share of the cores. So the load is needed, but that does not show that the nodes make the best of it:
-the elections that false silences cause are more load. We did not run older code under the same load, so we cannot say whether it has got worse. No fix was tried, and there is no test.
+the elections that false silences cause are more load. We did not run older code under the same load, so we cannot say whether it has got worse. The silences have [since been traced](disks-that-stall-by-turns.md), to nodes that stepped aside for their disks.
 
 ## A deleted partition that did not retire
 

@@ -18,14 +18,14 @@ use crate::founding::Founding;
 use crate::lifecycle::Room;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
-use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
+use crate::peers::{PeerChange, Probe, Relay, Route, Signal, stalls_often};
 use crate::placement::{SATURATED_US, partners};
 use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
 use crate::time::{Instant, Now, ms};
-use crate::timeouts::STALL;
+use crate::timeouts::NOTABLE_DISK_WAIT;
 use crate::view::{Knowledge, View};
 
 /// How many nodes of its zone monitor each node closely, besides those that share partitions with it.
@@ -419,8 +419,8 @@ impl Cluster {
         let (view, now) = (self.view(), self.clock.instant);
         let pauses = view.peers().own_pauses();
         let margin = pauses.may_judge(now).then(|| view.margin(&[]) + pauses.unjudged_for());
-        let is_shared = disk_wait > STALL / 2
-            && neighbours_have_waited(STALL / 2, view)
+        let is_shared = disk_wait > NOTABLE_DISK_WAIT
+            && neighbours_have_waited(NOTABLE_DISK_WAIT, view)
             && !self.makes(Mistake::SteppingAsideTogether);
         let is_spared =
             self.scarcity.is_spared(self.known.lifecycle().room(), self.known.view(now));
@@ -620,11 +620,13 @@ fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> 
 }
 
 /// Whether more closely monitored neighbours have waited this long for their disks than have finished
-/// a sync meanwhile. One that has had nothing to write counts for neither.
+/// a sync meanwhile. One that has had nothing to write counts for neither. One whose disk stalls often
+/// counts as waiting: on a busy host the disks stall by turns, and no node is a better leader for long.
 fn neighbours_have_waited(wait: Duration, view: View) -> bool {
     let nodes = view.peers().monitored().map(|peer| peer.node);
     let neighbours = nodes.filter(|it| view.is_near(*it) && view.was_just_heard(*it));
     let exceeds = |time_ms: u16| i32::from(u128::from(time_ms) > wait.as_millis());
     let vote = |load: Load| exceeds(load.disk_wait_ms) - (1 - exceeds(load.since_sync_ms));
-    neighbours.map(|node| vote(view.load(node))).sum::<i32>() > 0
+    let is_unsteady = |node| stalls_often(view.peers(), node, view.now());
+    neighbours.map(|it| if is_unsteady(it) { 1 } else { vote(view.load(it)) }).sum::<i32>() > 0
 }

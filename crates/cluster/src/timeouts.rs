@@ -26,6 +26,10 @@ pub(crate) const STEP_ASIDE: Duration = DETECTION.saturating_mul(4);
 pub const ASK_AGAIN: Duration = DETECTION;
 /// How long a disk, a quorum or a lagging member may keep a node waiting, before it does without.
 pub const STALL: Duration = SLOW_HEARTBEAT;
+/// A disk that keeps its node waiting for longer than this shares in a neighbour's stall.
+pub(crate) const NOTABLE_DISK_WAIT: Duration = STALL.checked_div(2).expect("two is not zero");
+/// One that has done that twice within this time is expected to do it again.
+pub(crate) const STALLS_RECUR: Duration = STALL.saturating_mul(30);
 
 /// How long a node that starts waits for silent peers, and for an agreed time.
 pub const START: Duration = ms(1500);

@@ -17,11 +17,12 @@ mod path;
 mod peer;
 mod response_time;
 mod slowness;
+mod stalls;
 mod table;
 mod third_zones;
 
-pub(crate) use detector::denies_slowness;
 pub use detector::{Detector, PeerChange};
+pub(crate) use detector::{denies_slowness, stalls_often};
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;
 pub use incarnations::Incarnations;

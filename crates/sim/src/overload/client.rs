@@ -38,6 +38,7 @@ pub(super) struct Client {
     /// The dispatcher's name for time zero.
     epoch: Instant,
     tick_at: Instant,
+    timeout: Duration,
     dice: Dice,
     ended: Sender<Ended>,
 }
@@ -61,6 +62,7 @@ impl Client {
             dispatcher,
             epoch,
             tick_at: epoch,
+            timeout: TIMEOUT,
             dice,
             ended,
         }
@@ -69,6 +71,10 @@ impl Client {
     #[cfg(feature = "mistakes")]
     pub(super) fn plant(&mut self, mistake: edgeward_client::dispatch::Mistake) {
         self.dispatcher.plant(mistake);
+    }
+
+    pub(super) fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
     }
 
     /// Starts a put to one of the site's partitions. Those of the other zones' sites are regional.
@@ -122,7 +128,7 @@ impl Client {
         let done = move |result: Result<_, _>| {
             ended.send((started, result.map(drop))).expect("the world outlives its clients");
         };
-        if self.dispatcher.start(now, Pending::new(request, now, TIMEOUT, Box::new(done))) {
+        if self.dispatcher.start(now, Pending::new(request, now, self.timeout, Box::new(done))) {
             self.tick_at = now;
         }
     }

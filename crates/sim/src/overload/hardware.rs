@@ -2,7 +2,7 @@
 //!
 //! The costs are round numbers of the right order. They show how a zone behaves, and not how fast it is.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
@@ -24,6 +24,10 @@ const SLICE: Micros = 3 * MS;
 const SYNC: Micros = MS;
 const DISK_BYTES_PER_US: u64 = 50;
 const STALL_SPREAD: Micros = 400 * MS;
+/// On a busy host a write takes this many times as long, and the disk works and stands still by turns.
+const BUSY_DISK_SLOWNESS: u64 = 30;
+const BUSY_DISK_WORKS: RangeInclusive<Micros> = 500 * MS..=6000 * MS;
+const BUSY_DISK_STALLS: RangeInclusive<Micros> = 200 * MS..=2500 * MS;
 
 /// One node's core and disk.
 pub(super) struct Hardware {
@@ -33,7 +37,9 @@ pub(super) struct Hardware {
     /// When the core is shared, and with how many busy loops.
     crowded: (Range<Micros>, u64),
     /// When the disk finishes nothing.
-    stalled: Range<Micros>,
+    stalls: Vec<Range<Micros>>,
+    /// When others use the disk too.
+    busy_disk: Range<Micros>,
     /// How much longer the thread may run before the busy loops have their turn.
     slice_left: Micros,
     idle_since: Micros,
@@ -41,8 +47,8 @@ pub(super) struct Hardware {
 
 impl Hardware {
     pub(super) fn new(seed: u64, slowness: u64) -> Self {
-        let dice = Dice::new(seed);
-        Self { dice, slowness, crowded: (0..0, 0), stalled: 0..0, slice_left: SLICE, idle_since: 0 }
+        let (dice, crowded, stalls) = (Dice::new(seed), (0..0, 0), Vec::new());
+        Self { dice, slowness, crowded, stalls, busy_disk: 0..0, slice_left: SLICE, idle_since: 0 }
     }
 
     pub(super) fn slowness(&self) -> u64 {
@@ -55,7 +61,17 @@ impl Hardware {
 
     /// Disks that stall together do not come back in the same instant, so this one may take longer.
     pub(super) fn stall_disk(&mut self, span: Range<Micros>) {
-        self.stalled = span.start..span.end + self.dice.within(0..=STALL_SPREAD);
+        self.stalls.push(span.start..span.end + self.dice.within(0..=STALL_SPREAD));
+    }
+
+    pub(super) fn share_disk(&mut self, span: Range<Micros>) {
+        let mut start = span.start + self.dice.within(BUSY_DISK_WORKS);
+        while start < span.end {
+            let end = span.end.min(start + self.dice.within(BUSY_DISK_STALLS));
+            self.stalls.push(start..end);
+            start = end + self.dice.within(BUSY_DISK_WORKS);
+        }
+        self.busy_disk = span;
     }
 
     /// Returns when the thread finishes `work` that it begins at `now`.
@@ -76,8 +92,9 @@ impl Hardware {
 
     /// Returns when the disk finishes an operation of this size that it is given at `now`.
     pub(super) fn use_disk(&mut self, now: Micros, bytes: usize) -> Micros {
-        let start = if self.stalled.contains(&now) { self.stalled.end } else { now };
-        start + self.dice.within(SYNC / 2..=SYNC * 3 / 2) + bytes as u64 / DISK_BYTES_PER_US
+        let start = self.stalls.iter().find(|it| it.contains(&now)).map_or(now, |it| it.end);
+        let sync = if self.busy_disk.contains(&now) { SYNC * BUSY_DISK_SLOWNESS } else { SYNC };
+        start + self.dice.within(sync / 2..=sync * 3 / 2) + bytes as u64 / DISK_BYTES_PER_US
     }
 }
 

@@ -41,6 +41,9 @@ pub enum Trouble {
     Spike(u64),
     /// The disks of these nodes finish nothing.
     StalledDisks(Nodes),
+    /// These nodes are on a host with too much to do. Each shares its core with this many busy loops,
+    /// and its disk is slow, and stands still for up to some seconds again and again.
+    BusyHost(Nodes, u64),
     /// Another zone is cut off, and this one takes over that many regional partitions from it.
     SilentNeighbour(usize),
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use edgeward_client::api::Reason;
 use edgeward_client::{Error, went_unanswered};
 
 use crate::agenda::{MS, Micros, SECOND};
@@ -24,6 +25,10 @@ pub struct Outcome {
     pub bytes_held: usize,
     /// Those that a candidate won. Handoffs do not count.
     pub elections: u64,
+    /// How often a node found a peer to be down.
+    pub silences: u64,
+    /// The longest time by which a node's answer left after the timeout of its call.
+    pub latest_answer_ms: u64,
     /// How many requests started in each [`PERIOD`], and how many of them were late or failed.
     periods: Vec<(u64, u64)>,
 }
@@ -34,6 +39,8 @@ pub struct Outcome {
 pub struct Second {
     pub succeeded: u64,
     pub failed: u64,
+    /// Those of the failed whose reason was `overloaded`.
+    pub overloaded: u64,
 }
 
 /// What an [`Outcome`] must meet. Whatever they are, no request may go unanswered.
@@ -58,6 +65,8 @@ impl Outcome {
         let second = grow_to(&mut self.seconds, ended / SECOND);
         second.succeeded += u64::from(result.is_ok());
         second.failed += u64::from(result.is_err());
+        let is_overloaded = |error: &Error| error.reason() == Reason::Overloaded;
+        second.overloaded += u64::from(result.as_ref().is_err_and(is_overloaded));
         self.unanswered += u64::from(result.as_ref().is_err_and(went_unanswered));
         let (all, bad) = grow_to(&mut self.periods, started / PERIOD);
         *all += 1;
@@ -111,7 +120,7 @@ impl Outcome {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { unanswered, bytes_held, elections, .. } = self;
+        let Self { unanswered, bytes_held, elections, silences, latest_answer_ms, .. } = self;
         let (failed, normal_after_ms) = (self.failed(), self.normal_after_ms());
         let goodput: Vec<_> = self.seconds.iter().map(|second| second.succeeded).collect();
         let in_second = |periods: &[(u64, u64)]| periods.iter().map(|it| it.1).sum::<u64>();
@@ -120,7 +129,7 @@ impl fmt::Display for Outcome {
             f,
             "failed {failed}, unanswered {unanswered}, normal_after_ms {normal_after_ms}, \
              attempts_per_success {:.2}, bytes_held {bytes_held}, elections {elections}, \
-             goodput {goodput:?}, late or failed {bad:?}",
+             silences {silences}, latest_answer_ms {latest_answer_ms}, goodput {goodput:?}, late or failed {bad:?}",
             self.attempts_per_success()
         )
     }

@@ -49,6 +49,10 @@ pub(super) struct Counts {
     /// The calls that it has read, and the requests that it has forwarded.
     pub(super) attempts: u64,
     pub(super) elections: u64,
+    /// How often it has found a peer to be down.
+    pub(super) silences: u64,
+    /// The longest time by which an answer has left after its call's timeout.
+    pub(super) latest_answer: Micros,
 }
 
 /// What the driver measures, or learns from the node's status, once a second.
@@ -155,6 +159,9 @@ impl Server {
         let mut output = Vec::new();
         work += slowness * (self.take_frames(&mut output) + self.take_replies(&mut output, start));
         let end = self.hardware.run(start, work);
+        for due in self.streams.values_mut().filter_map(Stream::take_earliest_due) {
+            self.counts.latest_answer = self.counts.latest_answer.max(end.saturating_sub(due));
+        }
         for event in output {
             let distance =
                 if let Event::Arrive(to, _) = event { self.distances[to.index()] } else { NEAR };
@@ -193,6 +200,7 @@ impl Server {
         while let Some(event) = self.node.poll_event() {
             match event {
                 node::Event::Elected { .. } => self.counts.elections += 1,
+                node::Event::PeerChanged { up: false, .. } => self.counts.silences += 1,
                 node::Event::Slow { node, is_slow } if node == self.me => {
                     self.report.is_slow = is_slow;
                 }

@@ -16,7 +16,7 @@ use edgeward_store::{Action, Body, Read, RequestId};
 use edgeward_topology::NodeId;
 use prost::Message;
 
-use crate::agenda::Micros;
+use crate::agenda::{MS, Micros};
 use crate::writes;
 
 /// A client writes nothing more while its socket holds this much.
@@ -29,11 +29,13 @@ pub(super) struct Stream {
     /// Batches that the client has written, with the times of their arrival.
     socket: VecDeque<(Micros, Bytes)>,
     credit: Credit,
-    /// The tag, the share of the window, and the size of each call that the node has yet to answer.
-    unanswered: BTreeMap<Ticket, (u64, Hold, usize)>,
+    /// The tag, the share of the window, the size and the deadline of each call that the node has yet to answer.
+    unanswered: BTreeMap<Ticket, (u64, Hold, usize, Micros)>,
     unanswered_bytes: usize,
     socket_bytes: usize,
     replies: Vec<Reply>,
+    /// The earliest deadline of the calls that have just been answered.
+    earliest_due: Option<Micros>,
     /// Whether a batch must be sent even with no replies, as when the stream opens.
     owes_batch: bool,
     owes_pong: bool,
@@ -50,6 +52,7 @@ impl Stream {
             unanswered_bytes: 0,
             socket_bytes: 0,
             replies: Vec::new(),
+            earliest_due: None,
             owes_batch: true,
             owes_pong: false,
         }
@@ -88,7 +91,7 @@ impl Stream {
         last: &mut Ticket,
         now: Micros,
     ) -> Option<Vec<(Ticket, Request)>> {
-        let (_, bytes) = self.socket.pop_front_if(|(at, _)| *at <= now)?;
+        let (arrival, bytes) = self.socket.pop_front_if(|(at, _)| *at <= now)?;
         self.socket_bytes -= bytes.len();
         let batch = CallBatch::decode(bytes).expect("the SDK writes valid batches");
         self.owes_pong |= batch.ping;
@@ -98,7 +101,8 @@ impl Stream {
             let request = request_of(call, self.origin);
             last.0 += 1;
             self.unanswered_bytes += request.size();
-            self.unanswered.insert(*last, (tag, hold, request.size()));
+            let due = arrival + u64::from(request.timeout_ms) * MS;
+            self.unanswered.insert(*last, (tag, hold, request.size(), due));
             (*last, request)
         };
         Some(batch.calls.into_iter().map(admit).collect())
@@ -106,13 +110,18 @@ impl Stream {
 
     /// Queues a reply, if the ticket is one of this stream's.
     pub(super) fn answer(&mut self, ticket: Ticket, response: &Response) {
-        let Some((tag, hold, size)) = self.unanswered.remove(&ticket) else { return };
+        let Some((tag, hold, size, due)) = self.unanswered.remove(&ticket) else { return };
+        self.earliest_due = Some(self.earliest_due.map_or(due, |earliest| earliest.min(due)));
         self.unanswered_bytes -= size;
         self.credit.release(hold);
         if response.result == Err(Failure::Overloaded) {
             self.credit.on_refused();
         }
         self.replies.push(Reply { tag, response: Some(reply_to(response)), trace: Vec::new() });
+    }
+
+    pub(super) fn take_earliest_due(&mut self) -> Option<Micros> {
+        self.earliest_due.take()
     }
 
     /// The batch to send now, if there is anything to say.

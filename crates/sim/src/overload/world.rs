@@ -48,6 +48,8 @@ pub struct Overload {
     pub surge_per_s: u64,
     /// How long the load goes on afterwards.
     pub after_ms: u64,
+    /// How long each call has, once the trouble has begun.
+    pub timeout: Duration,
     /// A mistake for every node to make.
     #[cfg(feature = "mistakes")]
     pub node_mistake: Option<edgeward_paxos::Mistake>,
@@ -80,6 +82,7 @@ impl Overload {
             trouble_ms,
             surge_per_s: 0,
             after_ms: 4000,
+            timeout: TIMEOUT,
             #[cfg(feature = "mistakes")]
             node_mistake: None,
             #[cfg(feature = "mistakes")]
@@ -92,6 +95,7 @@ impl Overload {
         let mut world = World::new(self);
         world.advance_to(self.trouble_at())?;
         let before: Vec<_> = world.servers.iter().map(Server::counts).collect();
+        world.clients.iter_mut().for_each(|client| client.set_timeout(self.timeout));
         world.advance_to(self.load_span().end)?;
         let limit = self.load_span().end + TIMEOUT.as_micros() as Micros + SECOND;
         while world.calls_under_way > 0 && world.agenda.now() < limit {
@@ -102,6 +106,8 @@ impl Overload {
         for (before, after) in before.iter().zip(world.servers.iter().map(Server::counts)) {
             outcome.attempts += after.attempts - before.attempts;
             outcome.elections += after.elections - before.elections;
+            outcome.silences += after.silences - before.silences;
+            outcome.latest_answer_ms = outcome.latest_answer_ms.max(after.latest_answer / MS);
         }
         Ok(outcome)
     }
@@ -152,6 +158,10 @@ impl Overload {
             }
             Trouble::StalledDisks(nodes) if nodes.contains(node) => {
                 hardware.stall_disk(self.trouble_span());
+            }
+            Trouble::BusyHost(nodes, busy_loops) if nodes.contains(node) => {
+                hardware.share_core(self.trouble_span(), busy_loops);
+                hardware.share_disk(self.trouble_span());
             }
             _ => {}
         }

@@ -152,3 +152,36 @@ fn a_short_stall_of_all_disks_causes_no_election_and_a_stall_of_one_does() -> Re
     assert!(ballot(&cluster) > before);
     cluster.finish()
 }
+
+#[test]
+fn a_node_whose_disk_stops_steps_aside_later_while_its_neighbours_disks_stall_often()
+-> Result<(), Violation> {
+    for (calm_ms, expected_ms) in [(0, 5000..6000), (30_000, 1000..1500)] {
+        let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+        let leader = NodeId(0);
+        cluster.put(0)?;
+        cluster.move_to(0, leader)?;
+        cluster.settle()?;
+        for follower in [1, 2, 1, 2] {
+            cluster.inflict_for(Harm::StalledDisk.on(NodeId(follower)), 800);
+            cluster.put(0)?;
+            cluster.wait(1000)?;
+            cluster.put(0)?;
+            cluster.wait(100)?;
+            cluster.put(0)?;
+        }
+        cluster.wait(calm_ms)?;
+        cluster.inflict(Harm::StalledDisk.on(leader));
+        let mut waited_ms = 0;
+        while !cluster.node(leader).expect("it runs").status().disk_stalled && waited_ms < 9000 {
+            let put = cluster.draw_put(0);
+            cluster.start_asking(leader, 0, put);
+            cluster.wait(100)?;
+            waited_ms += 100;
+        }
+        assert!(expected_ms.contains(&waited_ms), "it stepped aside after {waited_ms} ms");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

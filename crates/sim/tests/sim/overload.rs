@@ -1,6 +1,8 @@
 //! A slow node, a spike or a stall costs a little time, and nothing else. Each story is told once as
 //! the code is, and once with its fix taken out, to show that the simulator finds the collapse.
 
+use std::time::Duration;
+
 use edgeward_client::dispatch::Mistake as ClientMistake;
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Limits, Nodes, Outcome, Overload, Trouble};
@@ -264,5 +266,75 @@ fn the_load_that_a_zones_return_brings_waits_on_nodes_that_have_little_else_to_d
     for seed in 0..5 {
         let story = Overload { seed, surge_per_s: 9000, ..outage(10, 1000, 3000) };
         assert_eq!(Story(story, USUAL).run().failed(), 0, "seed {seed}");
+    }
+}
+
+/// The load is light, but each disk stands still for up to 2.5 s every few seconds.
+fn busy_host(busy_loops: u64, trouble_ms: u64) -> Overload {
+    let story = Overload::new(Trouble::BusyHost(first(9), busy_loops), trouble_ms);
+    Overload { requests_per_s: 1000, ..story }
+}
+
+/// Each node may step aside twice, before its neighbours' stalls are seen to recur.
+#[test]
+fn nodes_whose_disks_all_stall_by_turns_stop_stepping_aside() {
+    for seed in 0..3 {
+        let outcome = Story(Overload { seed, ..busy_host(0, 60_000) }, USUAL).run();
+        assert!(outcome.silences <= 2 * 9 * 8 && outcome.elections <= 1000, "{outcome}");
+    }
+}
+
+#[test]
+fn the_answer_at_a_calls_timeout_waits_for_no_disk() {
+    let story = Overload { timeout: Duration::from_millis(300), ..busy_host(0, 20_000) };
+    let outcome = Story(story, USUAL).run();
+    assert!(outcome.failed() > 0, "no call timed out");
+    assert!(outcome.unanswered == 0 && outcome.latest_answer_ms <= 50, "{outcome}");
+}
+
+/// Each of these shows a bug that the README lists, and fails once that is fixed.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "ms after its timeout")]
+    fn nodes_with_a_thirtieth_of_a_core_and_stalling_disks_answer_on_time() {
+        let story = Overload { requests_per_s: 300, ..busy_host(30, 30_000) };
+        let late_ms =
+            Story(Overload { partitions_per_site: 1000, ..story }, USUAL).run().latest_answer_ms;
+        assert!(late_ms <= 1000, "an answer left {late_ms} ms after its timeout");
+    }
+
+    /// The leader's followers take its partitions over, and are then all but saturated, while most
+    /// other nodes idle. Not every seed fails.
+    #[test]
+    #[should_panic(expected = "failed beside a starved node")]
+    fn a_starved_leader_fails_no_request_although_its_followers_have_little_to_spare() {
+        let run = |seed, busy_loops| {
+            let story = Overload::new(Trouble::Starved(first(1), busy_loops), 16_000);
+            let story =
+                Overload { seed, partitions_per_site: 1000, requests_per_s: 22_000, ..story };
+            Story(story, USUAL).run().failed()
+        };
+        assert_eq!(run(0, 0), 0);
+        for seed in 0..8 {
+            let failed = run(seed, 24);
+            assert!(failed == 0, "{failed} requests failed beside a starved node");
+        }
+    }
+
+    /// The zone serves the same load and the same surge in full if its neighbour stays up.
+    #[test]
+    #[should_panic(expected = "were refused after the return")]
+    fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
+        let run = |seed, outage_ms| {
+            let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
+            Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
+        };
+        assert_eq!(run(0, 0).failed(), 0);
+        for seed in 0..3 {
+            let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
+            assert!(refused == 0, "{refused} requests were refused after the return");
+        }
     }
 }

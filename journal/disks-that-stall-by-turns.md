@@ -1,0 +1,39 @@
+# Disks that stall by turns
+
+**How it showed.** On [an overloaded machine](the-check-of-98a802c3.md#an-overloaded-machine), each node logged `a peer went silent` hundreds of times in a run, and the cluster was seldom whole.
+
+**Cause.** We had taken those for timeouts. But in `old-zones`, 2,547 of the 2,733 lines came within 80 ms of at least five others about the same peer, from all zones, whose timeouts differ by more than that.
+So the peer had said that it could not vote, as a node does once its disk has kept it waiting for a second. The logs do not give its reason, so that is an inference.
+
+A node already waited for 5 s if its neighbours' disks stalled at the same moment. On a busy host they stall by turns. Each node stepped aside for neighbours whose own stall was
+a second or two away, and every such step cost an election for each partition in use.
+
+**Fix.** A neighbour that has begun to wait for its disk for over half a second twice in the last 30 s counts as stalling. Frames already carry that wait. One stall of all disks changes nothing, and nor does one bad disk among good ones.
+
+The simulator's overload mode has a new trouble, `BusyHost`. Each disk takes 30 ms for a write, and stands still for 0.2 to 2.5 s every 0.5 to 6 s. These are six seeds, of a minute each, at 1,000 requests a second.
+
+| | before | after |
+|---|---|---|
+| nine nodes: peers found down | 432 to 496 | 40 to 80 |
+| the same: elections | 2,141 to 2,741 | 122 to 495 |
+| three nodes, each beside ten busy loops: peers found down | 20 to 28 | 2 to 10 |
+| the same: failed requests | 17 to 7,541, with a median of 2,440 | 0 to 4,371, with a median of 119 |
+
+**Tests.** `overload::nodes_whose_disks_all_stall_by_turns_stop_stepping_aside`, and `health::a_node_whose_disk_stops_steps_aside_later_while_its_neighbours_disks_stall_often`.
+
+**Cost.** While most of a zone's disks stall often, one that stops for good is left after 5 s, and not after one. Its partitions' requests may time out meanwhile.
+Each node may still step aside twice before the stalls are seen to recur. If two of a zone's three disks stall by turns, those two go on stepping aside.
+
+## Late answers
+
+The same runs had answers that came 1 to 1.8 s after their timeouts. We looked for something that such an answer waits for, and found only the node's turn on a core.
+
+- The node's thread leaves syncs, saves, page reads, certificates and its log's lines to other threads. In a trace of its system calls, over 32 s of load with checkpoints,
+  it touched no file outside `/proc`. By reading, it can wait for the file of injected faults, which only tests have.
+- With the disks above, idle cores and calls of 300 ms, no answer in the simulator was over 11 ms late: `overload::the_answer_at_a_calls_timeout_waits_for_no_disk`.
+- With a thirtieth of a core for each node as well, answers were up to 3.2 s late. A turn of 30 ms then takes a second, and calls wait for it in their socket.
+- A later run of `ends` (seed 562844882) had 17 answers that were 1.04 to 1.08 s late, with syncs of under 20 ms and a load of 327 on the machine. All were on one stream of a node that had just been frozen for 22 s,
+  behind some 480 other calls. That node's answers came in bursts 0.1 to 0.25 s apart.
+
+**What is left.** A node that gets too little of a core answers late. `overload::known_issues` shows it. A node that does not run cannot answer, so [that much has no fix](late-answers.md).
+Shorter turns might make it rarer, at the price of less work done just when time is short. We did not try that. The SDKs end a call at its deadline whatever the node does.
