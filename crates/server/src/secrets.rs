@@ -127,7 +127,9 @@ impl Secrets {
         let mut params = params(Vec::new(), &format!("{cluster} authority"), AUTHORITY_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        // A node that starts checks its signature once for each connection, before it can vote. With P-384,
+        // that took longer than the rest of the handshake.
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let [key_path, ca_path] = paths;
         Self::create_signer(&self.signing_key_path())?;
         write(&key_path, &key.serialize_pem(), PRIVATE)?;

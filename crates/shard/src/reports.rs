@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, timeouts};
+use edgeward_cluster::{Instant, View, puts_repairs_first, timeouts};
 use edgeward_paxos::{Acceptor, Era, Gaps, Intents, Member, Moment, Testimony};
 use edgeward_schema::{Descriptor, Header, NodeMask, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
@@ -365,7 +365,9 @@ impl Progress {
             && zone.any(|it| self.gaps.contains(*it) && view.peers().is_node_up(*it));
         // Repairs wait for a successor.
         let longest = if self.is_unsound_successor { SLOWEST } else { SLOWEST_REPEAT };
-        self.ask_at = view.now() + wait.clamp(timeouts::STALL / 2, longest);
+        // A whole report is much work for a node that is short of CPU.
+        let rest = if puts_repairs_first(view) { view.margin(&[from]) * 4 } else { Duration::ZERO };
+        self.ask_at = view.now() + wait.max(rest).clamp(timeouts::STALL / 2, longest);
     }
 
     /// Reports count together only if their senders have answered again after the last of them came.

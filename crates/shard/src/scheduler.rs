@@ -48,6 +48,11 @@ impl Class {
     fn serves_repairs(self) -> bool {
         !matches!(self, Self::Checkpoint | Self::Eviction | Self::Scrub)
     }
+
+    /// Whether every repair passes through it, so that the slowest of these sets the pace.
+    fn makes_repairs(self) -> bool {
+        matches!(self, Self::Backlog | Self::Placement | Self::Elections)
+    }
 }
 
 /// What a class may have left to do after a step.
@@ -71,6 +76,9 @@ const SHARES: [(Class, u32); 9] = [
     (Class::Scrub, 5),
     (Class::Elections, 50),
 ];
+
+/// The share of each class that [makes repairs](Class::makes_repairs), while those come first.
+const FOR_REPAIRS: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -96,6 +104,7 @@ impl Scheduler {
         let mut is_behind = false;
         for (class, share) in SHARES {
             let (is_pressing, began) = (repairs_first && class.serves_repairs(), now);
+            let share = if repairs_first && class.makes_repairs() { FOR_REPAIRS } else { share };
             loop {
                 let longest = match step(class) {
                     Left::Nothing => break,

@@ -24,10 +24,9 @@ use edgeward_topology::{NodeId, Zone};
 use crate::partitions::{Partitions, survey_due, take_report};
 use crate::traffic::Traffic;
 
-/// A round asks about at most so many partitions.
-const ROUND_PARTITIONS: usize = 1024;
-/// The same in a brief survey, which may be for all that a node has. Each round takes the longest round trip.
-const BRIEF_ROUND_PARTITIONS: usize = 4096;
+/// A round asks about at most so many partitions. Each takes the longest round trip, and needs a moment
+/// at which all the runs are alive.
+const ROUND_PARTITIONS: usize = 4096;
 /// A round's number, modulo their count, is its kind's place here.
 const KINDS: [Survey; 3] = [Survey::Brief, Survey::Partial, Survey::Full];
 /// The longest time between two questions to a node that does not answer.
@@ -68,10 +67,17 @@ impl Surveys {
     }
 
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
-    pub(crate) fn hurry(&mut self, node: NodeId, now: Instant) {
-        for rounds in self.rounds.iter_mut().filter(|it| !it.answered.contains_key(&node)) {
-            (rounds.ask_at, rounds.patience) = (now, Duration::ZERO);
+    pub(crate) fn hurry(&mut self, node: NodeId, traffic: &mut Traffic, view: View) {
+        for rounds in self.rounds.iter_mut().filter(|it| it.unanswered(view).any(|it| it == node)) {
+            rounds.send_question(node, traffic, view);
+            rounds.patience = Duration::ZERO;
+            rounds.ask_at = rounds.ask_at.min(view.now() + rounds.answer_time(view));
         }
+    }
+
+    /// A node that does not serve yet has no sweep, so it looks by itself for the replicas beside a lost disk.
+    pub(crate) fn on_reported_while_starting(&mut self) {
+        self.rounds[Survey::Full as usize].must_look = true;
     }
 
     /// Takes the questions and answers out of a frame's `messages`.
@@ -148,14 +154,19 @@ struct Rounds {
     answered: Runs,
     /// Those that were known when it began.
     expected: Runs,
+    /// By then those that are up have had time to answer.
+    review_at: Instant,
+    /// Whether the next round is to look through the table, although no sweep has found anything.
+    must_look: bool,
     ask_at: Instant,
     patience: Duration,
 }
 
 impl Rounds {
     fn new(kind: Survey) -> Self {
-        let (ids, answered, expected, ask_at, patience) = Default::default();
-        Self { kind, round: kind as u32, spare: 0, ids, answered, expected, ask_at, patience }
+        let (ids, answered, expected, review_at, ask_at, patience) = Default::default();
+        let (round, spare, must_look) = (kind as u32, 0, false);
+        Self { kind, round, spare, ids, answered, expected, review_at, must_look, ask_at, patience }
     }
 
     /// Whether it can do without the nodes that are not `heard`.
@@ -209,13 +220,31 @@ impl Rounds {
                 }
             }
             self.begin(partitions, view);
-        } else if self.ids.is_empty() {
+        } else if self.ids.is_empty() || self.had_better_begin_again(silences, partitions, view) {
             self.begin(partitions, view);
         }
         if view.now() >= self.ask_at {
             self.ask(partitions, traffic, view);
         }
         has_surveyed
+    }
+
+    /// A round needs a moment at which all the runs are alive. Where nodes often restart, such moments are few
+    /// and short. They must not pass while it waits for a silent node in a round that can no longer count, or
+    /// that leaves out most of the partitions which are due by now.
+    fn had_better_begin_again(
+        &self,
+        silences: &Silences,
+        partitions: &mut Partitions,
+        view: View,
+    ) -> bool {
+        let may_count = |node| {
+            let run = self.answered.get(&node).copied().unwrap_or_else(|| last_run(node, view));
+            self.expected.get(&node) == Some(&run)
+        };
+        let due = partitions.queues_mut().surveys(self.kind).len().min(ROUND_PARTITIONS);
+        view.now() >= self.review_at
+            && (due > 2 * self.ids.len() || !self.is_covered(may_count, silences, view))
     }
 
     /// Takes what a node holds of the round's partitions.
@@ -254,16 +283,16 @@ impl Rounds {
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
         // The sweep that has found one may take seconds to reach the rest, on a node that is short of CPU.
         let first = partitions.queues_mut().surveys(self.kind).first().copied();
-        if first.is_some_and(|id| needs_survey(id, self.kind, partitions)) {
+        if std::mem::take(&mut self.must_look)
+            || first.is_some_and(|id| needs_survey(id, self.kind, partitions))
+        {
             let replicas = partitions.table().iter().map(|it| it.replica());
             let due = replicas
                 .filter(|it| survey_due(it.acceptor(), partitions.neighbours()) == Some(self.kind));
             let due = Vec::from_iter(due.map(|it| it.id()));
             partitions.queues_mut().surveys(self.kind).extend(due);
         }
-        let most =
-            if self.kind == Survey::Brief { BRIEF_ROUND_PARTITIONS } else { ROUND_PARTITIONS };
-        while self.ids.len() < most {
+        while self.ids.len() < ROUND_PARTITIONS {
             let Some(id) = partitions.queues_mut().surveys(self.kind).pop_first() else { break };
             if needs_survey(id, self.kind, partitions) {
                 self.ids.insert(id);
@@ -280,8 +309,8 @@ impl Rounds {
                 Survey::Full => 0,
             };
             self.answered.clear();
-            let known = |node| (node, (view.peers().member(node), view.runs().last_of(node)));
-            self.expected = self.unanswered(view).map(known).collect();
+            self.expected = self.unanswered(view).map(|it| (it, last_run(it, view))).collect();
+            self.review_at = view.now() + self.answer_time(view);
             (self.ask_at, self.patience) = (view.now(), Duration::ZERO);
         }
     }
@@ -289,18 +318,21 @@ impl Rounds {
     fn ask(&mut self, partitions: &Partitions, traffic: &mut Traffic, view: View) {
         self.patience = (self.patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
         // A node that is only late would otherwise answer many times over.
-        let asked = Vec::from_iter(self.unanswered(view).map(|it| view.peers().member(it)));
-        let answer_time = view.furthest(&asked) + view.margin(&asked);
-        self.ask_at = view.now() + self.patience.max(answer_time.min(SLOWEST));
+        self.ask_at = view.now() + self.patience.max(self.answer_time(view));
         // A replica that has learned of a later floor waits for nobody.
         self.ids.retain(|id| needs_survey(*id, self.kind, partitions));
-        for node in self.unanswered(view) {
-            let question = PeerMessage::SurveyWanted {
-                round: self.round,
-                ids: self.ids.iter().copied().collect(),
-            };
-            traffic.send(node, question, view);
-        }
+        self.unanswered(view).for_each(|node| self.send_question(node, traffic, view));
+    }
+
+    fn send_question(&self, node: NodeId, traffic: &mut Traffic, view: View) {
+        let ids = self.ids.iter().copied().collect();
+        traffic.send(node, PeerMessage::SurveyWanted { round: self.round, ids }, view);
+    }
+
+    /// How long those that are still to answer may take, if they are up.
+    fn answer_time(&self, view: View) -> Duration {
+        let asked = Vec::from_iter(self.unanswered(view).map(|it| view.peers().member(it)));
+        (view.furthest(&asked) + view.margin(&asked)).clamp(timeouts::ASK_AGAIN, SLOWEST)
     }
 }
 
@@ -325,6 +357,10 @@ fn answer(
 fn knows_the_same(header: &Header, view: View) -> bool {
     header.catalog_version == view.catalog().version
         && header.incarnations_checksum == view.peers().incarnations().checksum()
+}
+
+fn last_run(node: NodeId, view: View) -> (Member, Option<u32>) {
+    (view.peers().member(node), view.runs().last_of(node))
 }
 
 fn has_ended(partitions: &Partitions, view: View) -> bool {

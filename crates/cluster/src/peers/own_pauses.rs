@@ -13,6 +13,8 @@ const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
 const MOST_UNJUDGED: (u32, Duration) = (4, SLOW_HEARTBEAT.saturating_mul(2));
 /// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
 const SHORTAGE_LASTS: Duration = SLOW_HEARTBEAT.saturating_mul(30);
+/// The same while only a few replicas are left to repair, which may well be waiting for something else.
+const RECENT_SHORTAGE: Duration = SLOW_HEARTBEAT.saturating_mul(10);
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -54,6 +56,11 @@ impl OwnPauses {
     /// then probably share their cores with it, and the time that it has to spare is theirs.
     pub fn is_among_starved(&self) -> bool {
         self.is_among_starved
+    }
+
+    /// Whether it, or most of its peers, have been short of CPU in the last few seconds.
+    pub fn is_shortage_recent(&self, now: Instant) -> bool {
+        now + (SHORTAGE_LASTS - RECENT_SHORTAGE) < self.shortage_until
     }
 
     /// Of `all` the peers that it monitors, so many put repairs first, and so many answer late.

@@ -28,6 +28,11 @@ pub(super) struct LostDisks {
 }
 
 impl LostDisks {
+    /// A pass can take many seconds on a node that is short of CPU, so a new loss counts before it ends.
+    pub(super) fn on_part_of_pass(&mut self, unrepaired: &Unrepaired, now: Instant) {
+        unrepaired.keys().for_each(|disk| _ = self.advanced_at.entry(*disk).or_insert(now));
+    }
+
     pub(super) fn on_pass(
         &mut self,
         unrepaired: Unrepaired,

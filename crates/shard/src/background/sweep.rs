@@ -11,11 +11,12 @@ use edgeward_cluster::{
     AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
-use edgeward_paxos::{Intents, Member, Neighbours, Reach};
+use edgeward_paxos::{Configuration, Intents, Member, Neighbours, Reach};
 use edgeward_schema::creation::is_creation;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
+use rustc_hash::FxHashSet;
 
 use super::lost_disks::{LostDisks, Unrepaired};
 use crate::heirs::heirs;
@@ -81,6 +82,8 @@ struct Pass {
     stats: Stats,
     has_urgent_repairs: bool,
     unrepaired: Unrepaired,
+    /// The floors for which reports have been asked, each with whether that was for debts to a lost disk.
+    asked_for: FxHashSet<(Configuration, bool)>,
     findings: Findings,
 }
 
@@ -226,6 +229,7 @@ impl Sweeper {
         for _ in 0..STEP.min(end - pass.at) {
             pass.visit_next(partitions, traffic, view);
         }
+        self.lost_disks.on_part_of_pass(&pass.unrepaired, view.now());
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
         self.lost_disks.on_pass(pass.unrepaired, |it| has_ended(it, partitions), view.now());
@@ -291,7 +295,7 @@ impl Pass {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
-        count_if_behind(index, partitions, &mut self.stats.at_risk, view);
+        count_if_behind(index, partitions, (&mut self.stats.at_risk, &mut self.asked_for), view);
         let acceptor = partitions.table()[index].replica().acceptor();
         self.findings
             .creditors
@@ -378,15 +382,26 @@ fn kept_disk(intents: &Intents, neighbours: &Neighbours) -> Option<Member> {
 }
 
 /// Counts a replica that has yet to catch up since the node started, and asks those that it waits for.
-fn count_if_behind(index: Index, partitions: &mut Partitions, at_risk: &mut AtRisk, view: View) {
+fn count_if_behind(
+    index: Index,
+    partitions: &mut Partitions,
+    (at_risk, asked_for): (&mut AtRisk, &mut FxHashSet<(Configuration, bool)>),
+    view: View,
+) {
     let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
     let (acceptor, is_withheld) = (replica.acceptor(), neighbours.is_withheld(replica.id()));
     if !is_withheld && acceptor.has_caught_up(neighbours) {
         return;
     }
     let debts_to_lost = acceptor.owes_lost_disk(neighbours);
-    let mut missing = neighbours.missing(acceptor.intents(), debts_to_lost);
-    let mut stale = neighbours.stale_for(acceptor.intents(), debts_to_lost);
+    // This is most of a sweep's work after a start, and most partitions have one of a few configurations.
+    let (intents, mut missing, mut stale) = (acceptor.intents(), BTreeSet::new(), BTreeSet::new());
+    if !intents.above().is_empty()
+        || asked_for.insert((intents.floor().configuration.clone(), debts_to_lost))
+    {
+        missing = neighbours.missing(intents, debts_to_lost);
+        stale = neighbours.stale_for(intents, debts_to_lost);
+    }
     for node in acceptor.reporters_to_end_debts(|it| view.peers().is_in_doubt(it.node), neighbours)
     {
         missing.insert(node);

@@ -591,9 +591,10 @@ fn survey_to_find_successor(configuration: &Configuration, view: View) -> Option
 }
 
 /// Its mates' reports may spare it a survey, so they come first. Those of an intent that is never led may not come.
+/// A full survey does not wait for them, since a lost disk is to be replaced, and each can take long.
 pub(crate) fn survey_due(acceptor: &Acceptor, neighbours: &Neighbours) -> Option<Survey> {
     let has_heard_mates = || neighbours.may_vote(&Intents::new(acceptor.intents().floor().clone()));
-    acceptor.survey_needed(neighbours).filter(|_| has_heard_mates())
+    acceptor.survey_needed(neighbours).filter(|kind| *kind == Survey::Full || has_heard_mates())
 }
 
 /// A neighbour cannot report the names that it has forgotten. They may have finished with a vote

@@ -35,6 +35,10 @@ fn beside_a_lost_disk(floor: &Floor) -> Script {
 /// Every node answers the present round with no record. `change` may alter what node 5 says.
 fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
     script.run(ms(3000));
+    answer_last_question(script, change);
+}
+
+fn answer_last_question(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
     let asked = script.sent().into_iter().filter_map(|(_, message)| match message {
         PeerMessage::SurveyWanted { round, .. } => Some(round),
         _ => None,
@@ -66,9 +70,45 @@ fn a_round_counts_only_if_its_runs_had_been_heard_of_before_it() {
         script.run(ms(3000));
         let position = Position { boot: run_id, ..Position::default() };
         script.cluster.on_frame(&Header { run_id, position, ..header(5) }, &[], Route::Direct);
-        answer_round(&mut script, |header, _| header.run_id = run_id);
+        answer_last_question(&mut script, |header, _| header.run_id = run_id);
         assert_eq!(promises(&mut script, &floor, 1), has_ended);
     }
+}
+
+/// The second round need not wait for the answers to the first.
+#[test]
+fn a_round_begins_again_as_soon_as_a_restart_has_spoiled_it() {
+    let floor = floor([1, 2, ME]);
+    let mut script = beside_a_lost_disk(&floor);
+    script.run(ms(3000));
+    let position = Position { boot: 3, ..Position::default() };
+    script.cluster.on_frame(&Header { run_id: 3, position, ..header(5) }, &[], Route::Direct);
+    answer_round(&mut script, |header, _| header.run_id = 3);
+    assert!(promises(&mut script, &floor, 1));
+}
+
+/// Each may take long where nodes often restart, and the lost disk waits for both.
+#[test]
+fn a_survey_beside_a_lost_disk_does_not_wait_for_the_other_mates_report() {
+    let (mut script, floor) = (Script::unreported(), floor([1, 2, ME]));
+    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+    assert!(!promises(&mut script, &floor, 1));
+    answer_round(&mut script, |_, _| {});
+    assert!(!promises(&mut script, &floor, 1));
+    script.hear_report(1, Forgotten::default());
+    assert!(promises(&mut script, &floor, 1));
+}
+
+#[test]
+fn a_round_for_one_partition_does_not_keep_many_others_waiting() {
+    let first = floor([1, 2, ME]);
+    let mut script = beside_a_lost_disk(&first);
+    script.run(ms(3000));
+    let named = |name: &'static str| Address::new("local".into(), name.into());
+    let later = ["a", "b", "c"].map(|it| first_floor(&named(it), first.configuration.clone()));
+    assert!(later.iter().all(|floor| !promises(&mut script, floor, 1)));
+    answer_round(&mut script, |_, _| {});
+    assert!(later.iter().all(|floor| promises(&mut script, floor, 1)));
 }
 
 #[test]

@@ -250,3 +250,27 @@ fn a_zone_with_too_few_nodes_left_in_service_is_repaired_until_it_is_left() -> R
     }
     Ok(())
 }
+
+/// A member restarts as its mate's disk is lost, and so must survey. In the other zone some node is always
+/// paused, and another is dead whenever a pause ends. All runs are alive for under a second at a time.
+#[test]
+fn a_disk_is_replaced_although_other_nodes_keep_restarting_and_pausing() -> Result<(), Violation> {
+    let mut plan = Plan::calm([4, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let members = cluster.members(0);
+    let [_, restarted, wiped] = Vec::from_iter(members.iter()).try_into().expect("three members");
+    let others = Vec::from_iter((cluster.all() - members).iter());
+    cluster.inflict_for(Harm::Kill.on(restarted), 700);
+    cluster.wait(100)?;
+    cluster.wipe(wiped);
+    for paused in [others[3], others[6]].repeat(3) {
+        cluster.inflict_for(Harm::Pause.on(paused), 4000);
+        cluster.inflict_for(Harm::Kill.on(others[0]), 2700);
+        cluster.wait(3500)?;
+    }
+    assert!(has_replaced(&cluster, 0, wiped));
+    cluster.finish()
+}

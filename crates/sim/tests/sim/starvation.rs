@@ -171,6 +171,13 @@ fn a_starved_zone_replaces_a_disk_in_time_although_its_mates_restart() -> Result
     Ok(())
 }
 
+/// The mates share most of the partitions, and are up together for only about 30 turns.
+#[test]
+fn a_zone_that_is_slower_still_gives_its_turns_to_the_repair() -> Result<(), Violation> {
+    assert_eq!(lose_two_disks_around_restarts(800)?, 0);
+    Ok(())
+}
+
 /// Has `nodes` stand still for a third of the time, for so many seconds.
 fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violation> {
     (0..2 * seconds).try_for_each(|_| {
@@ -346,6 +353,57 @@ fn a_stalled_repair_turns_no_client_away_for_long_once_the_nodes_have_time() -> 
     cluster.try_put(left, sound)?.expect("nobody has stood still for 13 s");
     limp(&mut cluster, all - away, 4)?;
     assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    cluster.heal();
+    cluster.finish()
+}
+
+/// As above, but one node still stands still now and then, as on any busy host.
+#[test]
+fn a_few_stalled_repairs_turn_no_client_away_for_long_after_the_shortage() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::start(Plan::calm([1, 8, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let (all, group) = (cluster.all(), cluster.members(0));
+    let [left, away, wiped] = Vec::from_iter(group.iter()).try_into().expect("three members");
+    let is_sound = |it: &usize| (cluster.members(*it) & (group - left)).is_empty();
+    let sound = (0..PARTITIONS).find(is_sound).expect("the groups differ");
+    limp(&mut cluster, all, 4)?;
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wipe(wiped);
+    limp(&mut cluster, all - away, 15)?;
+    for _ in 0..3 {
+        cluster.inflict_for(Harm::Pause.on(left), 100);
+        cluster.wait(7500)?;
+    }
+    cluster.try_put(left, sound)?.expect("nobody has been short of CPU for 22 s");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Only a leader can send the damaged replica another state.
+#[test]
+fn an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first()
+-> Result<(), Violation> {
+    let mut cluster = zone_of_five()?;
+    let (all, group) = (cluster.all(), cluster.members(0));
+    let [_, away, wiped] = Vec::from_iter(group.iter()).try_into().expect("three members");
+    let is_sound = |it: &usize| cluster.members(*it) == all - away - wiped;
+    let sound = (0..PARTITIONS).find(is_sound).expect("the groups differ");
+    let leader = cluster.leader(sound).expect("it has one");
+    // Its state is saved, and leaves memory.
+    cluster.wait(60_000)?;
+    cluster.rot(leader, sound, true);
+    limp(&mut cluster, all, 4)?;
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wipe(wiped);
+    starve_for_good(&mut cluster)?;
+    cluster.wait(5000)?;
+    assert_eq!(cluster.leader(sound), Some(leader));
+    assert_eq!(await_mark(&mut cluster, leader, sound), Err(Failure::Overloaded));
+    cluster.wait(8000)?;
+    assert!(cluster.leader(sound).is_some_and(|it| it != leader));
+    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
     cluster.heal();
     cluster.finish()
 }
