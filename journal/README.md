@@ -195,6 +195,7 @@ Partitions that stopped serving although their disks were there.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Repairs still lose that race](repairs-and-slow-starts.md), since they wait for mates that are slow to start. It is open.
+- [Repairs waited for surveys](repairs-that-waited-for-surveys.md) that a restart had already spoiled.
 - [A repair that could not end kept nodes refusing](repairs-that-cannot-end.md): each lost disk now counts only while its own repair advances.
 - [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
 - [A late node gave up on its registrars](late-registrars.md), and failed a request when the directory was out of reach.

@@ -2,6 +2,7 @@
 
 **This is open.** `taskset -c N edgeward lab run scenarios/chaos.toml --seed 7005 --duration 900s` is to lose nothing in five runs of five. Since [the third attempt](#the-third-attempt) [three of thirteen runs failed](#runs-after-the-review),
 [later code does worse](#the-last-runs), all runs leave a few matches without a quorum as far as we looked, and [slower nodes](#test) still lose the race. [Two earlier attempts](repairs-first.md) made repairs come first.
+[The fourth](repairs-that-waited-for-surveys.md) found that they mostly waited for surveys, and has the latest runs.
 
 ## Runs
 
