@@ -17,7 +17,7 @@ A disk that is known to be gone has no copy to drop, so its replacement does not
 - `lost` [already knew of damage](lost-and-damaged.md).
 - By reading, a disk in doubt and a replica that has lost its offloaded values take no Accept, one that has restarted abstains until it has its reports, and one in debt votes only for what it holds. A leader forgets the votes of a run that has ended before it raises a floor.
 
-Damage that nobody has met yet still counts as a copy. Only the scrubber can shorten that.
+Damage that nobody has met yet still counts as a copy. Only the scrubber can shorten that. So did [damage that was met after the last vote](damage-after-the-vote.md).
 
 **Tests.** `damage::a_drain_does_not_count_a_damaged_replica_as_a_copy` in the simulator, and `recovery::damaged::a_disk_that_was_set_aside_is_kept_while_any_replica_is_damaged`.
 `damage::a_lost_disk_is_replaced_without_waiting_for_a_damaged_replica` guards the exception.

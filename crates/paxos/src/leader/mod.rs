@@ -82,7 +82,7 @@ struct Follower {
     joined: bool,
     /// Whether its introduction may leave the intents out.
     knows_intents: bool,
-    /// By its last vote.
+    /// By its last vote, unless it has asked for the state since.
     has_state: bool,
     matched: Slot,
     /// Whatever it lacks up to here was lost, and must be sent again.

@@ -494,3 +494,97 @@ fn a_lost_disk_is_replaced_without_waiting_for_a_damaged_replica() -> Result<(),
     assert_eq!(damaged(&cluster, harmed), 1);
     cluster.finish()
 }
+
+fn has_state(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.replica(node, 0).is_some_and(|it| it.acceptor().has_state())
+}
+
+/// Whether the drain has been declared, and the drained node still has its copy for want of a floor.
+fn awaits_floor(cluster: &Cluster, drained: NodeId) -> bool {
+    let leader = cluster.leader(0).filter(|it| *it != drained);
+    let replica = leader.and_then(|it| cluster.replica(it, 0));
+    replica.and_then(|it| it.leader()).is_some_and(|it| it.is_current() && !it.has_collected())
+}
+
+#[test]
+fn a_drain_that_waits_for_a_damaged_replica_ends_whatever_befalls_that() -> Result<(), Violation> {
+    for fate in ["is wiped", "dies", "restarts", "loses frames"] {
+        let (mut cluster, [drained, _, harmed]) = with_a_damaged_follower(4)?;
+        cluster.drain(drained)?;
+        cluster.wait_until(|it| awaits_floor(it, drained))?;
+        match fate {
+            "is wiped" => cluster.wipe(harmed),
+            "dies" => {
+                cluster.heal();
+                cluster.wait(3000)?;
+                assert!(awaits_floor(&cluster, drained));
+                cluster.inflict(Harm::Kill.on(harmed));
+            }
+            "restarts" => cluster.inflict_for(Harm::PowerCut.on(harmed), 500),
+            _ => cluster.inflict_for(Harm::Loss(30).on(harmed), 20_000),
+        }
+        if fate != "dies" && fate != "loses frames" {
+            cluster.wait(2000)?;
+            cluster.heal();
+        }
+        cluster.wait_until(|it| !it.holders(0).contains(drained)).expect(fate);
+        let sound = cluster.holders(0).iter().filter(|it| has_state(&cluster, *it)).count();
+        assert!(sound >= 2, "it {fate}, and {sound} states are left");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The floor waits for the third zone's snapshots, and a member meets damage after its last vote.
+fn check_floor_after_late_damage(is_vote_held: bool) -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    let settings = &mut plan.settings;
+    (settings.cache_bytes, settings.placement.follow) = (0, false);
+    settings.snapshot_bytes_per_second = 300_000;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.fill(0, cluster.site_of(NODES[0]))?;
+    cluster.enlarge(0, 30_000)?;
+    cluster.settle()?;
+    cluster.wait(8000)?;
+    let leader = cluster.leader(0).expect("it has settled");
+    let mates = Vec::from_iter((cluster.zone(cluster.zone_of(leader)) - leader).iter());
+    let (absent, harmed) = (mates[0], mates[1]);
+    let second = cluster.holders(0) - cluster.zone(cluster.zone_of(leader));
+    let floor =
+        |it: &Cluster| it.replica(leader, 0).map(|it| it.acceptor().intents().floor().ballot);
+    let before = floor(&cluster);
+    cluster.inflict(Harm::Kill.on(second));
+    cluster.inflict(Harm::Kill.on(absent));
+    cluster.put(0)?;
+    cluster.wait(8000)?;
+    assert_eq!(floor(&cluster), before, "the story needs a floor that is yet to rise");
+
+    cluster.rot(harmed, 0, false);
+    cluster.rot(harmed, 0, true);
+    if is_vote_held {
+        cluster.inflict_for(Harm::StalledLog.on(harmed), 150);
+        cluster.start_putting(leader, 0);
+        cluster.wait(10)?;
+    }
+    cluster.start_asking(harmed, 0, Operation::Inspect);
+    cluster.wait_until(|it| !has_state(it, harmed))?;
+    cluster.wait(400)?;
+    let replica = cluster.replica(leader, 0).expect("it runs");
+    let awaited = Vec::from_iter(replica.leader().expect("it leads").awaited(replica.acceptor()));
+    assert!(awaited.contains(&Member::founding(harmed)), "the leader counts it as a copy");
+    cluster.wait_until(|it| floor(it) != before)?;
+    assert!(has_state(&cluster, harmed), "the leader has the only state in its zone");
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_floor_does_not_count_a_replica_that_has_met_damage_since_it_voted() -> Result<(), Violation> {
+    check_floor_after_late_damage(false)
+}
+
+#[test]
+fn a_floor_does_not_count_a_vote_that_arrives_after_its_senders_damage() -> Result<(), Violation> {
+    check_floor_after_late_damage(true)
+}
