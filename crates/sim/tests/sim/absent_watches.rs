@@ -2,7 +2,7 @@
 
 use edgeward_node::{Address, Answer, Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_store::{Changes, Rejection, Version};
+use edgeward_store::{Changes, Rejection, Version, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
 const WATCHER: NodeId = NodeId(8);
@@ -214,4 +214,66 @@ fn a_partition_that_nobody_watched_keeps_no_changes() -> Result<(), Violation> {
     let gone = Failure::Rejected(Rejection::ChangesGone { oldest: Version(1) });
     assert_eq!(cluster.ask(WATCHER, 0, watch(Version(0)))?, Err(gone));
     cluster.finish()
+}
+
+/// The partition is created, written and deleted while its watcher is away, shortly before that may no longer be.
+#[test]
+fn a_watcher_that_is_away_across_a_jump_of_the_time_is_told_of_a_deletion() -> Result<(), Violation>
+{
+    for (created_ms, back_ms) in [(15_000, 280_000), (290_000, 5000), (290_000, 200_000)] {
+        let mut cluster = three_zones(1)?;
+        step(&mut cluster, 0, Operation::FROM_NOW)?;
+        cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+        cluster.wait(58_000)?;
+        let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+        cluster.wait(created_ms)?;
+        cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+        let delete = cluster.identify(&Write::DeletePartition);
+        cluster.ask(NodeId(0), 0, delete)?.expect("nor a deletion");
+        cluster.wait(back_ms)?;
+        match cluster.ask(WATCHER, 0, watch(after))? {
+            Ok(Answer::Changes(it)) => assert_eq!(it.changes.len(), 2),
+            Err(Failure::Rejected(Rejection::ChangesGone { .. })) => {
+                assert!(created_ms + back_ms > 300_000);
+            }
+            other => panic!("the watch gave {other:?}"),
+        }
+    }
+    Ok(())
+}
+
+/// The jump alone would have it keep its changes for only a few seconds more.
+#[test]
+fn a_marker_counts_although_the_time_has_jumped_before_it() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.wait(360_000)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    for wait_ms in [0, 290_000] {
+        cluster.wait(wait_ms)?;
+        cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+    }
+    assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 2);
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A creation learns that there is a marker, but not when that ends.
+    #[test]
+    #[should_panic(expected = "it is still on")]
+    fn a_deleted_partition_retires_once_its_only_watcher_has_been_gone_for_seven_minutes() {
+        let story = || {
+            let mut cluster = three_zones(1)?;
+            step(&mut cluster, 0, Operation::FROM_NOW)?;
+            cluster.wait(300_000)?;
+            cluster.put(0)?;
+            cluster.delete(0)?;
+            cluster.wait(120_000)?;
+            assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+            cluster.finish()
+        };
+        story().expect("no other check fails");
+    }
 }
