@@ -221,6 +221,7 @@ Partitions that stopped serving although their disks were there.
 - [An abandoned birth lost its disks one by one](abandoned-births.md): its registry's leader now finishes it.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
+- [An expired ID kept everybody's results](expired-id-kept-results.md), in a zone with no agreed time.
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)
 - [Revocations kept a drained node from being removed](removal-under-revocations.md)

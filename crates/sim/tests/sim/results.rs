@@ -161,8 +161,48 @@ fn a_zone_with_no_agreed_time_forgets_large_results_that_no_write_follows() -> R
     cluster.finish()
 }
 
+/// Reads a mebibyte every second, while another client writes with the ID that `stale` makes of a fresh one.
+fn read_beside_stale_ids(
+    cluster: &mut Cluster,
+    stale: impl Fn(RequestId) -> RequestId,
+) -> Result<(), Violation> {
+    for _ in 0..100 {
+        let write = transaction(cluster, Action::Delete { key: "k01".into() });
+        let Operation::Write { id, body } = write else { unreachable!("it is a write") };
+        _ = cluster.ask(LEADER, 0, Operation::Write { id: stale(id), body })?;
+        let get = transaction(cluster, Action::Get { key: KEY });
+        cluster.ask(LEADER, 0, get)?.expect("the budget holds what is read in a result time");
+        cluster.wait(1000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_expired_id_keeps_no_results_in_a_zone_with_no_agreed_time() -> Result<(), Violation> {
+    let mut cluster = without_agreed_time(0, 100)?;
+    let first = transaction(&mut cluster, Action::Get { key: KEY });
+    let Operation::Write { id: expired, .. } = first else { unreachable!("it is a write") };
+    assert!(cluster.ask(LEADER, 0, first.clone())?.is_ok());
+    cluster.wait(2 * RESULT_TTL_MS)?;
+    let later = transaction(&mut cluster, Action::Get { key: KEY });
+    assert!(cluster.ask(LEADER, 0, later)?.is_ok());
+    let refused = Err(Failure::Rejected(Rejection::RequestIdExpired));
+    assert!(cluster.ask(LEADER, 0, first)? == refused);
+    read_beside_stale_ids(&mut cluster, |id| RequestId::new(expired.issued_ms(), id.0))?;
+    cluster.heal();
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "ResultsFull")]
+    fn a_zone_with_no_agreed_time_goes_on_reading_beside_a_client_whose_clock_is_slow() {
+        let mut cluster = without_agreed_time(0, 100).unwrap();
+        read_beside_stale_ids(&mut cluster, |id| RequestId::new(id.issued_ms() - 3_600_000, id.0))
+            .unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "ResultsFull")]
