@@ -314,7 +314,8 @@ Calls that did not end, and watches that stopped.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [A detour was never agreed](probes-out-of-phase.md): each end gave the path up before its next probe could name it.
 - [A stopping node's load was taken for a spike](load-of-a-stopping-node.md), and requests that waited for an election held it up.
-- [Nodes flooded each other with messages](floods.md): an inquiry at every sweep, and a request that bounced between the ends of a handoff.
+- [Nodes flooded each other with messages](floods.md): an inquiry at every sweep.
+- [A request bounced between the ends of a handoff](bouncing-request.md), for as long as that was late.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 
