@@ -86,6 +86,20 @@ A zone that was given up, came back and died again holds up a partial survey lik
 
 **What we did not take.** Asking the silent nodes again later. The former group elects within seconds, and its ballot may then be the higher. To join the two histories would lose the writes of one, and nothing says which.
 
+## A move before the return was recorded
+
+**How it showed.** A zone that was given up came back, took a `regional` partition, and fell silent before its servers had written to the root. Four old disks then revived the former group and replaced a committed value, although three sound disks knew of the move.
+
+**Fix.** Until the return is recorded, placement counts the zone as dark for a partition with f_z > 0 that has no data there. The old disks may have a catalog from before the return, but any node that answers with a newer one holds up the survey until they have that.
+
+**Tests.** In `former_groups`: `a_zone_that_is_given_up_takes_no_regional_partition`, which loses the write without the fix, and `disks_from_before_a_zones_return_wait_for_that_zone`, which passed before.
+
+**Cost.** Such moves and repairs go elsewhere, or are refused and can be retried, for the time of one write to the root. `local` partitions and new ones are placed as before.
+
+**What we did not take.** Keeping all new members out of the zone. With three zones, a partition whose witness there was removed would have no configuration at all, and could replace no lost disk elsewhere.
+Nor is a rescue held back, since the root may need one before it can record anything. So a witness group there still becomes a data group if another zone fails. Former members wait for that group unless its members had been replaced.
+In a story in which all three of its disks had been, the former members abstained too. We did not trace why, and do not count on it.
+
 ## What is left
 
 Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows both forms, and in each a committed value is replaced.
@@ -93,7 +107,7 @@ Every node that knows of the move is silent for the 3 s of the survey. `former_g
 - **`local`, or f_d = 0.** The members are in exactly the state of a zone that has had a power cut and is cut off, which must serve.
 - **`regional`, with two old disks in each former data zone, if no zone has two others that know of the move.** The test has six old disks and one silent node. The rest are in exactly the state of a cluster that has had a power cut,
   and has one dead node outside the partition, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` requires to serve.
-  A zone that is given up is left out altogether, so the same holds if it comes back, takes the partition, and falls silent again before its return has been recorded. That takes one write to the root, for which moves do not wait.
+  A zone that is given up is left out altogether, so the same holds if it has come back and taken the partition, and no node that answers knows of [its return](#a-move-before-the-return-was-recorded).
 
 **The attempt that failed.** We surveyed whenever f_z + 1 groups were doubtful, with or without a lost disk. The `regional` stories then stalled, which we did not trace, and 21 tests of `paxos` failed.
 It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids.

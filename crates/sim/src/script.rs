@@ -222,6 +222,20 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Puts up a settled fence around a zone that has nothing to write off.
+    pub fn give_up(&mut self, zone: ZoneId) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.fence(&self.topology.zone(zone).name, "local", true);
+        self.publish(catalog)
+    }
+
+    /// Does what the zone's servers do once they know of that.
+    pub fn note_return(&mut self, zone: ZoneId) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.note_return(&self.topology.zone(zone).name);
+        self.publish(catalog)
+    }
+
     /// Adds a keyspace, and does not wait for the directory to grow to match.
     pub fn add_keyspace(&mut self, tolerance: Tolerance) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();

@@ -423,6 +423,47 @@ fn a_survey_waits_for_a_zone_that_was_given_up_and_has_returned() -> Result<(), 
     cluster.finish()
 }
 
+/// The partition is asked to keep one data zone, and to take in the last zone, which was given up and is back.
+/// If it does, the other members that know go back to before that return. The zone is then cut off.
+fn offer_to_a_zone_that_was_given_up(is_return_recorded: bool) -> Result<bool, Violation> {
+    let (mut cluster, zone) = (led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?, ZoneId(7));
+    let (former, returned) = (cluster.members(0), cluster.zone(zone));
+    let old = Nodes::from_iter(data_pairs(&cluster, NodeId(15)).concat());
+    cluster.give_up(zone)?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(former - old));
+    cluster.wait(500)?;
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    if is_return_recorded {
+        cluster.note_return(zone)?;
+    }
+    cluster.wait(5000)?;
+    cluster.start_move(0, NodeId(21));
+    cluster.wait(3000)?;
+    cluster.put(0)?;
+    let has_moved = cluster.members(0) - former == returned;
+    if has_moved {
+        cluster.inflict(Harm::Kill.on(old));
+        cluster.wait(200)?;
+        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    }
+    cluster.heal();
+    cluster.isolate(returned);
+    cluster.wait(7000)?;
+    write_through(cluster, former).map(|()| has_moved)
+}
+
+/// No survey would wait for it.
+#[test]
+fn a_zone_that_is_given_up_takes_no_regional_partition() {
+    assert_eq!(offer_to_a_zone_that_was_given_up(false), Ok(false));
+}
+
+#[test]
+fn disks_from_before_a_zones_return_wait_for_that_zone() {
+    assert_eq!(offer_to_a_zone_that_was_given_up(true), Ok(true));
+}
+
 /// That is what a brief survey costs.
 #[test]
 fn a_zone_that_restarts_cut_off_serves_after_one_short_wait() -> Result<(), Violation> {
