@@ -22,5 +22,6 @@ These ran on `bc8c47a6`. **None broke safety. Four got stuck.**
 | 100020160 | A partition committed nothing for over 20 s. | Both followers needed a snapshot, and each held all that it may above its hole. The snapshot was being sent throughout, at the 1 MiB/s that the seed allows, where the default is 24. The checks of settling excuse a low bandwidth, and that of commits does not. It is unchanged. |
 
 Seed 133000217 was once stuck in the same way as 100018146, on code that did not ship: its second round of faults began two seconds before the registry was read.
+Two groups of the birth's floor then lost their majorities. The node that never caught up was in debt to two live members for one slot, which [only a leader could pay](debts-for-no-slots.md).
 
 On `8ff36ceb`, the 1,250 seeds from 100022000 all passed.
