@@ -620,13 +620,17 @@ fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> 
 }
 
 /// Whether more closely monitored neighbours have waited this long for their disks than have finished
-/// a sync meanwhile. One that has had nothing to write counts for neither. One whose disk stalls often
-/// counts as waiting: on a busy host the disks stall by turns, and no node is a better leader for long.
+/// a sync meanwhile. One that has had nothing to write counts for neither. Those whose disks stall often
+/// count as waiting: on a busy host the disks stall by turns, and no node is a better leader for long.
+/// One such disk alone is only a bad disk.
 fn neighbours_have_waited(wait: Duration, view: View) -> bool {
     let nodes = view.peers().monitored().map(|peer| peer.node);
-    let neighbours = nodes.filter(|it| view.is_near(*it) && view.was_just_heard(*it));
+    let neighbours: Vec<_> =
+        nodes.filter(|it| view.is_near(*it) && view.was_just_heard(*it)).collect();
     let exceeds = |time_ms: u16| i32::from(u128::from(time_ms) > wait.as_millis());
     let vote = |load: Load| exceeds(load.disk_wait_ms) - (1 - exceeds(load.since_sync_ms));
     let is_unsteady = |node| stalls_often(view.peers(), node, view.now());
-    neighbours.map(|it| if is_unsteady(it) { 1 } else { vote(view.load(it)) }).sum::<i32>() > 0
+    let is_host_busy = neighbours.iter().filter(|it| is_unsteady(**it)).count() > 1;
+    let vote = |node| if is_host_busy && is_unsteady(node) { 1 } else { vote(view.load(node)) };
+    neighbours.into_iter().map(vote).sum::<i32>() > 0
 }

@@ -185,3 +185,28 @@ fn a_node_whose_disk_stops_steps_aside_later_while_its_neighbours_disks_stall_of
     }
     Ok(())
 }
+
+/// The other neighbour has nothing to write meanwhile, so it finishes no sync that would speak for it.
+#[test]
+fn one_neighbour_whose_disk_stalls_often_does_not_keep_a_node_from_stepping_aside()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let leader = NodeId(0);
+    cluster.put(0)?;
+    cluster.move_to(0, leader)?;
+    cluster.settle()?;
+    for _ in 0..3 {
+        cluster.inflict_for(Harm::StalledDisk.on(NodeId(1)), 800);
+        cluster.put(0)?;
+        cluster.wait(1000)?;
+        cluster.put(0)?;
+        cluster.wait(100)?;
+    }
+    cluster.inflict(Harm::StalledDisk.on(leader));
+    let put = cluster.draw_put(0);
+    cluster.start_asking(leader, 0, put);
+    cluster.wait(1500)?;
+    assert!(cluster.node(leader).expect("it runs").status().disk_stalled);
+    cluster.heal();
+    cluster.finish()
+}
