@@ -24,7 +24,7 @@ All were on one gRPC stream, had timeouts of 3 or 40 ms, and were answered withi
 
 **Cause.** The stream had the calls of those 22 s waiting. Those that were sent in the first 11 s were read within 0.3 s. Some 350 calls followed within a second and a half, as in one of the audit's floods,
 which ignore the stream's credit and can hold 5 MB. The late calls were all behind those. A timeout counts from when its call is read, and a stream reads only when it has no answer to take or send.
-We infer this from the calls' tags and times, and did not measure where the node spent that second. It is a [known issue](../README.md#known-issues).
+We infer this from the calls' tags and times, and did not measure where the node spent that second. [A later experiment](disks-that-stall-by-turns.md#a-call-behind-a-flood) points to the flood's bytes, and not to that order. It is a [known issue](../README.md#known-issues).
 
 ## Two corrections of the audit
 

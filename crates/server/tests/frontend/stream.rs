@@ -8,7 +8,7 @@ use edgeward_api::{
     Access, Call, CallBatch, GetRequest, PutRequest, Reason, Reply, ReplyBatch, RevokeTokenRequest,
     WatchRequest,
 };
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use serde_json::json;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
@@ -39,7 +39,16 @@ pub(crate) async fn open(
         ping: false,
         demand: 0,
     };
-    let mut request = tonic::Request::new(stream::iter([batch]).chain(stream::pending()));
+    open_with(channel, token, stream::iter([batch])).await
+}
+
+/// Sends these batches as they come, and leaves the stream open.
+pub(crate) async fn open_with(
+    channel: Channel,
+    token: &str,
+    batches: impl Stream<Item = CallBatch> + Send + 'static,
+) -> Streaming<ReplyBatch> {
+    let mut request = tonic::Request::new(batches.chain(stream::pending()));
     request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
     let (mut grpc, path) = (Grpc::new(channel), "/edgeward.v1.Data/Stream".parse().unwrap());
     grpc.ready().await.unwrap();

@@ -323,7 +323,8 @@ mod known_issues {
         }
     }
 
-    /// The zone serves the same load and the same surge in full if its neighbour stays up.
+    /// The zone serves the same load and the same surge in full if its neighbour stays up. It only
+    /// just does, so that one seed in six fails a few requests even then.
     #[test]
     #[should_panic(expected = "were refused after the return")]
     fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
@@ -331,8 +332,8 @@ mod known_issues {
             let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
             Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
         };
-        assert_eq!(run(0, 0).failed(), 0);
-        for seed in 0..3 {
+        assert!((0..6).any(|seed| run(seed, 0).failed() == 0), "the load alone is too much");
+        for seed in 0..6 {
             let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
             assert!(refused == 0, "{refused} requests were refused after the return");
         }
