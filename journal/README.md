@@ -333,4 +333,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [What the check of the promises found on `bc8c47a6`](the-check-of-bc8c47a6.md): two time bounds, on a disk that was not overloaded, and two corrections of the audit.
 - [Gray faults on the last code](gray-faults-on-the-last-code.md): the dip, `slow-site` and `slow-node`.
 - [Fresh seeds on the last code](seeds-on-the-last-code.md): none broke safety, but some got stuck.
+- [The check of commits ignored the seed's bandwidth](commits-that-wait-for-a-snapshot.md)
 - [The seeds never reached a limit](small-limits.md).

@@ -38,6 +38,8 @@ pub(crate) struct Machine {
     interrupted: Option<Lsn>,
     /// Whether an operator has vouched for its disk, which holds for one start.
     pub(crate) is_adopted: bool,
+    /// The size of all frames with a snapshot's pages that it has sent, and that were not lost.
+    pub(crate) pages_sent_bytes: u64,
 }
 
 pub(crate) struct Process {
@@ -117,6 +119,7 @@ impl Machine {
             skew_ms,
             interrupted: None,
             is_adopted: false,
+            pages_sent_bytes: 0,
         }
     }
 }

@@ -55,6 +55,8 @@ impl Cluster {
         };
         if frame.has_chunk() {
             self.tally.note(Rare::ChunkedSnapshot);
+            self.machines[from.index()].pages_sent_bytes +=
+                frame.messages.iter().map(|it| it.size() as u64).sum::<u64>();
         }
         let frame = if self.dice.per_mille(weather.encoded) { self.recode(&frame)? } else { frame };
         let member = self.machines[from.index()].member;

@@ -8,6 +8,7 @@ use edgeward_store::{Finding, Found, Read, Write};
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
+use crate::checks::Excuse;
 use crate::clients::Call;
 use crate::keys::key;
 use crate::plan::keyspace;
@@ -289,7 +290,7 @@ impl Cluster {
 
     /// How much longer than at the usual bandwidth the fullest node takes to send what it holds, once,
     /// to each other member. No snapshot may be sent faster than the plan allows.
-    fn time_lost_to_bandwidth(&self) -> Micros {
+    pub(crate) fn time_lost_to_bandwidth(&self) -> Micros {
         let disks = self.machines.iter().filter_map(|machine| machine.drive.inspect().ok());
         let held = disks.map(|disk| disk.pages.bytes).max().unwrap_or(0);
         let tolerance = self.plan.tolerance();
@@ -382,14 +383,22 @@ impl Cluster {
         partition: Option<usize>,
         operation: impl Fn(&mut Self) -> Operation,
     ) -> Result<Answer, Violation> {
-        let limit = self.agenda.now() + COMMIT_WITHIN;
+        let (limit, mut excuse) = (self.agenda.now() + COMMIT_WITHIN, Excuse::default());
         loop {
             let nodes = if nodes.is_empty() { self.well() } else { nodes };
             let node = self.dice.pick_from(nodes.iter()).expect("some node is well");
             let operation = operation(self);
-            match self.call(node, partition, operation)? {
+            let written = partition.filter(|_| matches!(operation, Operation::Write { .. }));
+            let (result, now) = (self.call(node, partition, operation)?, self.agenda.now());
+            if let (Err(_), Some(partition)) = (&result, written) {
+                excuse.look(self, partition);
+            }
+            match result {
                 Ok(answer) => return Ok(answer),
-                Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
+                Err(it)
+                    if it.fate() != Fate::Refused
+                        && (now < limit || now < limit + excuse.time(self)) =>
+                {
                     self.wait(100)?;
                 }
                 Err(failure) => {

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod answers;
+mod commits;
 mod disks;
 mod durability;
 mod floods;
@@ -18,6 +19,7 @@ use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::{Action, Command, Write};
 use edgeward_topology::Topology;
 
+pub(crate) use self::commits::Excuse;
 pub(crate) use self::disks::heads_touched_by;
 use crate::agenda::Micros;
 use crate::{Plan, Rare, Tally};
