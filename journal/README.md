@@ -334,4 +334,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Gray faults on the last code](gray-faults-on-the-last-code.md): the dip, `slow-site` and `slow-node`.
 - [Fresh seeds on the last code](seeds-on-the-last-code.md): none broke safety, but some got stuck.
 - [The check of commits ignored the seed's bandwidth](commits-that-wait-for-a-snapshot.md)
+- [A seed's second round of faults began before a birth was repaired](a-second-round-before-a-repair.md)
 - [The seeds never reached a limit](small-limits.md).

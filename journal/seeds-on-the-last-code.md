@@ -18,7 +18,7 @@ These ran on `bc8c47a6`. **None broke safety. Four got stuck.**
 | seed | what happened | cause |
 |---|---|---|
 | 100020346, 100020771 | A new partition refused. | Its members waited for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was silent. |
-| 100018146 | A match with f_z = 2 found no leader. | Its first floor had lost most disks of three groups. The birth was listed late, and named a disk that the first round of faults had taken. The second round began before the registry's walk had repaired it: the check of recovery does not wait for a walk, although `status` does. So the faults were beyond the tolerance. The check is unchanged. |
+| 100018146 | A match with f_z = 2 found no leader. | Its first floor had lost most disks of three groups. The birth was listed late, and named a disk that the first round of faults had taken. The second round began before the registry's walk had repaired it: the check of recovery did not wait for a walk, although `status` does. So the faults were beyond the tolerance. It [now waits](a-second-round-before-a-repair.md). |
 | 100020160 | A partition committed nothing for over 20 s. | Both followers needed a snapshot, and each held all that it may above its hole. The snapshot was being sent throughout, at the 1 MiB/s that the seed allows, where the default is 24. The checks of settling excuse a low bandwidth, and that of commits did not. It [has been replaced](commits-that-wait-for-a-snapshot.md). |
 
 Seed 133000217 was once stuck in the same way as 100018146, on code that did not ship: its second round of faults began two seconds before the registry was read.

@@ -68,7 +68,7 @@ impl Cluster {
         // A second round lets disks be lost that the first one's repairs relied on.
         if self.dice.percent(25) {
             self.run_with_faults()?;
-            self.recover()?;
+            self.recover_from_losses()?;
             self.nemesis.lost = Nodes::default();
         }
         self.run_with_faults()?;

@@ -258,10 +258,20 @@ impl Cluster {
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,
     /// and has left no replica behind.
     pub fn settle(&mut self) -> Result<(), Violation> {
+        self.settle_by(Self::unsettled)
+    }
+
+    /// Like [`Self::recover`], and within the same limits, until further disks may be lost.
+    pub(crate) fn recover_from_losses(&mut self) -> Result<(), Violation> {
+        (0..self.plan.partitions.len()).try_for_each(|partition| self.put(partition))?;
+        self.settle_by(|it| it.unsettled().or_else(|| it.unrepaired_birth()))
+    }
+
+    fn settle_by(&mut self, find_amiss: fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let repair_after = self.plan.settings.placement.repair_after.as_micros() as Micros;
         let (limit, mut extra) = (self.agenda.now() + repair_after + SETTLE_WITHIN, None);
         let mut excused_until = 0;
-        while let Some(amiss) = self.unsettled() {
+        while let Some(amiss) = find_amiss(self) {
             let (now, chunks) = (self.agenda.now(), self.tally.get(Rare::ChunkedSnapshot));
             if now > limit {
                 let extra = *extra.get_or_insert_with(|| self.time_lost_to_bandwidth());

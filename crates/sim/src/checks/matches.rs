@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use edgeward_node::{Address, Answer, Failure, IssuedName, Operation};
-use edgeward_paxos::PartitionId;
+use edgeward_node::{Address, Answer, Entry, Failure, IssuedName, Operation};
+use edgeward_paxos::{Member, PartitionId};
 use edgeward_store::{Action, Command, Read, Rejection, Write};
 
 use super::Violation;
@@ -18,6 +18,8 @@ pub(crate) struct Matches {
     registries: BTreeSet<PartitionId>,
     /// The keys that registries have removed.
     unlisted: BTreeSet<Bytes>,
+    /// The members of the first floor that a registry was given for each key.
+    first_members: BTreeMap<Bytes, Vec<Member>>,
     /// Apart from the others', since a match cannot be read back at the end.
     history: History,
 }
@@ -54,6 +56,12 @@ impl Matches {
         self.unlisted.contains(&id.to_bytes()[..])
     }
 
+    /// The names that are listed and have been given to no caller, with the members of their first floors.
+    pub(crate) fn births(&self) -> impl Iterator<Item = (PartitionId, &[Member])> {
+        let unborn = self.all.keys().filter(|id| !self.is_issued(**id) && !self.is_unlisted(**id));
+        unborn.filter_map(|id| Some((*id, &self.first_members.get(&id.to_bytes()[..])?[..])))
+    }
+
     /// The time by which every lifetime is over.
     pub(crate) fn last_end_ms(&self) -> u64 {
         self.all.values().map(|it| it.ends_ms).max().unwrap_or(0)
@@ -63,9 +71,17 @@ impl Matches {
         if let Command::Write { body, .. } = command
             && self.is_registry(id)
             && let Ok(Write::Transaction(update)) = body.decode()
-            && let [Action::Delete { key }] = &update.actions[..]
         {
-            self.unlisted.insert(key.clone());
+            match &update.actions[..] {
+                [Action::Delete { key }] => drop(self.unlisted.insert(key.clone())),
+                [Action::Put { key, value, .. }, ..] => {
+                    if let Some(entry) = Entry::decode(value) {
+                        let members = || entry.floor().configuration.members().to_vec();
+                        self.first_members.entry(key.clone()).or_insert_with(members);
+                    }
+                }
+                _ => {}
+            }
         }
         let Some(it) = self.all.get_mut(&id) else { return };
         let (clock, is_deletion) = match command {

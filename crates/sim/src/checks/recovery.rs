@@ -30,6 +30,21 @@ impl Cluster {
             .find_map(|id| self.check_settled(id, well).err().map(|amiss| format!("{id} {amiss}")))
     }
 
+    /// A birth with no slot, which [`Self::unsettled`] does not see, whose first floor has a disk that is gone.
+    /// It counts only while `status` warns of it, since more disks may be lost as soon as that passes.
+    pub(crate) fn unrepaired_birth(&self) -> Option<String> {
+        let is_gone = |it: &Member| self.machines[it.node.index()].member != *it;
+        let has_slots = |id| self.checks.agreement.partitions().any(|it| it == id);
+        let mut births = self.checks.matches.births();
+        let (id, _) =
+            births.find(|(id, members)| members.iter().any(is_gone) && !has_slots(*id))?;
+        let warns = |node: &NodeId| {
+            self.node(*node).is_some_and(|it| it.status().stats.at_risk.short_of_replicas > 0)
+        };
+        let node = self.well().iter().find(warns)?;
+        Some(format!("{id} was born with a lost disk, and {node} is still short of replicas"))
+    }
+
     /// The replicas of a partition on those of `nodes` that are running.
     pub(crate) fn replicas(
         &self,
@@ -105,8 +120,10 @@ impl Cluster {
 mod tests {
     use std::time::Duration;
 
+    use edgeward_node::Operation;
+
     use super::*;
-    use crate::{Ambush, Blow, Harm, Plan, Step, Violation};
+    use crate::{Ambush, Blow, End, Harm, Plan, Step, Violation};
 
     fn settled(plan: Plan) -> (Cluster, NodeId) {
         let mut cluster = Cluster::start(plan).unwrap();
@@ -184,6 +201,40 @@ mod tests {
         let far = cluster.all() - cluster.zone(cluster.zone_of(leader));
         cluster.start_move(0, far.iter().next().expect("there is another zone"));
         await_complaint(&mut cluster, "has left a replica");
+    }
+
+    /// Only the registry knows of the match, and its first floor has lost a disk since it was last read.
+    fn with_an_unrepaired_birth() -> (Cluster, usize, Operation) {
+        let (mut cluster, _) = settled(local([1, 3, 1]));
+        cluster.wait(3000).unwrap();
+        cluster.issue(Tolerance::LOCAL, NodeId(1), 600_000).unwrap();
+        cluster.settle().unwrap();
+        let (it, call) = cluster.draw_issue(Tolerance::LOCAL, NodeId(0), 600_000);
+        let blow = Blow::Strike(End::Sender, Harm::Kill, 100);
+        cluster.lay(Ambush { step: Step::Forward, blow });
+        assert!(cluster.ask(NodeId(0), it, call.clone()).unwrap().is_err());
+        cluster.settle().unwrap();
+        cluster.wipe(NodeId(2));
+        cluster.recover().unwrap();
+        assert!(cluster.recorders(it).is_empty() && cluster.unrepaired_birth().is_some());
+        (cluster, it, call)
+    }
+
+    #[test]
+    fn no_more_disks_are_lost_until_an_abandoned_birth_is_repaired() {
+        let (mut cluster, it, call) = with_an_unrepaired_birth();
+        cluster.recover_from_losses().unwrap();
+        cluster.wipe(NodeId(0));
+        cluster.wait(10_000).unwrap();
+        cluster.ask(NodeId(0), it, call).unwrap().expect("the birth has kept its quorum");
+    }
+
+    #[test]
+    fn a_birth_that_is_never_repaired_is_reported() {
+        let (mut cluster, ..) = with_an_unrepaired_birth();
+        // No read of the registry is answered.
+        always_lose(&mut cluster, Step::Confirmed);
+        assert_stuck(&cluster.recover_from_losses(), "was born with a lost disk");
     }
 
     #[test]
