@@ -214,10 +214,15 @@ impl<'a> View<'a> {
                 || group.iter().filter(is_awaited).count() < group.len().max(2) / 2)
     }
 
-    /// The same test for the members of a configuration.
+    /// The same test for the members of a configuration. If that has other zones to turn to, it also leaves
+    /// out a member of a group of five that says it cannot vote, since too few can vouch for it.
     pub fn voters(self, of: &Configuration) -> impl Fn(Member) -> bool + Copy {
         move |member| {
-            of.groups().any(|group| group.contains(&member) && self.votes_in(member, group))
+            of.groups().find(|group| group.contains(&member)).is_some_and(|group| {
+                self.votes_in(member, group)
+                    && !(self.load(member.node).abstains_in.may_include(group)
+                        && of.tolerance().f_z > 0)
+            })
         }
     }
 

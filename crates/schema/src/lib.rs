@@ -22,10 +22,10 @@ mod timing;
 pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE, best_tolerance};
 pub use descriptor::{Descriptor, is_directory_tombstone};
 pub use frame::{
-    Delivery, Forward, Frame, FrameError, Header, Health, Hearing, Hint, IncarnationRecord,
-    KnownLeader, Lane, LinkReport, Load, Loss, MAX_FRAME_BYTES, NodeMask, Outcome, Pace,
-    PeerMessage, Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, Scrub, SnapshotStep,
-    Stretch, SurveyAnswer, TimeReply, TransferReason, WIRE_VERSION,
+    Delivery, Forward, Frame, FrameError, GroupMask, Header, Health, Hearing, Hint,
+    IncarnationRecord, KnownLeader, Lane, LinkReport, Load, Loss, MAX_FRAME_BYTES, NodeMask,
+    Outcome, Pace, PeerMessage, Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, Scrub,
+    SnapshotStep, Stretch, SurveyAnswer, TimeReply, TransferReason, WIRE_VERSION,
 };
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{

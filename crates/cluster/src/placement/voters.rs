@@ -29,7 +29,7 @@ pub fn with_enough_voters(
         let zone = view.zone_of(group[0].node);
         let present = match current {
             Some(it) => it.groups().find(|it| view.zone_of(it[0].node) == zone).map(Vec::from),
-            None => with_kept_disk(group, view),
+            None => with_kept_disk(group, waits, view),
         };
         let has_voters = |old: &Vec<Member>| is_majority(old, |it| view.votes_in(it, old));
         present.filter(|it| is_held_up && has_voters(it)).unwrap_or_else(|| group.to_vec())
@@ -37,10 +37,17 @@ pub fn with_enough_voters(
     Configuration::new(next.groups().map(choose).collect())
 }
 
-/// `group`, but with the lost disk that one of its members still votes beside.
-fn with_kept_disk(group: &[Member], view: View) -> Option<Vec<Member>> {
-    let up = group.iter().filter(|it| view.is_up(**it));
-    let mut kept = up.filter_map(|it| view.load(it.node).kept_disk);
+/// `group`, but with the lost disk that most of its members still vote beside. One that `waits` must say
+/// so itself: if it has restarted since that disk was lost, it may be able to vote only beside the new one.
+fn with_kept_disk(
+    group: &[Member],
+    waits: impl Fn(Member) -> bool,
+    view: View,
+) -> Option<Vec<Member>> {
+    let kept_by = |it: Member| view.load(it.node).kept_disk;
+    let mut kept = group.iter().filter(|it| view.is_up(**it)).filter_map(|it| kept_by(*it));
     let disk = kept.find(|disk| group.iter().any(|it| it.node == disk.node))?;
-    Some(group.iter().map(|it| if it.node == disk.node { disk } else { *it }).collect())
+    let old = Vec::from_iter(group.iter().map(|it| if it.node == disk.node { disk } else { *it }));
+    is_majority(&old, |it| view.is_up(it) && (!waits(it) || kept_by(it) == Some(disk)))
+        .then_some(old)
 }

@@ -419,6 +419,18 @@ impl Neighbours {
         !self.may_be_old || intents.live().all(has_heard)
     }
 
+    /// Those of its groups of over three where too few mates can stand in for one that is awaited.
+    pub fn groups_held_up<'a>(
+        &'a self,
+        intents: &'a Intents,
+    ) -> impl Iterator<Item = &'a [Member]> {
+        intents.live().filter_map(|it| {
+            let own = it.mates_of(self.me).filter(|own| self.may_be_old && own.len() > 3)?;
+            let is_silent = self.others(own).any(|it| !self.has_reported(it.node));
+            (is_silent && !self.has_heard_mates(own, it)).then_some(own)
+        })
+    }
+
     /// The groups that it is a member of. Groups of one count together, as a single group.
     pub fn own_groups<'a>(
         &self,

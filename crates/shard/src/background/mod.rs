@@ -16,8 +16,8 @@ use std::time::Duration;
 use edgeward_cluster::timeouts::PACED_ELECTIONS;
 use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
 use edgeward_paxos::{Member, PartitionId};
-use edgeward_schema::NodeMask;
 use edgeward_schema::{Address, Health, Scrub};
+use edgeward_schema::{GroupMask, NodeMask};
 
 use checkpoint::Checkpointer;
 use evict::Evictor;
@@ -93,6 +93,10 @@ impl Background {
 
     pub(crate) fn kept_disk(&self) -> Option<Member> {
         self.sweeper.kept_disk()
+    }
+
+    pub(crate) fn abstains_in(&self) -> GroupMask {
+        self.sweeper.abstains_in()
     }
 
     /// Whether the elections that no request waits for had better wait for the clients.

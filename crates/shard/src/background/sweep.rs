@@ -14,7 +14,7 @@ use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
 use edgeward_paxos::{Configuration, Intents, Member, Neighbours, Reach};
 use edgeward_schema::creation::is_creation;
 use edgeward_schema::issued::{IssuedName, is_registry};
-use edgeward_schema::{Address, Descriptor, NodeMask, is_directory_tombstone};
+use edgeward_schema::{Address, Descriptor, GroupMask, NodeMask, is_directory_tombstone};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashSet;
 
@@ -67,6 +67,8 @@ struct Findings {
     creditors: BTreeSet<NodeId>,
     /// A lost disk that a group keeps, for want of voters in the next.
     kept_disk: Option<Member>,
+    /// The large groups where this node cannot vote, of partitions that could do without its zone.
+    abstains_in: GroupMask,
     /// The registries that this node leads.
     registries: Vec<Address>,
     /// What peers and this node had said of new disks when it began. A repair may have waited for that.
@@ -162,6 +164,10 @@ impl Sweeper {
 
     pub(super) fn kept_disk(&self) -> Option<Member> {
         self.findings.kept_disk
+    }
+
+    pub(super) fn abstains_in(&self) -> GroupMask {
+        self.findings.abstains_in
     }
 
     pub(super) fn registries(&self) -> &[Address] {
@@ -302,6 +308,10 @@ impl Pass {
             .extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
         if self.findings.kept_disk.is_none() {
             self.findings.kept_disk = kept_disk(acceptor.intents(), partitions.neighbours());
+        }
+        if acceptor.intents().span_zones() {
+            let held_up = partitions.neighbours().groups_held_up(acceptor.intents());
+            held_up.for_each(|group| self.findings.abstains_in.insert(group));
         }
         if partitions.table()[index].is_leading() {
             let descriptor = Descriptor::of(acceptor.intents().floor());

@@ -145,6 +145,41 @@ fn a_new_partition_has_the_new_disk_if_the_others_do() -> Result<(), Violation> 
     cluster.finish()
 }
 
+/// n3 restarts just after n2 has caught up in the new group, and before the repairs end. It can then vote beside
+/// n0's new disk, but not beside the lost one, which n2 still names.
+#[test]
+fn a_new_partition_does_not_take_a_kept_group_that_has_too_few_voters() -> Result<(), Violation> {
+    let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z: 0 }, &[2])?;
+    cluster.wipe(NodeId(0));
+    cluster.wait_until(|it| it.holders(0).contains(NodeId(0)))?;
+    cluster.wait(750)?;
+    cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
+    cluster.wait(10_000)?;
+    assert!(cluster.leader(0).is_none(), "three of its members have failed");
+    cluster.try_put(NodeId(1), 1)?.expect("four of five are well");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// Three nodes of the first zone serve, and each awaits only n4. But too few of them can vote beside the new disk.
+#[test]
+fn other_zones_create_partitions_without_a_zone_whose_members_abstain() -> Result<(), Violation> {
+    for asked in [5, 10].map(NodeId) {
+        let mut cluster = restarted_beside_a_dead_node(Tolerance { f_d: 2, f_z: 1 }, &[1, 2, 3])?;
+        cluster.wipe(NodeId(0));
+        cluster.wait(10_000)?;
+        cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
+        cluster.wait(10_000)?;
+        for partition in [0, 1] {
+            let answer = cluster.try_put(asked, partition)?;
+            assert!(answer.is_ok(), "one zone is within the tolerance: {partition}, {answer:?}");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
