@@ -4,7 +4,8 @@
 
 [The check before](the-check-of-98a802c3.md) made eight runs at a time on one disk, and 16 of 18 failed. This one made three at a time, of code that differs by one fix, and two failed.
 A sync took 10 ms at the median, where it had taken 49, and no cluster was late in becoming whole. The whole check took 26 minutes, where a single run had taken up to 16.
-So the script now makes at most three runs at a time. That changes no run's load or bounds, and it does not excuse what eight showed.
+That does not excuse what eight showed. The script's default was lowered to three for a while, and a second reader put it back: a load is not to be eased because the check failed under it.
+Set `SIDE_BY_SIDE` to repeat this one.
 
 ## A deleted partition that retired late
 
@@ -37,6 +38,9 @@ Both are for [false alarms of the check before](the-check-of-98a802c3.md#false-a
 
 We forced both with real nodes, by stalling all disks during the attack and by slowing them while names were issued. The old audit raised both alarms, and the three that follow from the second.
 The new one raised none in five runs. None of those happened on an expired ID, so a sixth held each retry back for 6 s. Two of its matches were then named by an earlier attempt, and it broke nothing.
+
+**Review.** A second reader found the correction for names as strict as the promise, by reading: every attempt is still judged for its name and its ID. So is the one for tokens over gRPC.
+Over HTTP it waited out any 503, so a foreign token that got in and was then answered `unavailable` could have been missed. It now waits only for `not_serving`.
 
 ## The list
 

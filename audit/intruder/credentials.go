@@ -194,8 +194,9 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 			for _, path := range []string{route(method), "/v1/kv/local/p/k", "/metrics/.." + route(method)} {
 				verb, code := load.Pick(rng, []string{"GET", "POST", "PUT", "DELETE"}), 0
 				left.repeatWhile(func() bool {
-					code = in.fetch(ctx, node.ID, verb, path, token, []byte("{}"))
-					return in.namesUnknownKey(flaw, token) && code == http.StatusServiceUnavailable
+					var reason string
+					code, reason = in.fetchReason(ctx, node.ID, verb, path, token, []byte("{}"))
+					return in.namesUnknownKey(flaw, token) && code == http.StatusServiceUnavailable && reason == "not_serving"
 				})
 				in.verdict.Require(check.Credentials, code >= 400 && code < 500 && code != http.StatusBadRequest, "%s with a token that is %s: HTTP %d", path, flaw, code)
 			}

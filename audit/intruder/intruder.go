@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -142,18 +143,26 @@ func route(method protoreflect.MethodDescriptor) string {
 
 // fetch returns the HTTP status, or zero if there was none.
 func (in *Intruder) fetch(ctx context.Context, node int, verb, path, token string, body []byte) int {
+	code, _ := in.fetchReason(ctx, node, verb, path, token, body)
+	return code
+}
+
+// fetchReason also returns the reason of an error, if the answer has one.
+func (in *Intruder) fetchReason(ctx context.Context, node int, verb, path, token string, body []byte) (int, string) {
 	request, err := http.NewRequestWithContext(ctx, verb, "https://"+in.Nodes[node].ClientAddress+path, bytes.NewReader(body))
 	if err != nil {
-		return 0
+		return 0, ""
 	}
 	if token != "" {
 		request.Header.Set("authorization", "Bearer "+token)
 	}
 	response, err := in.web.Do(request)
 	if err != nil {
-		return 0
+		return 0, ""
 	}
 	defer response.Body.Close()
+	var answer struct{ Error struct{ Reason string } }
+	_ = json.NewDecoder(response.Body).Decode(&answer)
 	_, _ = io.Copy(io.Discard, response.Body) // Only so that the connection can be used again.
-	return response.StatusCode
+	return response.StatusCode, answer.Error.Reason
 }
