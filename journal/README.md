@@ -179,6 +179,7 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [Reports from different times](reports-from-different-times.md): disks that failed in turn all said that they lacked a write.
 - [A node said that it had caught up while it waited for the registry](caught-up-before-the-registry.md), in a group of five.
 - [A new disk kept its mates from voting](new-disks-in-debt.md) while another zone was dark.
+- [A new disk that stayed in debt](new-disk-in-debt-for-good.md) was left out of new partitions.
 - [Two ways round a start](snapshots-that-skip-the-wait.md): a snapshot that kept the operator's word, and a snapshot of the memory.
 - [A wiped node was never refilled](catalog-from-a-stranger.md) once its first peers had gone.
 - [A moved disk stayed in doubt for ever](doubt-for-ever.md), waiting for a forgotten match.
@@ -208,6 +209,9 @@ Partitions that stopped serving although their disks were there.
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).
 - [A review of the failure detector](review-of-the-detector.md) found those two.
 - [A group of five stopped voting when a new disk reported](five-with-a-new-disk.md) while a node was down. One form is open.
+- [A zone of five could not create partitions](new-partitions-in-fives.md) beside a dead node and a new disk.
+- [A zone whose members abstained](zone-that-abstains.md) was chosen to hold the data of new partitions.
+- [An interrupted creation waited for a survey that began late](late-surveys.md).
 - [A node stayed in debt for a log with no slots](debts-for-no-slots.md), and so never caught up.
 - [A zone that had all its disks surveyed for those of another](survey-for-another-zone.md), and so waited for a paused node.
 - [A node that was wiped twice made its mates survey](wiped-twice.md), although they had never stopped.
@@ -295,6 +299,7 @@ Backups, restores, imports and lost zones.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
 - [Names that had ended came back with a rebuilt directory](ends-in-a-lost-directory.md): the nodes now take the old one's tombstones and epitaphs first.
 - [`status --check` passed while partitions had no replica at all](status-without-replicas.md): it now looks for them in the directory.
+- [`status --check` could pass before a lost disk was replaced](whole-before-the-elections.md), just after a power cut.
 - [The runbooks of recovery, with every command killed](runbooks-with-kills.md): a walk through them, and a review of the last fixes.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.

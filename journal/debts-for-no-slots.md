@@ -14,3 +14,5 @@ So they counted as behind for good, and vouched for no mate in that partition, w
 **Tests.** `a_birth_that_is_lost_before_its_first_slot_keeps_no_node_from_catching_up`, in the simulator's `births`, and the seed. Both fail without the fix. The models and walks of `paxos` pass with it.
 
 **Cost.** None. A partition that is beyond its tolerance and does have slots still leaves its members in debt until it is [recovered](../docs/runbooks/lost-disks.md), as it must.
+
+**Review.** A second reader agrees, by reading. A log's last slot is never below what it has committed or installed, so only one that stands for no value escapes. The promise and the parts in intents are taken over as before.

@@ -113,23 +113,3 @@ Every node that knows of the move is silent for the 3 s of the survey. `former_g
 It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids.
 
 That reviewer also read both fixes of the first review, the leader's repeated declaration and [the late reports in a group of five](five-with-a-new-disk.md), and played 30,000 random stories of restarts and reports in such a group, with up to two disks old or lost. None lost a write.
-
-## A survey that begins late
-
-A member that has no record of a partition counts as caught up, and begins its survey only when it learns of the partition. If the creation was interrupted, that can be long after the restart.
-A node that is silent by then holds it up, even one of another zone, and even if the faults are otherwise within the tolerance. Seeds 92000172, 93100366, 94100718 and 94600889 showed it, the last at `1d784776` and the others just before, for partitions that span zones,
-and [five others](refusing-for-a-stalled-repair.md) for abandoned births. The test is `a_creation_that_lost_a_disk_in_a_power_cut_needs_no_unrelated_node`, in the simulator's `creations`.
-It has a `regional` partition, and a lost disk in each of two zones. With only its creator's disk lost, the story has passed since the partial survey, and with a `local` partition since [surveys were narrowed](survey-for-another-zone.md).
-Both are kept beside it. A second reader found these changes as strict as before: the earlier forms keep their faults, timing and assertions, and must now pass.
-
-The survey cannot simply be skipped, since an old disk also has no record of a partition that came and left meanwhile.
-
-**Fix.** Such a creation was never confirmed, or most of each data group would have had a record to report. So it can be cancelled after 10 s, and the name can start again on disks that are there. But only a reader of its
-entry cancels it, and nobody read that: requests went by their hints, and the members saw a quorum. A member that needs a survey, and has only the creator's floor, now reads the entry at every sweep. No rule for voting has changed.
-
-A birth cannot be cancelled. Its registry's leader asks for it as soon as a disk is lost, and until that has gone through, `status` does not count the cluster as whole. So its survey is not late:
-`a_birth_that_lost_disks_in_a_power_cut_needs_no_unrelated_node_once_the_cluster_is_whole` shows that, and passed before. A node that falls silent earlier holds it up, like any partition that needs a survey.
-
-**The attempt that failed.** Reading the entry after each failed election. The other zones can elect a leader that cannot collect, and the members that need the survey then follow it, and hold no election.
-
-**Cost.** Such a name refuses until its creation is 10 s old. Each member that waits reads the directory about twice a second.

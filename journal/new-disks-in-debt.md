@@ -39,17 +39,4 @@ Until then it cannot be moved to that node.
 
 **Review.** A second reader looked for a repair that waits for ever, and found none. In 36 stories in zones of three, a new disk in a data zone or among the witnesses was kept from reporting for 2.5 s. Then came a dead or restarted mate, a dark zone,
 a power cut of all nodes, a cut link, a second new disk, or its own restart, with and without a full mesh. An idle partition had always replaced the lost disk within 3.5 s. In zones of four the spare node took the place, and the rule never applied.
-By reading, one wait had no bound, which is the next section.
-
-## A new disk that stays in debt
-
-**How it showed.** In a story, after that review. A new disk joined a partition while one mate was paused, and restarted in debt. That partition then lost too many disks in its other zones.
-Every partition that was created in the zone afterwards named the lost disk, and kept it, although all nodes were well.
-
-**Cause.** The mate waited for the new disk to say that it was sound. Only a leader could pay its debt.
-
-**Fix.** A node that has such an unsound mate asks every node of the cluster for its report, as it does after a power cut of its zone. It then needs no mate to vouch for it, and holds nothing up. No rule for voting has changed.
-
-**Test.** `a_new_disk_that_stays_in_debt_in_a_lost_partition_is_named_in_others`, in `debts.rs`. It fails without the fix.
-
-**Cost.** One report from every node, for a node that has restarted and then finds a mate's new disk unsound. While any node is silent the wait goes on as before, since the mate's word may be needed.
+By reading, [one wait had no bound](new-disk-in-debt-for-good.md).

@@ -4,7 +4,7 @@ We meant to run 50,000 fresh seeds on `d7f4675c`, and got verdicts for **16,000*
 
 | seed | what happened | what is known |
 |---|---|---|
-| 100002199, 100010645 | A partition refused. | At the end its members were still waiting for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was cut off. That is fixed. |
+| 100002199, 100010645 | A partition refused. | At the end its members were still waiting for [a survey](late-surveys.md) of a node that was cut off. That is fixed. |
 | 100000150 | A partition with f_d = 2 found no leader. | Each sweep asked the registries again about the same few names. Those reads queued for 19 s between two members, and so did the reports that they needed to vote. |
 | 100009066 | A restarted node never caught up. | It was [in debt for a log with no slots](debts-for-no-slots.md), which is fixed. |
 
@@ -17,7 +17,7 @@ These ran on `bc8c47a6`. **None broke safety. Four got stuck.**
 
 | seed | what happened | cause |
 |---|---|---|
-| 100020346, 100020771 | A new partition refused. | Its members waited for [a survey](former-groups.md#a-survey-that-begins-late) of a node that was silent. |
+| 100020346, 100020771 | A new partition refused. | Its members waited for [a survey](late-surveys.md) of a node that was silent. |
 | 100018146 | A match with f_z = 2 found no leader. | Its first floor had lost most disks of three groups. The birth was listed late, and named a disk that the first round of faults had taken. The second round began before the registry's walk had repaired it: the check of recovery did not wait for a walk, although `status` does. So the faults were beyond the tolerance. It [now waits](a-second-round-before-a-repair.md). |
 | 100020160 | A partition committed nothing for over 20 s. | Both followers needed a snapshot, and each held all that it may above its hole. The snapshot was being sent throughout, at the 1 MiB/s that the seed allows, where the default is 24. The checks of settling excuse a low bandwidth, and that of commits did not. It [has been replaced](commits-that-wait-for-a-snapshot.md). |
 
