@@ -46,16 +46,19 @@ The count is of the 2,000 partitions that took no write after the faults. For a 
 | and the full survey at once, but not while starting† | stopped at 635 s | **1,957, 9**, 0 |
 | and [the brief survey](former-groups.md)† | stopped at 440 s | **602** |
 | and all the rest but the last two fixes, and the larger shares of the backlog and of elections† | 900 s | **1, 309**, 0, 0 |
-| with those shares too | stopped at about 270 s | not counted, four runs |
+| with those shares too | stopped at 290 s | not counted, four runs |
+| `d88e77f0` with all the fixes | 900 s | 0, 0, 0, 0, with no violation |
 
 The run with 1 had found a replica damaged 43 s before its group's next disk fell into doubt, and its third member was new. We infer that it had no leader meanwhile, which led to the fifth fix.
 The run with 309 lost none of the 2,000, and read them all back. Its nodes still put repairs first for a few matches, which led to the sixth. All four missed the target of 50 struck leaders, with 26 to 47.
+The last four struck 22, 34, 39 and 50, so three missed that target, which does not fail a run. They served 22 to 30 writes a second. In two, some hundreds of replicas still named a lost disk after 60 s, so the slack is not large.
+We made no run with the data on a disk, or beside a loop that takes a sixth of the core.
 
 ## What is left
 
 - **A survey still needs a moment at which every run is alive.** If restarts leave none for a minute, the disk is not replaced. A partition that is changing zones needs four particular nodes to have surveyed at once.
   A node could note on its disk that it had caught up after the loss, and so need no survey after its next start. That changes the rule, and we had no time to prove and check it.
-- **A few dozen replicas of matches lose their quorum in each run.** Earlier runs showed such replicas to be [abandoned births](abandoned-births.md#while-repairs-come-first), and we did not look again. They can keep a copied disk from being given up.
+- **A few dozen replicas of matches lose their quorum in most runs that logged them.** Earlier runs showed such replicas to be [abandoned births](abandoned-births.md#while-repairs-come-first), and we did not look again. They can keep a copied disk from being given up.
 - **The story with one turn a second still fails**, with about 60 of 1,500 partitions lost where it was about 400. The mates are up together for some 25 turns, and an election and a repair take about half of those.
   Longer turns, larger shares for the sweep and the timers, longer timeouts, and leaders that keep their lead without a quorum were each tried. The best still lost a few, so we kept none of them.
 - Nothing was tried for the [late idle elections](watches-during-repairs.md#what-is-left).
