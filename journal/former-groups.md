@@ -69,7 +69,7 @@ and after the lost-zone runbook's adoption and removal. With a zone gone, that a
 Groups of one did the same. A partial survey ended as soon as all but f_d nodes of each zone had answered, so a node that alone knew of the move had only to be the slowest.
 
 **Fix.** A member of a single group abstains until it has asked every node, unless f_d + 1 of its mates are sound, and it does not say that it is sound itself until then. That survey is *brief*: it does without a node that it has asked in vain for 3 s.
-A partial survey now waits as long for the nodes that it can spare, and a `regional` partition that needs none makes a brief one if any node is outside it. The silence is counted over all rounds, and hardly while the asker stands still. An answer that cannot count, as from an older catalog, does not end it, but its reports are taken.
+A partial survey now waits as long for the nodes that it can spare, and a `regional` partition that needs none makes a brief one if any node is outside it. The silence is counted over rounds that follow each other, and hardly while the asker stands still. An answer that cannot count, as from an older catalog, does not end it, but its reports are taken.
 No mate reports a partition with one member, or a match whose birth all have forgotten. So the first is suspected at the start, and the second if its name is older than the run.
 
 **A zone that came back.** A fence is for good, so a partial survey did without any silent zone that had ever been given up. The zone's servers now record its return among the catalog's extras, and the next fence takes that back.
@@ -85,6 +85,21 @@ Each seed is still played as it was, and again with that zone's disks adopted, w
 A zone that was given up, came back and died again holds up a partial survey like any other.
 
 **What we did not take.** Asking the silent nodes again later. The former group elects within seconds, and its ballot may then be the higher. To join the two histories would lose the writes of one, and nothing says which.
+
+**Review.** Someone who did not write the fix found these ways round it. Each test fails without its fix.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Two values in one slot, with every link up. A zone had restarted cut off, and its third node came back just after the links. | A silence was kept for 3 s after its survey, so the next one ended at its first tick. | A silence ends with any pause in the asking, and each round gives a node a round trip to answer. | `a_survey_does_not_go_by_a_silence_that_has_ended` in the simulator, and `a_round_gives_those_that_were_silent_in_the_last_time_to_answer` |
+| In a script, a node was done without after 3 s while its heartbeats came. | Only answers counted as signs of life. | Such a node gets 30 s. | `a_brief_survey_waits_longer_for_a_node_whose_heartbeats_come` |
+| In a script, a group of all the nodes in its old catalog made no survey, although a mate had a newer one. | The need was judged before the catalog came. | A first report with a newer catalog calls for a brief survey at least. | `a_group_of_all_known_nodes_makes_a_survey_if_a_mate_has_a_newer_catalog` |
+
+For the same reason, a node whose catalog has three nodes makes no full survey while it is still starting. That was found by reading, and has no test.
+The first fix costs a zone that is cut off another 3 s, for the partitions of a node that starts after its mates' surveys have ended.
+Nothing was lost in 360 random stories of staggered and repeated restarts, in groups of one, three and five. Nor was it with either side starved, on a stalled or full disk, or losing 60% of its frames. With frames up to 4 s late, which is silence, it was.
+
+The reviewer checked the changed tests too. The story of two elections is as strict: it still gives a wrong answer if a leader in doubt raises the floor.
+`a_round_counts_only_if_its_runs_had_been_heard_of_before_it`, which now answers before the round can begin again, still fails if any run counts. And the test with processes fails if no server records the return.
 
 ## A move before the return was recorded
 

@@ -48,7 +48,9 @@ pub use limits::Limits;
 pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
-pub use peers::{Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
+pub use peers::{
+    Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route, is_heard,
+};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
     first_successor, founding_floors, is_disk_lost, is_lost, is_repair_urgent, may_be_false_alarm,

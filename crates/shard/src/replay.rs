@@ -115,7 +115,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             let replica = partitions.table()[index].replica();
             if replica.acceptor().intents().live().any(|it| it.members() == [view.me()]) {
                 let id = replica.id();
-                suspect_move(&mut partitions, id, &mut traffic, view);
+                suspect_move(&mut partitions, id, false, &mut traffic, view);
             }
         }
         partitions.disk().error().map_or(Ok(()), Err)?;

@@ -251,7 +251,8 @@ impl Reports {
         for (id, report) in page.reports {
             take_report(partitions, id, from, report, traffic, view);
             if progress.reported.is_none() && !self.start.is_first_run {
-                suspect_move(partitions, id, traffic, view);
+                let may_lack_nodes = header.catalog_version > view.catalog().version;
+                suspect_move(partitions, id, may_lack_nodes, traffic, view);
             }
         }
         for (group, is_proven) in page.groups {

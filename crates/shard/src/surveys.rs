@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, timeouts};
+use edgeward_cluster::{Instant, View, is_heard, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::{Member, PartitionId, Survey};
 use edgeward_schema::creation::is_issued_generation;
@@ -76,8 +76,9 @@ impl Surveys {
     }
 
     /// A node that does not serve yet has no sweep, so it looks by itself for the replicas beside a lost disk.
-    pub(crate) fn on_reported_while_starting(&mut self) {
-        self.rounds[Survey::Full as usize].must_look = true;
+    /// With three nodes it would ask nobody, so it must first have the newest catalog, which may have more.
+    pub(crate) fn on_reported_while_starting(&mut self, view: View) {
+        self.rounds[Survey::Full as usize].must_look = view.topology().nodes().nth(3).is_some();
     }
 
     /// Takes the questions and answers out of a frame's `messages`.
@@ -99,12 +100,7 @@ impl Surveys {
                     answer(header, (round, ids), partitions, traffic, view);
                 }
                 PeerMessage::Survey(it) => {
-                    // One whose answers never count must not hold up a survey for longer than a silent one.
-                    if knows_the_same(header, view)
-                        || header.catalog_version > view.catalog().version
-                    {
-                        self.silences.lengths.remove(&header.from.node);
-                    }
+                    self.silences.on_answer(header, view);
                     let rounds = &mut self.rounds[it.round as usize % KINDS.len()];
                     rounds.on_answer(header, *it, partitions, traffic, view);
                 }
@@ -114,32 +110,46 @@ impl Surveys {
     }
 }
 
-/// For how long each node has been asked in vain. That carries over to the next round, so that a zone which is
-/// cut off waits only once.
+/// For how long each node has been asked in vain. That carries over to a round which follows at once, so that a
+/// zone which is cut off waits only once. It ends with any pause in the asking, since the node may be back.
 #[derive(Default)]
 struct Silences {
-    lengths: BTreeMap<NodeId, Duration>,
+    of: BTreeMap<NodeId, Silence>,
     ticked_at: Instant,
-    /// When a round last waited for anybody.
-    waited_at: Instant,
+}
+
+#[derive(Default)]
+struct Silence {
+    length: Duration,
+    /// Whether the node has given answers that could not count. It may never give others.
+    has_replied: bool,
 }
 
 impl Silences {
     fn on_tick(&mut self, unanswered: BTreeSet<NodeId>, now: Instant) {
         // If this node has stood still, the answers may be waiting to be read.
         let step = (now - std::mem::replace(&mut self.ticked_at, now)).min(timeouts::STALL / 2);
-        if now - self.waited_at > timeouts::SURVEY && unanswered.is_empty() {
-            self.lengths.clear();
-        }
-        for node in unanswered {
-            *self.lengths.entry(node).or_default() += step;
-            self.waited_at = now;
+        self.of.retain(|node, _| unanswered.contains(node));
+        unanswered.into_iter().for_each(|node| self.of.entry(node).or_default().length += step);
+    }
+
+    /// One whose answers never count must not hold up a survey for longer than a silent one.
+    fn on_answer(&mut self, header: &Header, view: View) {
+        if knows_the_same(header, view) || header.catalog_version > view.catalog().version {
+            self.of.remove(&header.from.node);
+        } else {
+            self.of.entry(header.from.node).or_default().has_replied = true;
         }
     }
 
     fn is_long(&self, node: NodeId, view: View) -> bool {
-        let longest = || timeouts::SURVEY + view.peers().margin([node], view.now());
-        self.lengths.get(&node).is_some_and(|it| *it >= longest())
+        self.of.get(&node).is_some_and(|it| {
+            // Heartbeats overtake an answer that is stuck in a queue.
+            let is_late = !it.has_replied
+                && view.peers().get(node).is_some_and(|peer| is_heard(peer, view.now()));
+            let longest = if is_late { timeouts::LATE_SURVEY } else { timeouts::SURVEY };
+            it.length >= longest + view.peers().margin([node], view.now())
+        })
     }
 }
 
@@ -174,7 +184,8 @@ impl Rounds {
         view.topology().zones().iter().all(|zone| {
             let asked = zone.nodes.iter().copied().filter(|it| self.must_ask(*it, view));
             let missing = asked.filter(|it| !heard(*it));
-            missing.clone().all(|it| silences.is_long(it, view))
+            // One that was silent in the last round may be back for this.
+            missing.clone().all(|it| view.now() >= self.review_at && silences.is_long(it, view))
                 && (missing.count() <= self.spare
                     || self.kind == Survey::Partial && is_given_up(zone, view))
         })

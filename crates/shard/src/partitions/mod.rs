@@ -462,7 +462,7 @@ impl Partitions {
         }
         for (from, report) in kept {
             take_report(self, id, from, report, traffic, view);
-            suspect_move(self, id, traffic, view);
+            suspect_move(self, id, false, traffic, view);
         }
         if must_withhold {
             self.outbox.neighbours_mut().release(id);
@@ -533,16 +533,19 @@ pub(crate) fn take_report(
 }
 
 /// A partition that is in a node's first report may be older than this run, and have left meanwhile.
+/// If the reporter has a newer catalog, that may have been for nodes of which this one has yet to hear.
 pub(crate) fn suspect_move(
     partitions: &mut Partitions,
     id: PartitionId,
+    may_lack_nodes: bool,
     traffic: &mut Traffic,
     view: View,
 ) {
     let Some(index) = partitions.table.find(id) else { return };
     let intents = partitions.table[index].replica().acceptor().intents();
     let own = intents.live().filter(|it| it.members().contains(&view.me()));
-    let survey = own.filter_map(|it| survey_to_find_successor(it, view)).max();
+    let least = may_lack_nodes.then_some(Survey::Brief);
+    let survey = own.filter_map(|it| survey_to_find_successor(it, view).or(least)).max();
     if let Some(survey) = survey.filter(|_| !partitions.neighbours().is_trusted()) {
         partitions.handle(index, Input::MayHaveLeft(survey), traffic, view);
     }

@@ -327,3 +327,55 @@ fn a_birth_from_before_the_restart_gets_no_vote_without_a_survey() {
         assert!(promises(&mut script, &birth, 2), "the silent are not waited for any longer");
     }
 }
+
+/// Its answer may be behind a long queue, and it is plainly neither dead nor cut off.
+#[test]
+fn a_brief_survey_waits_longer_for_a_node_whose_heartbeats_come() {
+    let (mut script, birth) = restarted_together(990_000);
+    for second in 0..32 {
+        let has_promised = promises(&mut script, &birth, 2);
+        assert!(!has_promised || second >= 30, "it gave up after {second} s");
+        script.cluster.on_frame(&Header { sequence: 2 + second, ..header(5) }, &[], Route::Direct);
+        script.run(ms(1000));
+    }
+    assert!(promises(&mut script, &birth, 2));
+}
+
+/// The second partition comes due just before the first round gives up, and node 5 is back by then.
+#[test]
+fn a_round_gives_those_that_were_silent_in_the_last_time_to_answer() {
+    let (mut script, first) = restarted_together(990_000);
+    let second = restarted_together(990_001).1;
+    assert!(!promises(&mut script, &first, 2));
+    script.run(ms(2900));
+    assert!(!promises(&mut script, &second, 2));
+    while !promises(&mut script, &first, 2) {
+        script.run(TICK);
+    }
+    script.run(ms(100));
+    assert!(!promises(&mut script, &second, 2));
+    script.run(ms(500));
+    assert!(promises(&mut script, &second, 2), "it does not wait for 3 s again");
+}
+
+/// By this disk's catalog, every node is a member. The cluster may have grown since.
+#[test]
+fn a_group_of_all_known_nodes_makes_a_survey_if_a_mate_has_a_newer_catalog() {
+    let configuration = Configuration::new(vec![(0..=ME).map(member).collect()]);
+    let floor = Floor { configuration, ..floor([1, 2, ME]) };
+    let (mut reporter, id) = (Script::new(), Descriptor::of(&floor).address().id());
+    promises(&mut reporter, &floor, 1);
+    let report = reporter.shard.replica(id).expect("it has promised").acceptor().report();
+    for catalog_version in [0, 1] {
+        let mut script = Script::after_boots(1);
+        let (reports, (groups, gaps, forgotten)) = (vec![(id, report.clone())], Default::default());
+        let (run_id, era) = (RUN_ID, script.era);
+        let page =
+            ReportPage { run_id, start: 0, era, next: None, reports, groups, gaps, forgotten };
+        let header = Header { catalog_version, ..header(0) };
+        script.shard.on_reports(&header, page, script.cluster.view());
+        (1..ME).for_each(|node| script.hear_report(node, Forgotten::default()));
+        script.take_questions().into_iter().for_each(|it| script.hear_empty_page(it));
+        assert_eq!(promises(&mut script, &floor, 2), catalog_version == 0);
+    }
+}

@@ -464,6 +464,37 @@ fn disks_from_before_a_zones_return_wait_for_that_zone() {
     assert_eq!(offer_to_a_zone_that_was_given_up(true), Ok(true));
 }
 
+/// `A` and `B` give the other zones up in surveys for partitions of their own, while `C` is still down. The links
+/// are back before `C` is, and only then does the survey for their common one begin.
+#[test]
+fn a_survey_does_not_go_by_a_silence_that_has_ended() -> Result<(), Violation> {
+    let single = Tolerance { f_d: 0, f_z: 0 };
+    for cut_ms in (4000..7000).step_by(500) {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL, single, single]);
+        (plan.settings.placement.follow, plan.directory_partitions) = (false, 1);
+        let mut cluster = Cluster::start(plan)?;
+        for (partition, node) in [(0, A), (1, A), (2, B)] {
+            cluster.put(partition)?;
+            cluster.move_to(partition, node)?;
+        }
+        cluster.settle()?;
+        cluster.wait(2000)?;
+        let (former, others) = (cluster.members(0), cluster.all() - cluster.members(0));
+        leave_and_forget(&mut cluster, C.into(), former - C)?;
+        cluster.inflict_for(Harm::Kill.on(C), cut_ms + 500);
+        cluster.inflict_for(Harm::Cut(former, Way::Both).on(others), cut_ms);
+        cluster.wait(cut_ms + 500)?;
+        cluster.inflict_for(Harm::Pause.on(others), 1500);
+        for _ in 0..80 {
+            cluster.start_putting(A, 0);
+            cluster.wait(100)?;
+        }
+        // It cannot finish, since the other two partitions go with the old disks once those are found out.
+        assert!((cluster.holders(0) & former).is_empty());
+    }
+    Ok(())
+}
+
 /// That is what a brief survey costs.
 #[test]
 fn a_zone_that_restarts_cut_off_serves_after_one_short_wait() -> Result<(), Violation> {
