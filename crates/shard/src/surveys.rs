@@ -293,7 +293,9 @@ impl Rounds {
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
         // The sweep that has found one may take seconds to reach the rest, on a node that is short of CPU.
-        let first = partitions.queues_mut().surveys(self.kind).first().copied();
+        // It does not look again while it has a round's worth: after a power cut, all that it has may be due.
+        let queue = partitions.queues_mut().surveys(self.kind);
+        let first = queue.first().copied().filter(|_| queue.len() < ROUND_PARTITIONS);
         if std::mem::take(&mut self.must_look)
             || first.is_some_and(|id| needs_survey(id, self.kind, partitions))
         {
