@@ -17,3 +17,5 @@ A run with no such birth goes exactly as before.
 On `bc8c47a6` the seed now waits 2.2 s longer, and passes. Its second round then draws other faults.
 
 **Cost.** None: the nodes are unchanged.
+
+**Review.** A reader who did not write it found no promise excused: the faults wait only while `status` warns, and within the limit that settling already had.

@@ -14,3 +14,5 @@ So at the usual bandwidth there is no excuse, and reads and moves never have one
 With this check, the seed passes on `bc8c47a6`.
 
 **Cost.** None: the nodes are unchanged, and so is every run that passed. An operator who sets a low `--snapshot-mb-per-s` can meet this wait.
+
+**Review.** A reader who did not write it found the check as strict as before at the usual bandwidth, and the excuse measured and bounded at a low one.

@@ -56,4 +56,4 @@ The rule only ever lowers a horizon below what the time reached allows, and an I
 
 **Cost.** Only in a zone with no agreed time. Results stay up to an eighth longer, and up to twice as long after a change of leader. While leaders change more often than once in a result time, none is forgotten.
 A client whose clock is slow has all its partition's results kept that much longer, since its IDs look just like timely ones under a wrong time. Each of these can bring `results_full` sooner.
-`results::known_issues` shows the slow client. At first [an ID that had expired did the same](expired-id-kept-results.md).
+`results::known_issues` shows the slow client. We kept the fix, since a result that is forgotten is gone for good, and these refusals end when the links return. At first [an ID that had expired did the same](expired-id-kept-results.md).
