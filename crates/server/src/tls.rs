@@ -182,3 +182,63 @@ pub(crate) fn server_name(cluster: u64, node: NodeId) -> ServerName<'static> {
 pub(crate) fn names_node(certificate: &CertificateDer<'_>, cluster: u64, node: NodeId) -> bool {
     has_name(certificate, &server_name(cluster, node))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use edgeward_topology::{Topology, TopologyFile};
+    use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, KeyPair};
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+    use crate::NodeKey;
+
+    /// Earlier builds made P-384 authorities. One that replaces such an authority has the same name.
+    #[tokio::test]
+    async fn a_p384_authority_renews_admits_and_can_be_replaced() {
+        let addresses = |_| ("host:1".to_owned(), "host:2".to_owned());
+        let topology = Topology::new(TopologyFile::grid([1, 1, 2], |_, _| 0, addresses)).unwrap();
+        let (folder, cluster) = (tempfile::tempdir().unwrap(), topology.cluster_id());
+        let [old, new, joined] =
+            ["old", "new", "joined"].map(|it| Secrets::new(folder.path().join(it)));
+        old.create("test").unwrap();
+        new.create("test").unwrap();
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+        let mut params = CertificateParams::default();
+        params.distinguished_name = DistinguishedName::new();
+        params.distinguished_name.push(DnType::CommonName, "test authority");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        fs::write(old.ca_path(), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(old.ca_path().with_extension("key"), key.serialize_pem()).unwrap();
+
+        let (founder, joiner) = (NodeId(0), NodeId(1));
+        let shakes_hands = async |secrets: &Secrets| {
+            let identity =
+                |secrets, node| Tls::load(secrets, cluster, node, None).unwrap().current();
+            let dialler = TlsConnector::from(identity(secrets, founder).dialling_peers.clone());
+            let acceptor = TlsAcceptor::from(identity(&joined, joiner).accepting_peers.clone());
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let dialling = dialler.connect(server_name(cluster, joiner), near);
+            tokio::try_join!(dialling, acceptor.accept(far)).is_ok()
+        };
+        let (authority, key) = (old.authority().unwrap(), NodeKey::generate().unwrap());
+        let grant = authority.grant(&topology, joiner, &key.public_pem(), 1).unwrap();
+        joined.prepare_to_join().unwrap();
+        joined.save_grant(&grant, &key).unwrap();
+        authority.record(&grant).unwrap();
+        old.issue(&topology, founder, 1).unwrap();
+        assert!(shakes_hands(&old).await);
+
+        old.issue(&topology, joiner, 2).unwrap();
+        fs::copy(old.certificate_path(joiner), joined.certificate_path(joiner)).unwrap();
+        assert!(shakes_hands(&old).await);
+
+        new.issue(&topology, founder, 1).unwrap();
+        assert!(!shakes_hands(&new).await);
+        let both = [&old, &new].map(|it| read(&it.ca_path()).unwrap()).concat();
+        fs::write(new.ca_path(), &both).unwrap();
+        fs::write(joined.ca_path(), &both).unwrap();
+        assert!(shakes_hands(&new).await);
+    }
+}

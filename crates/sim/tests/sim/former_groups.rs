@@ -464,6 +464,35 @@ fn disks_from_before_a_zones_return_wait_for_that_zone() {
     assert_eq!(offer_to_a_zone_that_was_given_up(true), Ok(true));
 }
 
+/// Nobody asks again, so the record itself must set them off.
+#[test]
+fn a_pin_and_a_repair_wait_for_a_zones_return_and_no_longer() -> Result<(), Violation> {
+    for is_pinned in [true, false] {
+        let (mut cluster, zone) = (led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?, ZoneId(7));
+        let (first, returned) = (NodeId(21), cluster.zone(zone));
+        cluster.move_to(0, if is_pinned { first } else { NodeId(18) })?;
+        if is_pinned {
+            let pin = Operation::Pin { site: Some("z7-s0".into()), id: None };
+            cluster.ask(first, 0, pin)?.expect("it leads there");
+        }
+        cluster.wait(3000)?;
+        let before = (cluster.members(0), cluster.leader(0) == Some(first));
+        assert_eq!(before.0 & returned, returned);
+        cluster.inflict(Harm::Kill.on(returned));
+        cluster.wait(60_000)?;
+        cluster.give_up(zone)?;
+        cluster.heal();
+        cluster.wait(20_000)?;
+        cluster.put(0)?;
+        assert!((cluster.members(0) & returned).is_empty());
+        cluster.note_return(zone)?;
+        cluster.wait(3000)?;
+        assert_eq!((cluster.members(0), cluster.leader(0) == Some(first)), before);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// `A` and `B` give the other zones up in surveys for partitions of their own, while `C` is still down. The links
 /// are back before `C` is, and only then does the survey for their common one begin.
 #[test]
