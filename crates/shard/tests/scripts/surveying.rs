@@ -1,5 +1,7 @@
 //! What a node asks of the whole cluster when a mate's disk is lost, and which answers it counts.
 
+use std::ops::Range;
+
 use edgeward_cluster::{Route, TICK, first_floor, ms};
 use edgeward_paxos::{
     Accept, Ballot, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member,
@@ -39,12 +41,25 @@ fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAns
 }
 
 fn answer_last_question(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
+    let round = last_round(script);
+    answer(script, 0..ME, round, change);
+}
+
+fn last_round(script: &mut Script) -> u32 {
     let asked = script.sent().into_iter().filter_map(|(_, message)| match message {
         PeerMessage::SurveyWanted { round, .. } => Some(round),
         _ => None,
     });
-    let round = asked.max().expect("it has asked");
-    for node in 0..ME {
+    asked.max().expect("it has asked")
+}
+
+fn answer(
+    script: &mut Script,
+    nodes: Range<u16>,
+    round: u32,
+    change: impl Fn(&mut Header, &mut SurveyAnswer),
+) {
+    for node in nodes {
         let view = script.cluster.view();
         let mut header = Header {
             catalog_version: view.catalog().version,
@@ -85,6 +100,32 @@ fn a_round_begins_again_as_soon_as_a_restart_has_spoiled_it() {
     script.cluster.on_frame(&Header { run_id: 3, position, ..header(5) }, &[], Route::Direct);
     answer_round(&mut script, |header, _| header.run_id = 3);
     assert!(promises(&mut script, &floor, 1));
+}
+
+/// Node 5 may have been given the partition after the others answered, and have gone back since.
+#[test]
+fn a_round_that_begins_again_counts_no_answer_to_the_spoiled_one() {
+    for are_answers_late in [false, true] {
+        let floor = floor([1, 2, ME]);
+        let mut script = beside_a_lost_disk(&floor);
+        script.run(ms(3000));
+        let spoiled = last_round(&mut script);
+        let others = |script: &mut Script| answer(script, 0..5, spoiled, |_, _| {});
+        if !are_answers_late {
+            others(&mut script);
+        }
+        let position = Position { boot: 3, ..Position::default() };
+        script.cluster.on_frame(&Header { run_id: 3, position, ..header(5) }, &[], Route::Direct);
+        script.run(ms(3000));
+        let round = last_round(&mut script);
+        if are_answers_late {
+            others(&mut script);
+        }
+        answer(&mut script, 5..ME, round, |header, _| header.run_id = 3);
+        assert!(!promises(&mut script, &floor, 1));
+        answer(&mut script, 0..5, round, |_, _| {});
+        assert!(promises(&mut script, &floor, 1));
+    }
 }
 
 /// Each may take long where nodes often restart, and the lost disk waits for both.
