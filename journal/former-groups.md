@@ -115,6 +115,10 @@ The reviewer checked the changed tests too. The story of two elections is as str
 Nor is a rescue held back, since the root may need one before it can record anything. So a witness group there still becomes a data group if another zone fails. Former members wait for that group unless its members had been replaced.
 In a story in which all three of its disks had been, the former members abstained too. We did not trace why, and do not count on it.
 
+**Review.** A leader that was cut off from the root while the fence went up still moved its partition there. It could know better only by asking the root before each move, and the result is that of a move just before the fence.
+The guarantees now say so. A drain, a pin and a repair moved no data there, and confining the keyspace gave the zone only a witness. The record sets off the moves that waited: `a_pin_and_a_repair_wait_for_a_zones_return_and_no_longer`.
+With three zones, one that came back on empty disks stood in for a dead data zone, and the root took the record.
+
 ## What is left
 
 Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows both forms, and in each a committed value is replaced.

@@ -33,6 +33,16 @@ The answers now follow the restart at once, and so are still to a round that beg
 **Cost.** A node that surveys asks every node again after each restart that spoils its round, at most once in a round trip. It may begin a survey that its mates' reports then spare it.
 While repairs come first, a `regional` partition's later attempts to elect are seconds apart, and turns can be longer. A new authority has 128 bits of strength instead of 192, like the nodes' keys and the cipher. Old authorities still work.
 
+## Review
+
+**The changed test is as strict as before.** It fails if a round counts any answer, if it compares only disks, or if it compares an answer with the run that is known when the round ends.
+No test failed if a round that began again kept its number or its answers, so `a_round_that_begins_again_counts_no_answer_to_the_spoiled_one` now does. The code made neither mistake.
+
+**Rounds end.** A `local` and a `regional` group restarted whole, beside a dead node, while other nodes were restarted every 0.2 to 3 s. In twelve such stories they had a leader within 6 s.
+
+**Authorities.** The command and the Go, TypeScript and C# tours ran against a P-256 authority, a P-384 one, and a `ca.pem` that held both under one name.
+Since no test of the server had a P-384 authority any more, `a_p384_authority_renews_admits_and_can_be_replaced` makes one.
+
 ## Runs
 
 All are release builds with seed 7005, on one core each, with their data in memory. The machine's load was 200 to 450, and compiles and tests of the lowest priority shared those cores.
