@@ -42,6 +42,9 @@ watches for it and makes the transfer. The race for a lantern is decided by the 
 
 In one walk from Paris to Seattle, the page showed writes of 5 ms in Paris, 85 ms in Boston and 145 ms in Seattle, and 4 ms again about 1.5 s after it had arrived.
 
+The game's test stalled once in about twenty runs, and we have no record of where. The lanterns lie at random, and a click on the other player is a gift and not a step. With that player put in the middle of Seattle,
+the test stalled too. It now clicks where nobody can stand, and sends its clicks for a lantern to the map. Its assertions and limits are the same.
+
 ## Drivers
 
 The Go SDK was already driven through lines of JSON, and the Rust SDK through a trait inside the test. The trait is gone: every SDK is now a process behind the same

@@ -132,8 +132,10 @@ test("two players race for a lantern and trade it, and one travels and outlives 
       for (const lantern of lanterns) {
         const figures = [ada, bob].map((page) => page.locator(`[id="${lantern}"]`));
         const place = await figures[0].evaluateAll((all) => all[0]?.getBoundingClientRect());
-        if (place)
-          await Promise.all([ada, bob].map((page) => page.mouse.click(place.x + 9, place.y + 12)));
+        // The other player may stand there, and would take a real click for a gift.
+        const at = place && { clientX: place.x + 9, clientY: place.y + 12 };
+        if (at)
+          await Promise.all([ada, bob].map((page) => page.dispatchEvent("#map", "click", at)));
         await Promise.all(figures.map((figure) => figure.waitFor({ state: "detached" })));
       }
       const counts = () =>
@@ -152,7 +154,8 @@ test("two players race for a lantern and trade it, and one travels and outlives 
       assert.deepEqual(held().flat().sort(), lanterns);
 
       for (const site of ["paris", "seattle"]) {
-        await ada.click(`[data-site=${site}]`, { force: true });
+        // No lantern lies this high up, so no player stands here.
+        await ada.click(`[data-site=${site}]`, { position: { x: 230, y: 10 } });
         await adaSees("#leader", site);
       }
       await ada.click("#kill");
