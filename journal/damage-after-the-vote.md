@@ -15,3 +15,6 @@ A vote waits for the disk and a `Fetch` does not, so an older vote can arrive af
 
 **What stays.** A floor can rise while the news is on its way. That is no different from damage that is met just after the floor.
 While a floor waits for a damaged member's snapshot, the leader replaces no other member. The past members keep their copies meanwhile.
+
+**Review.** A second reader found nothing, by reading. The leader goes on asking a member that has no state, so a late `Fetch` holds a floor up only until the next vote.
+Nor can it loop: a `Fetch` draws an Accept only after a vote that claimed a state, and a damaged replica casts none.

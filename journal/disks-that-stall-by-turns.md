@@ -22,6 +22,7 @@ The simulator's overload mode has a new trouble, `BusyHost`. Each disk takes 30 
 **One bad disk.** At first one such neighbour was enough. A good one with nothing to write counts for neither side, so in a quiet zone one bad disk kept a node with a dead one in place for 5 s. The table is from before we mended that.
 With nine nodes, 26 seeds now have 88 to 548 elections, where they had 88 to 542. We also tried to require most neighbours, idle ones included, but that gave up to 1,057.
 In the simulator, neighbours that were paused, killed, stopped, starved or behind a bad link, twice each, did not count as stalling.
+A further reader found nothing in that change, by reading. It decides only when a node steps aside.
 
 **Tests.** `overload::nodes_whose_disks_all_stall_by_turns_stop_stepping_aside`, `health::a_node_whose_disk_stops_steps_aside_later_while_its_neighbours_disks_stall_often`,
 and `health::one_neighbour_whose_disk_stalls_often_does_not_keep_a_node_from_stepping_aside`.

@@ -12,3 +12,5 @@ The partition then forgot no result at all, and after a minute refused another c
 **Cost.** None.
 
 **What is left.** An old ID that the partition has never seen is accepted, and its result must be kept. One horizon serves the whole partition, so all later results stay too. That is a [known issue](../README.md#known-issues).
+
+**Review.** A second reader found nothing, by reading. Noting an ID only holds the horizon back. If one that was not noted is accepted after all, its retry is refused as expired at worst, and never applied twice.

@@ -94,12 +94,18 @@ A zone that was given up, came back and died again holds up a partial survey lik
 | In a script, a node was done without after 3 s while its heartbeats came. | Only answers counted as signs of life. | Such a node gets 30 s. | `a_brief_survey_waits_longer_for_a_node_whose_heartbeats_come` |
 | In a script, a group of all the nodes in its old catalog made no survey, although a mate had a newer one. | The need was judged before the catalog came. | A first report with a newer catalog calls for a brief survey at least. | `a_group_of_all_known_nodes_makes_a_survey_if_a_mate_has_a_newer_catalog` |
 
-For the same reason, a node whose catalog has three nodes makes no full survey while it is still starting. That was found by reading, and has no test.
+For the same reason, a node whose catalog has three nodes makes no full survey while it is still starting. That was found by reading. `a_node_that_starts_with_a_catalog_of_three_surveys_the_nodes_of_the_newer_one` fails without it.
 The first fix costs a zone that is cut off another 3 s, for the partitions of a node that starts after its mates' surveys have ended.
 Nothing was lost in 360 random stories of staggered and repeated restarts, in groups of one, three and five. Nor was it with either side starved, on a stalled or full disk, or losing 60% of its frames. With frames up to 4 s late, which is silence, it was.
 
 The reviewer checked the changed tests too. The story of two elections is as strict: it still gives a wrong answer if a leader in doubt raises the floor.
 `a_round_counts_only_if_its_runs_had_been_heard_of_before_it`, which now answers before the round can begin again, still fails if any run counts. And the test with processes fails if no server records the return.
+
+**Second review.** One answer that could not count, to any round, took a node's 30 s away for good. A later round, about other partitions, then gave it only a round trip, although it had just answered and its heartbeats came.
+If it alone knew of a move, one late frame could revive the former group. Such an answer now shortens the wait only in its own round, whose reports it has brought. For any other round, the silence counts from that answer.
+The script `an_answer_that_did_not_count_does_not_shorten_the_wait_in_a_later_round` fails without that. The cost is the usual wait, if such a node then stops answering.
+
+We found no survey that never ends. In `a_zone_that_restarts_behind_bad_links_serves_while_they_are_bad`, the other zones flap, are cut off one way, lose or delay frames, or starve. The longest wait was 12.6 s, with 80% of frames lost.
 
 ## A move before the return was recorded
 

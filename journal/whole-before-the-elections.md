@@ -10,3 +10,5 @@ An operator who then stopped a node could have cost them their quorum.
 **Test.** `a_cluster_that_lost_a_disk_in_a_power_cut_does_not_count_as_whole_before_its_elections`, in the simulator's `births`. It fails without the fix.
 
 **Cost.** None.
+
+**Review.** A second reader found nothing, by reading. The change only makes the status warn sooner.

@@ -121,8 +121,8 @@ struct Silences {
 #[derive(Default)]
 struct Silence {
     length: Duration,
-    /// Whether the node has given answers that could not count. It may never give others.
-    has_replied: bool,
+    /// How much of that had passed at its last answer that could not count. It may never give others.
+    replied_after: Duration,
 }
 
 impl Silences {
@@ -138,17 +138,19 @@ impl Silences {
         if knows_the_same(header, view) || header.catalog_version > view.catalog().version {
             self.of.remove(&header.from.node);
         } else {
-            self.of.entry(header.from.node).or_default().has_replied = true;
+            self.of.entry(header.from.node).and_modify(|it| it.replied_after = it.length);
         }
     }
 
-    fn is_long(&self, node: NodeId, view: View) -> bool {
+    /// Unless the node `has_replied` to the present round, it has yet to say what it holds of those partitions.
+    fn is_long(&self, node: NodeId, has_replied: bool, view: View) -> bool {
         self.of.get(&node).is_some_and(|it| {
+            let length = if has_replied { it.length } else { it.length - it.replied_after };
             // Heartbeats overtake an answer that is stuck in a queue.
-            let is_late = !it.has_replied
+            let is_late = !has_replied
                 && view.peers().get(node).is_some_and(|peer| is_heard(peer, view.now()));
             let longest = if is_late { timeouts::LATE_SURVEY } else { timeouts::SURVEY };
-            it.length >= longest + view.peers().margin([node], view.now())
+            length >= longest + view.peers().margin([node], view.now())
         })
     }
 }
@@ -162,6 +164,8 @@ struct Rounds {
     /// What it asks about. There is no round while this is empty.
     ids: BTreeSet<PartitionId>,
     answered: Runs,
+    /// All that have answered it, also in a way that could not count.
+    replied: BTreeSet<NodeId>,
     /// Those that were known when it began.
     expected: Runs,
     /// By then those that are up have had time to answer.
@@ -174,9 +178,21 @@ struct Rounds {
 
 impl Rounds {
     fn new(kind: Survey) -> Self {
-        let (ids, answered, expected, review_at, ask_at, patience) = Default::default();
+        let (ids, answered, replied, expected, review_at, ask_at, patience) = Default::default();
         let (round, spare, must_look) = (kind as u32, 0, false);
-        Self { kind, round, spare, ids, answered, expected, review_at, must_look, ask_at, patience }
+        Self {
+            kind,
+            round,
+            spare,
+            ids,
+            answered,
+            replied,
+            expected,
+            review_at,
+            must_look,
+            ask_at,
+            patience,
+        }
     }
 
     /// Whether it can do without the nodes that are not `heard`.
@@ -184,8 +200,9 @@ impl Rounds {
         view.topology().zones().iter().all(|zone| {
             let asked = zone.nodes.iter().copied().filter(|it| self.must_ask(*it, view));
             let missing = asked.filter(|it| !heard(*it));
+            let is_silent = |it| silences.is_long(it, self.replied.contains(&it), view);
             // One that was silent in the last round may be back for this.
-            missing.clone().all(|it| view.now() >= self.review_at && silences.is_long(it, view))
+            missing.clone().all(|it| view.now() >= self.review_at && is_silent(it))
                 && (missing.count() <= self.spare
                     || self.kind == Survey::Partial && is_given_up(zone, view))
         })
@@ -267,9 +284,11 @@ impl Rounds {
         traffic: &mut Traffic,
         view: View,
     ) {
-        if (answer.run_id, answer.round) != (view.runs().own(), self.round)
-            || view.catalog().has_fenced_since(header.catalog_version, header.from.node)
-        {
+        if (answer.run_id, answer.round) != (view.runs().own(), self.round) {
+            return;
+        }
+        self.replied.insert(header.from.node);
+        if view.catalog().has_fenced_since(header.catalog_version, header.from.node) {
             return;
         }
         for (id, report) in answer.reports {
@@ -322,6 +341,7 @@ impl Rounds {
                 Survey::Full => 0,
             };
             self.answered.clear();
+            self.replied.clear();
             self.expected = self.unanswered(view).map(|it| (it, last_run(it, view))).collect();
             self.review_at = view.now() + self.answer_time(view);
             (self.ask_at, self.patience) = (view.now(), Duration::ZERO);

@@ -103,11 +103,19 @@ impl Script {
 
     /// The same, on a disk that has been started so many times before.
     pub(crate) fn after_boots(boot: u32) -> Self {
-        let now = Now::default();
-        let cluster = starting_cluster(now);
-        let reader = Drive::new(0).open(1, ME, 1).expect("it is empty").recovered.reader;
-        let (replay, _) = Replay::new(member(ME), &*reader, |_| Ok(()), SmallRng::seed_from_u64(0))
-            .expect("it is empty");
+        let mut script = Self::starting(starting_cluster(Now::default()), boot);
+        script.run(ms(2000));
+        script.begin_serving();
+        script.sent.retain(|(_, it)| !matches!(it, PeerMessage::ReportWanted(..)));
+        script
+    }
+
+    /// The shard of a node that does not serve yet.
+    pub(crate) fn starting(cluster: Cluster, boot: u32) -> Self {
+        let (now, me) = (Now::default(), cluster.view().me());
+        let reader = Drive::new(0).open(1, me.node.0, 1).expect("it is empty").recovered.reader;
+        let (replay, _) =
+            Replay::new(me, &*reader, |_| Ok(()), SmallRng::seed_from_u64(0)).expect("it is empty");
         let shard = replay
             .finish(Position { boot, ..Position::default() }, 0, RUN_ID, cluster.view())
             .expect("so too");
@@ -120,15 +128,16 @@ impl Script {
             era: Era::default(),
             now,
         };
-        (0..ME).for_each(|node| {
+        (0..me.node.0).for_each(|node| {
             script.shard.on_run(NodeId(node), Some(header(node).run_id), now.instant);
         });
-        script.run(ms(2000));
-        script.cluster.advance_start(std::iter::empty(), false);
-        script.check_health();
-        assert!(script.cluster.view().takes_requests());
-        script.sent.retain(|(_, it)| !matches!(it, PeerMessage::ReportWanted(..)));
         script
+    }
+
+    pub(crate) fn begin_serving(&mut self) {
+        self.cluster.advance_start(std::iter::empty(), false);
+        self.check_health();
+        assert!(self.cluster.view().takes_requests());
     }
 
     /// A neighbour says that it has no record which concerns this node.
@@ -316,7 +325,7 @@ impl Script {
         };
         shard.run_background(TICK, &mut stopwatch, view);
         while shard.flush(view) {}
-        shard.traffic_mut().seal_frames(header(ME), view);
+        shard.traffic_mut().seal_frames(header(view.me().node.0), view);
         while let Some((to, _, frame)) = shard.traffic_mut().poll_frame() {
             self.acknowledged = frame.delivery;
             for message in &frame.messages {
@@ -340,13 +349,21 @@ pub(crate) fn starting_cluster(now: Now) -> Cluster {
 }
 
 pub(crate) fn starting_cluster_within(memory: MemoryBudget, now: Now) -> Cluster {
-    let file = TopologyFile::grid([1, 7, 1], |_, _| 0, |_| Default::default());
-    let topology = Topology::new(TopologyFile { directory_partitions: 1, ..file });
-    let settings = Settings { memory, ..Settings::new(NodeId(ME)) };
+    starting_cluster_as(ME, memory, now)
+}
+
+/// One zone, of the nodes up to `last`.
+pub(crate) fn topology(last: u16) -> Topology {
+    let file = TopologyFile::grid([1, usize::from(last) + 1, 1], |_, _| 0, |_| Default::default());
+    Topology::new(TopologyFile { directory_partitions: 1, ..file }).expect("a grid is valid")
+}
+
+/// The same for `me`, which is the last node that it knows of.
+pub(crate) fn starting_cluster_as(me: u16, memory: MemoryBudget, now: Now) -> Cluster {
+    let settings = Settings { memory, ..Settings::new(NodeId(me)) };
     let disk = (Past::default(), Lsn(0));
-    let mut cluster =
-        Cluster::new(settings, member(ME), topology.expect("a grid is valid"), disk, RUN_ID, now);
-    for node in 0..ME {
+    let mut cluster = Cluster::new(settings, member(me), topology(me), disk, RUN_ID, now);
+    for node in 0..me {
         cluster.monitor(NodeId(node), Pace::Fast);
         cluster.on_frame(&header(node), &[], Route::Direct);
     }

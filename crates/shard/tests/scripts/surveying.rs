@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use edgeward_cluster::{Route, TICK, first_floor, ms};
+use edgeward_cluster::{MemoryBudget, Now, Route, TICK, first_floor, ms};
 use edgeward_paxos::{
     Accept, Ballot, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member,
     Message, Slot,
@@ -17,7 +17,9 @@ use edgeward_store::{Finding, Found, Item, RequestId, Version};
 use edgeward_topology::{NodeState, Topology};
 
 use crate::reporting::promises;
-use crate::script::{ME, RUN_ID, Script, ballot, done, floor, header, hint, member};
+use crate::script::{
+    ME, RUN_ID, Script, ballot, done, floor, header, hint, member, starting_cluster_as, topology,
+};
 
 /// The header of node 2, once it has an empty disk.
 fn new_disk() -> Header {
@@ -419,4 +421,67 @@ fn a_group_of_all_known_nodes_makes_a_survey_if_a_mate_has_a_newer_catalog() {
         script.take_questions().into_iter().for_each(|it| script.hear_empty_page(it));
         assert_eq!(promises(&mut script, &floor, 2), catalog_version == 0);
     }
+}
+
+/// This disk is from when the cluster had three nodes. A survey by its catalog would ask nobody.
+#[test]
+fn a_node_that_starts_with_a_catalog_of_three_surveys_the_nodes_of_the_newer_one() {
+    let start = || {
+        let cluster = starting_cluster_as(2, MemoryBudget::new(2 << 30), Now::default());
+        let mut script = Script::starting(cluster, 0);
+        script.run(ms(2000));
+        script
+    };
+    let (mut reporter, floor) = (start(), floor([0, 1, 2]));
+    let id = Descriptor::of(&floor).address().id();
+    reporter.begin_serving();
+    promises(&mut reporter, &floor, 1);
+    let report = reporter.shard.replica(id).expect("it has a record").acceptor().report();
+
+    let mut script = start();
+    let from = Member { incarnation: Incarnation(9), ..member(0) };
+    let new_disk = Header { from, ..new_disk() };
+    script.cluster.on_frame(&new_disk, &[], Route::Direct);
+    script.run(TICK);
+    let (reports, (groups, gaps, forgotten)) = (vec![(id, report)], Default::default());
+    let (run_id, era) = (RUN_ID, script.era);
+    let page = ReportPage { run_id, start: 0, era, next: None, reports, groups, gaps, forgotten };
+    script.shard.on_reports(&header(1), page, script.cluster.view());
+    script.hear_report_with(&new_disk, Forgotten::default());
+    script.run(ms(100));
+
+    let catalog = Catalog::clone(script.cluster.view().catalog());
+    script.cluster.adopt_catalog(Catalog { version: 1, topology: topology(5), ..catalog });
+    script.begin_serving();
+    script.run(ms(3000));
+    assert!(!promises(&mut script, &floor, 2), "it has asked nobody");
+    let is_asked =
+        |(to, it): &(u16, PeerMessage)| *to == 5 && matches!(it, PeerMessage::SurveyWanted { .. });
+    assert!(script.sent().iter().any(is_asked));
+}
+
+/// Node 5 has said nothing of the second partition, and is plainly up.
+#[test]
+fn an_answer_that_did_not_count_does_not_shorten_the_wait_in_a_later_round() {
+    let (mut script, first) = restarted_together(990_000);
+    let second = restarted_together(990_001).1;
+    let reply = |script: &mut Script, round| {
+        let (reports, forgotten) = Default::default();
+        let answer = SurveyAnswer { run_id: RUN_ID, round, reports, forgotten };
+        let header = Header { incarnations_checksum: 77, ..header(5) };
+        script.hear_with(&header, PeerMessage::Survey(Box::new(answer)));
+    };
+    assert!(!promises(&mut script, &first, 2));
+    script.run(ms(500));
+    reply(&mut script, 3);
+    assert!(!promises(&mut script, &second, 2));
+    for sequence in 2..8 {
+        script.cluster.on_frame(&Header { sequence, ..header(5) }, &[], Route::Direct);
+        script.run(ms(1000));
+    }
+    assert!(promises(&mut script, &first, 2));
+    assert!(!promises(&mut script, &second, 2));
+    reply(&mut script, 6);
+    script.run(TICK);
+    assert!(promises(&mut script, &second, 2));
 }

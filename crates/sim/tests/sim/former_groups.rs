@@ -543,6 +543,28 @@ fn a_zone_that_restarts_cut_off_serves_after_one_short_wait() -> Result<(), Viol
 }
 
 #[test]
+fn a_zone_that_restarts_behind_bad_links_serves_while_they_are_bad() -> Result<(), Violation> {
+    let start = || led_by(A, 3, 3, Tolerance::LOCAL);
+    let home = start()?.zone(ZoneId(0));
+    let cuts = [Way::In, Way::Out].map(|way| Harm::Cut(home, way));
+    let others = [Harm::Loss(80), Harm::Lag(6000), Harm::Starve(2500)];
+    for harm in [100, 1000, 2000, 4000].map(Harm::Flap).into_iter().chain(cuts).chain(others) {
+        let mut cluster = start()?;
+        cluster.inflict(harm.on(cluster.all() - home));
+        cluster.inflict_for(Harm::PowerCut.on(home), 100);
+        let began_ms = cluster.now_ms();
+        cluster.wait(2500)?;
+        while cluster.try_put(A, 0)?.is_err() {
+            cluster.wait(50)?;
+            assert!(cluster.now_ms() - began_ms < 40_000, "{harm:?}");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn nodes_that_restart_in_turn_wait_for_no_other_zone() -> Result<(), Violation> {
     let mut cluster = led_by(A, 3, 3, Tolerance::LOCAL)?;
     let home = cluster.zone(ZoneId(0));
