@@ -195,4 +195,39 @@ mod known_issues {
         cluster.finish().unwrap();
         assert!(is_replaced, "the lost disk is still a member");
     }
+
+    #[test]
+    #[should_panic(expected = "one zone is within the tolerance")]
+    fn a_node_of_a_zone_whose_members_abstain_creates_a_partition_that_spans_zones() {
+        let tolerance = Tolerance { f_d: 2, f_z: 1 };
+        let mut cluster = restarted_beside_a_dead_node(tolerance, &[1, 2, 3]).unwrap();
+        cluster.wipe(NodeId(0));
+        cluster.wait(10_000).unwrap();
+        cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
+        let is_created = (0..6).any(|_| {
+            cluster.wait(10_000).unwrap();
+            cluster.try_put(NodeId(1), 1).unwrap().is_ok()
+        });
+        cluster.heal();
+        cluster.wait(15_000).unwrap();
+        cluster.try_put(NodeId(1), 1).unwrap().expect("the dead node is back");
+        cluster.finish().unwrap();
+        assert!(is_created, "one zone is within the tolerance");
+    }
+
+    /// It does not take a group of five.
+    #[test]
+    #[should_panic(expected = "one zone is within the tolerance")]
+    fn so_does_the_last_node_of_a_zone_of_three() {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL; 2])).unwrap();
+        cluster.put(0).unwrap();
+        [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
+        cluster.wait(10_000).unwrap();
+        cluster.try_put(NodeId(0), 0).unwrap().expect("it takes requests");
+        let answer = cluster.try_put(NodeId(0), 1).unwrap();
+        cluster.try_put(NodeId(3), 1).unwrap().expect("another zone creates it");
+        cluster.heal();
+        cluster.finish().unwrap();
+        answer.expect("one zone is within the tolerance");
+    }
 }
