@@ -211,6 +211,7 @@ Partitions that stopped serving although their disks were there.
 - [A group of five stopped voting when a new disk reported](five-with-a-new-disk.md) while a node was down. One form is open.
 - [A zone of five could not create partitions](new-partitions-in-fives.md) beside a dead node and a new disk.
 - [A zone whose members abstained](zone-that-abstains.md) was chosen to hold the data of new partitions.
+- [A node in a failed zone](creation-in-a-failed-zone.md) refused to create a partition that spans zones.
 - [An interrupted creation waited for a survey that began late](late-surveys.md).
 - [A node stayed in debt for a log with no slots](debts-for-no-slots.md), and so never caught up.
 - [A zone that had all its disks surveyed for those of another](survey-for-another-zone.md), and so waited for a paused node.

@@ -10,11 +10,6 @@ That is only a choice of members and of when to elect. A partition within one zo
 
 **Test.** `other_zones_create_partitions_without_a_zone_whose_members_abstain`, in the simulator's `fives`. It fails without the fix.
 
-**Cost.** One byte in each frame, in wire format 11. A node of that zone refuses to create a partition, with an error that may be retried, as it would if three of its zone were down.
+**Cost.** One byte in each frame, in wire format 11. A node of that zone still refused to create a partition, which was [a bug of its own](creation-in-a-failed-zone.md).
 
 **Review.** A second reader found no wrong answer in it, by reading: no vote depends on the set, and a group that it takes in by mistake is only passed over.
-
-## What is left
-
-That refusal is within the tolerance, since only one zone has failed. A new partition is led near its first writer, and placement finds no node there that could commit.
-The last node of a zone of three refuses in the same way. Both have tests in `fives::known_issues`. We did not attempt a fix, which would have to choose another zone for the writer.

@@ -57,10 +57,21 @@ pub(super) fn plan_creation(
     };
     let is_birth =
         IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
-    if view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none() {
+    // A request that was forwarded is not passed on, so zones that disagree cannot bounce it.
+    let is_passed_to =
+        |leader| view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none();
+    if is_passed_to(leader) {
         return Ok(Creation::At(leader));
     }
-    let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
+    let names_site = matches!(pending.operation(), Operation::Create { .. });
+    let (leader, configuration) = match placer.configure(leader) {
+        Some(configuration) => (leader, configuration),
+        None if names_site => return Err(too_few_nodes()),
+        None => placer.configure_elsewhere(leader).ok_or_else(too_few_nodes)?,
+    };
+    if is_passed_to(leader) {
+        return Ok(Creation::At(leader));
+    }
     // A jump of the time may have expired the name's watch marker, which would have ended by then anyway.
     let keep_ms = if is_watched { Some(KEEP_CHANGES_MS) } else { keep_after_jump_ms(view) };
     // A name that has a tombstone has its entry already.

@@ -1,7 +1,8 @@
 //! A group of five goes on while a member is down, and another is replaced by a disk that reports only afterwards.
 
+use edgeward_node::Failure;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 #[test]
 fn a_group_of_five_serves_while_one_node_is_down_and_another_gets_a_new_disk() {
@@ -180,6 +181,87 @@ fn other_zones_create_partitions_without_a_zone_whose_members_abstain() -> Resul
     Ok(())
 }
 
+#[test]
+fn a_node_of_a_zone_whose_members_abstain_creates_a_partition_that_spans_zones() {
+    let tolerance = Tolerance { f_d: 2, f_z: 1 };
+    let mut cluster = restarted_beside_a_dead_node(tolerance, &[1, 2, 3]).unwrap();
+    cluster.wipe(NodeId(0));
+    cluster.wait(10_000).unwrap();
+    cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
+    let is_created = (0..6).any(|_| {
+        cluster.wait(10_000).unwrap();
+        cluster.try_put(NodeId(1), 1).unwrap().is_ok()
+    });
+    cluster.heal();
+    cluster.wait(15_000).unwrap();
+    cluster.try_put(NodeId(1), 1).unwrap().expect("the dead node is back");
+    cluster.finish().unwrap();
+    assert!(is_created, "one zone is within the tolerance");
+}
+
+/// It does not take a group of five.
+#[test]
+fn so_does_the_last_node_of_a_zone_of_three() {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL; 2])).unwrap();
+    cluster.put(0).unwrap();
+    [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
+    cluster.wait(10_000).unwrap();
+    cluster.try_put(NodeId(0), 0).unwrap().expect("it takes requests");
+    let answer = cluster.try_put(NodeId(0), 1).unwrap();
+    cluster.try_put(NodeId(3), 1).unwrap().expect("another zone creates it");
+    cluster.heal();
+    cluster.finish().unwrap();
+    answer.expect("one zone is within the tolerance");
+}
+
+/// The zone's registry is there already, or must be created too.
+#[test]
+fn the_last_node_of_a_zone_issues_a_match_that_spans_zones() -> Result<(), Violation> {
+    for has_registry in [true, false] {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+        cluster.put(0)?;
+        if has_registry {
+            cluster.issue(Tolerance::REGIONAL, NodeId(0), 600_000)?;
+        }
+        [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
+        cluster.wait(10_000)?;
+        let (it, call) = cluster.draw_issue(Tolerance::REGIONAL, NodeId(0), 600_000);
+        cluster.ask(NodeId(0), it, call)?.expect("one zone is within the tolerance");
+        cluster.try_put(NodeId(0), it)?.expect("it serves");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// n3's zone is not the keyspace's, and it may pass the request to n0.
+#[test]
+fn a_partition_that_begins_elsewhere_stays_in_its_keyspaces_zones() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[Tolerance::REGIONAL; 2]))?;
+    cluster.confine(&[0, 2, 3].map(ZoneId))?;
+    cluster.wait(3000)?;
+    [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
+    cluster.wait(10_000)?;
+    for (partition, asked) in [0, 3].map(NodeId).into_iter().enumerate() {
+        cluster.try_put(asked, partition)?.expect("one zone is within the tolerance");
+        assert!(cluster.recorders(partition).iter().all(|it| cluster.zone_of(it) != ZoneId(1)));
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn it_refuses_to_create_a_partition_of_one_zone() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.wait(3000)?;
+    [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
+    cluster.wait(10_000)?;
+    let answer = cluster.try_put(NodeId(0), 0)?;
+    assert!(matches!(answer, Err(Failure::NotPlaced(_))), "{answer:?}");
+    cluster.heal();
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
 
@@ -194,40 +276,5 @@ mod known_issues {
         cluster.heal();
         cluster.finish().unwrap();
         assert!(is_replaced, "the lost disk is still a member");
-    }
-
-    #[test]
-    #[should_panic(expected = "one zone is within the tolerance")]
-    fn a_node_of_a_zone_whose_members_abstain_creates_a_partition_that_spans_zones() {
-        let tolerance = Tolerance { f_d: 2, f_z: 1 };
-        let mut cluster = restarted_beside_a_dead_node(tolerance, &[1, 2, 3]).unwrap();
-        cluster.wipe(NodeId(0));
-        cluster.wait(10_000).unwrap();
-        cluster.inflict_for(Harm::PowerCut.on(NodeId(3)), 100);
-        let is_created = (0..6).any(|_| {
-            cluster.wait(10_000).unwrap();
-            cluster.try_put(NodeId(1), 1).unwrap().is_ok()
-        });
-        cluster.heal();
-        cluster.wait(15_000).unwrap();
-        cluster.try_put(NodeId(1), 1).unwrap().expect("the dead node is back");
-        cluster.finish().unwrap();
-        assert!(is_created, "one zone is within the tolerance");
-    }
-
-    /// It does not take a group of five.
-    #[test]
-    #[should_panic(expected = "one zone is within the tolerance")]
-    fn so_does_the_last_node_of_a_zone_of_three() {
-        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL; 2])).unwrap();
-        cluster.put(0).unwrap();
-        [1, 2].into_iter().for_each(|it| cluster.inflict(Harm::Kill.on(NodeId(it))));
-        cluster.wait(10_000).unwrap();
-        cluster.try_put(NodeId(0), 0).unwrap().expect("it takes requests");
-        let answer = cluster.try_put(NodeId(0), 1).unwrap();
-        cluster.try_put(NodeId(3), 1).unwrap().expect("another zone creates it");
-        cluster.heal();
-        cluster.finish().unwrap();
-        answer.expect("one zone is within the tolerance");
     }
 }
