@@ -224,6 +224,7 @@ Partitions that stopped serving although their disks were there.
 - [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
 - [A match that only one node knew of](birth-in-a-zone-without-a-majority.md) never found a leader.
 - [An abandoned birth lost its disks one by one](abandoned-births.md): its registry's leader now finishes it.
+- [A birth's last data member never took its floor](birth-with-one-data-member.md): it kept asking the creator's new disk.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
 - [An expired ID kept everybody's results](expired-id-kept-results.md), in a zone with no agreed time.

@@ -391,8 +391,11 @@ impl Locator {
         abandoned::tell_members(id, &entry, partitions, traffic, view);
         let (is_first, me) = (entry.is_first(), view.me());
         // If the first leader died before it reached this member, nobody else will bring the floor.
+        // Nor if it is back with another disk, and there is no other member to pass the request to.
+        let members = &entry.floor().configuration;
+        let is_alone = || members.data_members().iter().all(|it| *it == me || !view.is_up(*it));
         let stands_in =
-            entry.floor().configuration.holds_data(me) && !view.peers().is_node_up(entry.leader());
+            members.holds_data(me) && (!view.peers().is_node_up(entry.leader()) || is_alone());
         if partitions.table().find(id).is_some()
             || is_first && (entry.leader() == me.node || stands_in)
         {
