@@ -25,3 +25,11 @@ Seed 133000217 was once stuck in the same way as 100018146, on code that did not
 Two groups of the birth's floor then lost their majorities. The node that never caught up was in debt to two live members for one slot, which [only a leader could pay](debts-for-no-slots.md).
 
 On `8ff36ceb`, the 1,250 seeds from 100022000 all passed.
+
+## The 10,000 seeds from 200000000
+
+These ran on `0f769f34`. **None broke safety. One got stuck.**
+
+| seed | what happened | cause |
+|---|---|---|
+| 200003526 | An abandoned birth with f_d = 0 was never repaired, and `status` never passed. | The nodes, and not the check: its [last data member never took its floor](birth-with-one-data-member.md). That is fixed. |
