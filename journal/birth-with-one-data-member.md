@@ -14,3 +14,8 @@ A request that has another data member to go to is routed as before.
 **Test.** `births::the_last_data_member_of_an_abandoned_birth_finishes_it`, which fails without the fix. The seed passes on `0f769f34` with the fix alone.
 
 **Cost.** None known. No format changes.
+
+**Review.** A second reader found nothing unsafe. An empty disk is another member, so it does not hold the floor's data. An old disk takes the floor as it did when the creator only seemed to be down:
+it leads the first ballot only in the run that the ballot names, votes by the usual rule for restarts, and asks the registry about a name that it may have forgotten.
+Stories that were not kept emptied or rolled back the data members of a live and of a deleted match with f_d = 0, in 24 runs. With one disk harmed, the live match served again and every check passed.
+With one emptied and the other rolled back to before the birth, no copy is left, and every write was refused. No deleted match took a write.

@@ -14,3 +14,7 @@ A `local` partition is still refused there, retryably, since the failure is beyo
 `the_last_node_of_a_zone_issues_a_match_that_spans_zones`. Each fails without the fix. `a_partition_that_begins_elsewhere_stays_in_its_keyspaces_zones` checks confinement.
 
 **Cost.** A partition that is created during even a short failure begins one zone away from its writer, until it follows its requests back.
+
+**Review.** A second reader found nothing unsafe. The change chooses only a leader and members. The directory's conditional put, or the registry's put under the caller's ID, still decides which floor is the first.
+Every zone tried must be the keyspace's, and f_z = 0 tries none. A story that was not kept had three zones race to issue one match, and four to create one name, while a forward was lost, delayed or repeated, or one of its ends was killed.
+On 36 seeds no check failed, every zone could write to both, and the match was forgotten. In six, the failed zone's last node had restarted and served no partition, old or new, while its mates were dead.
