@@ -26,7 +26,7 @@ Two groups of the birth's floor then lost their majorities. The node that never 
 
 On `8ff36ceb`, the 1,250 seeds from 100022000 all passed.
 
-## The 10,000 seeds from 200000000
+## The 12,000 seeds from 200000000
 
 These ran on `0f769f34`. **None broke safety. One got stuck.**
 
