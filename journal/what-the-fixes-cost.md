@@ -1,7 +1,7 @@
 # What the fixes cost
 
 The fixes under "Bugs" in [the index](README.md) were made for correctness, and nothing was tuned afterwards. We measured the code before them, `d9b77cb`, against **`98a802c3`**.
-One small fix to the surveys, `d7f4675c`, came later, and was not measured.
+More fixes came later, beginning with `d7f4675c`, and were not measured.
 
 Each commit ran three times, in turn with the other, on one AMD EPYC machine of 32 virtual cores that did nothing else. Each ran under its own lab, on a real disk.
 Seeds were fresh, but the first `zone-loss` of each had `--seed 1977918449`, which had failed most requests [before](#earlier-measurements).
