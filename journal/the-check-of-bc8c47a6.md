@@ -1,6 +1,6 @@
 # What the check of the promises found on `bc8c47a6`
 
-[The list](../docs/promises.md#the-latest-check) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
+[The last section](#the-runs) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
 
 [The check before](the-check-of-98a802c3.md) made eight runs at a time on one disk, and 16 of 18 failed. This one made three at a time, of code that differs by one fix, and two failed.
 A sync took 10 ms at the median, where it had taken 49, and no cluster was late in becoming whole. The whole check took 26 minutes, where a single run had taken up to 16.
@@ -45,3 +45,40 @@ Over HTTP it waited out any 503, so a foreign token that got in and was then ans
 ## The list
 
 P1 to P105 and the conflicts are word for word those of the saved list. A reading of what the documents have promised since P136 was listed added P137 to P140. Nothing outside the simulator checks the last two.
+
+## The runs
+
+It was made on **`bc8c47a6`**, by someone who wrote none of the system: a release build, every node its own process, a real disk and fresh seeds. For P105 it was mixed only with itself.
+Three runs went at a time, on ten cores. A sync took 10 ms at the median and 136 ms at worst.
+
+**The check failed on two time bounds. 16 of its 18 runs broke nothing, and none showed a lost write or a wrong answer.** Every scene was played, every row of the audit was tried,
+and every cluster was whole in time. It made 913,525 checks for lost writes, and searched 1,342,369 operations for one order.
+
+| run | seed | took | what was broken |
+|---|--:|--:|---|
+| `crashes` | 139156742 | 657 s | What has ended leaves nothing (×6) |
+| `old-zones` | 280388588 | 262 s | nothing |
+| `old-volumes` | 514348902 | 232 s | nothing |
+| `damage` | 798564893 | 219 s | nothing |
+| `lost-zones` | 761368573 | 247 s | nothing |
+| `ends` | 562844882 | 371 s | 5. Answered by its timeout (×17) |
+| `restarts` | 872057545 | 359 s | nothing |
+| `tumults` | 235385946 | 350 s | nothing |
+| `failing-volumes` | 241870024 | 240 s | nothing |
+| `starved` | 34662040 | 99 s | nothing |
+| `harmed-disks` | 611464085 | 182 s | nothing |
+| `five-zones` | 885572472 | 178 s | nothing |
+| `placement` | 30624120 | 168 s | nothing |
+| `absences` | 840849112 | 181 s | nothing |
+| `membership` | 354979037 | 201 s | nothing |
+| `clocks` | 713526110 | 153 s | nothing |
+| `hostile` | 654076485 | 121 s | nothing |
+| `most-clocks` | 780685854 | 157 s | nothing |
+
+The sections above trace both:
+
+- **A deleted partition had not retired after five minutes**, in `crashes`. It was still keeping its changes for a watcher that it might have had before the cluster restarted. [A fix](slow-to-retire.md) has since shortened that, but it can still take 370 s.
+- **17 answers were 1.04 to 1.08 s late**, in `ends`, where the audit allows a second. All came together, from a node that had just been frozen for 22 s.
+
+The check does not cover [the fixes](../CHANGELOG.md) that were made after that commit.
+Rows are also marked for the known issues that break them directly. The `T:` and `F:` tests belong to CI, and were not run for this check.

@@ -1,0 +1,37 @@
+# What the check of the promises found on `b41a581b`
+
+[The list](../docs/promises.md#the-latest-check) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
+
+**Three runs went at a time**, on ten cores, as in [the check before](the-check-of-bc8c47a6.md). On the whole of this machine the script would make eight, which [its disk did not bear](the-check-of-98a802c3.md#an-overloaded-machine).
+That load was not repeated, so the rows that it broke stay marked. Other tests kept the remaining cores busy, with their data in memory.
+
+The same two rows were broken as in the check before, each in a wider way than the known issues had said. Neither was fixed.
+
+## Deleted partitions that waited out each restart
+
+**How it showed.** In `crashes`, nine nodes still had the empty copy of a deleted partition when the audit's five minutes were over. Each node names only its first, and they named two.
+Those had been created nine and ten minutes before, within 40 s of the first of four restarts of the whole cluster. Nobody had watched them.
+
+**Cause.** [The last fix](slow-to-retire.md) had worked: their floors kept changes only until 370 s after that first restart, which was 215 s before the audit gave up.
+But a partition that still has its changes neither drops them nor retires within 370 s of *any* jump of the agreed time, since its deadline may only seem to have passed. Every restart of the whole cluster counts as a jump,
+and so begins the wait again. The four came 65 to 135 s apart, and the last was 315 s before the audit gave up. The rule is older than the check before, whose last restart came too early to show it.
+
+We did not see those two retire, so we tried the rule on two single nodes, each of which was restarted and then given a partition to delete. One retired it 370 to 375 s after that restart.
+The other was restarted again 66 s later, and retired it about 370 s after the *second* restart.
+
+It costs only room, but for as long as such restarts keep coming. It is a [known issue](../README.md#known-issues), whose test shows only the wait for a marker, and not this one.
+
+## Late answers from a node that had been frozen
+
+**How it showed.** In `crashes`, one node was frozen for 4 s. It then answered five calls from 1.01 to 1.26 s after their timeouts, counted from when it ran again. The audit allows a second.
+All came over WebSocket, had timeouts of 3 or 300 ms, and were answered as `unavailable`. No sync took over 25 ms meanwhile.
+
+**Cause.** Probably long turns. In the node's first second its peers heard it, and twice briefly took it for silent again. It refused another call as `overloaded`.
+Three runs' nodes and clients shared ten cores. We did not measure where the node spent that second.
+
+In the check before, the node had been frozen for 22 s and the calls were [behind a flood](disks-that-stall-by-turns.md#a-call-behind-a-flood). Here the freeze was short, and we have no sign of a flood ahead of them, though we cannot rule one out.
+So the [known issue](../README.md#known-issues) no longer says that it needs either.
+
+## The list
+
+P1 to P105 are word for word those of the saved list. P105 was tried with a second build, `0f769f34`.
