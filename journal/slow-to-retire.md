@@ -23,7 +23,7 @@ Keys, results and matches expire by the same timer. The other suspect was a memb
 
 A partition can still take up to 370 s from its creation to retire: if it is created just after such a restart, or if it finds its marker. It cannot tell whether a watcher will come back for its first changes, which are promised for five minutes.
 `a_partition_that_shares_a_marker_retires_once_its_changes_are_no_longer_kept` shows that the wait ends.
-But each further jump or restart [begins it again](the-check-of-b41a581b.md#deleted-partitions-that-waited-out-each-restart), as the last check found. No test shows that.
+But each further jump or restart [begins it again](the-check-of-b41a581b.md#deleted-partitions-that-waited-out-each-restart), as the last check found. A second expected failure shows that.
 
 P73 sets no time for a chosen name, and matches keep no changes from their birth. But [the data model](../docs/data-model.md#deleted-partitions) says that a partition retires once nobody watches it, and counts as watched for 5 to 6 minutes after a watcher last asked.
 A creation that finds a marker in its last second keeps changes until twelve minutes after that, and the watcher may have wanted another name. The audit's `leftovers` allows five minutes, and so can still fail. Test: `absent_watches::known_issues`.

@@ -276,4 +276,24 @@ mod known_issues {
         };
         story().expect("no other check fails");
     }
+
+    /// Nobody ever watches it. With only the first power cut, it retires in time.
+    #[test]
+    #[should_panic(expected = "it is still on")]
+    fn a_second_power_cut_does_not_put_off_a_deleted_partitions_retirement() {
+        let story = || {
+            let mut cluster = three_zones(1)?;
+            cluster.wait(30_000)?;
+            cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+            cluster.wait(115_000)?;
+            cluster.put(0)?;
+            cluster.delete(0)?;
+            cluster.wait(200_000)?;
+            cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+            cluster.wait(200_000)?;
+            assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+            cluster.finish()
+        };
+        story().expect("no other check fails");
+    }
 }
