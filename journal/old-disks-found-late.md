@@ -1,6 +1,6 @@
 # An old disk was set aside after it had caught up
 
-**This is open.** It was found on `b41a581b`, after the last change to the nodes, and no fix was tried.
+**This is open.** It was found on `b41a581b`, after the last change to the nodes. One fix was tried, and not kept.
 
 **How it showed.** Seeds 300010979 and 300011678 end with "a node that had restarted never caught up", although every node is up and reachable.
 
@@ -29,4 +29,10 @@ With the failing wait skipped, the first seed fails because the moving partition
 
 **Tests.** Both seeds are expected failures, in the simulator's `seeds::known_issues`. There is no story, so a change that shifts the seeds can hide the bug.
 
-**What a fix might be.** A disk that is found to be old after it has caught up could be kept until no group needs it, as [a failing one is](../docs/runbooks/disks.md). Whether it may vote meanwhile needs an argument that we have not made.
+**The attempt.** `RollbackCheck::on_watermark` ignored a watermark that came after the check had passed. Such a disk is then like any old one that no peer can expose, and votes only once its groups have reported.
+Both seeds passed, and so did 63 stories of old disks and former groups. But the cluster's script `a_peer_that_was_passed_over_is_still_asked_and_still_believed` failed, since it holds just this behaviour.
+A late watermark may also be what ends [a former group that was revived](former-groups.md#what-is-left) while others were silent. The simulator stops at the revival, so we could not show whether it is.
+We did not remove a guard against lost writes without that argument, and undid the change.
+
+**What is left to try.** Ignore a late watermark only if the node has caught up everywhere, and none of its surveys did without a silent node.
+Keeping the disk only while a group needs it would not be enough: in both seeds, the other disk was lost afterwards.
