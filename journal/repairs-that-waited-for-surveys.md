@@ -58,11 +58,13 @@ The count is of the 2,000 partitions that took no write after the faults. For a 
 | and all the rest but the last two fixes, and the larger shares of the backlog and of elections† | 900 s | **1, 309**, 0, 0 |
 | with those shares too | stopped at 290 s | not counted, four runs |
 | `d88e77f0` with all the fixes | 900 s | 0, 0, 0, 0, with no violation |
+| `b41a581b`, the last code, on cores of its own | 900 s | 0, 0, 0, 0, 0, with no violation |
+| the same, beside a loop that takes a sixth of the core | 900 s | 0, 0, **1** |
 
 The run with 1 had found a replica damaged 43 s before its group's next disk fell into doubt, and its third member was new. We infer that it had no leader meanwhile, which led to the fifth fix.
 The run with 309 lost none of the 2,000, and read them all back. Its nodes still put repairs first for a few matches, which led to the sixth. All four missed the target of 50 struck leaders, with 26 to 47.
-The last four struck 22, 34, 39 and 50, so three missed that target, which does not fail a run. They served 22 to 30 writes a second. In two, some hundreds of replicas still named a lost disk after 60 s, so the slack is not large.
-We made no run with the data on a disk, or beside a loop that takes a sixth of the core.
+The four on `d88e77f0` struck 22, 34, 39 and 50, so three missed that target, which does not fail a run. They served 22 to 30 writes a second. In two, some hundreds of replicas still named a lost disk after 60 s, so the slack is not large.
+Of the eight on `b41a581b`, six missed that target. The one partition that refused could not be read back either, and we did not trace it. We made no run with the data on a disk.
 
 ## What is left
 

@@ -3,7 +3,7 @@
 [The list](../docs/promises.md#the-latest-check) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
 
 **Three runs went at a time**, on ten cores, as in [the check before](the-check-of-bc8c47a6.md). On the whole of this machine the script would make eight, which [its disk did not bear](the-check-of-98a802c3.md#an-overloaded-machine).
-That load was not repeated, so the rows that it broke stay marked. Other tests kept the remaining cores busy, with their data in memory.
+That load [was repeated afterwards](#eight-runs-at-a-time) and still fails, so the rows that it broke stay marked. Other tests kept the remaining cores busy, with their data in memory.
 
 The same two rows were broken as in the check before, each in a wider way than the known issues had said. Neither was fixed.
 
@@ -35,3 +35,18 @@ So the [known issue](../README.md#known-issues) no longer says that it needs eit
 ## The list
 
 P1 to P105 are word for word those of the saved list. P105 was tried with a second build, `0f769f34`.
+
+## Eight runs at a time
+
+The developers repeated the check once with the script's own load, on 29 cores and fresh seeds. Simulator seeds ran on the same cores at idle priority, and a few builds and tests at the usual one.
+A sync took 52 ms at the median and 357 ms at worst, and the load reached 417. **13 of the 18 runs broke nothing**, where two had on `98a802c3`. None showed a lost write or a wrong answer.
+
+| run | seed | took | what was broken |
+|---|--:|--:|---|
+| `crashes` | 866544411 | 495 s | Nodes stay up, and repair unasked (×1) |
+| `old-volumes` | 389646951 | 424 s | Nodes stay up, and repair unasked (×1) |
+| `restarts` | 768125401 | 679 s | A rolling restart fails nothing (×66) |
+| `harmed-disks` | 78269191 | 250 s | Nodes stay up, and repair unasked (×1); not played: disk-wiped disk-old amnesia hot-copy unsynced |
+| `five-zones` | 229645646 | 222 s | A zone's return fails nothing (×64) |
+
+Three clusters were not whole a minute after a fault. In the other two runs, the first refusal was a retryable `not_serving` from a node that was not the one restarted. We traced none of them further.
