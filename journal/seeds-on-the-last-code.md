@@ -34,6 +34,6 @@ These ran on `0f769f34`. **None broke safety. One got stuck.**
 |---|---|---|
 | 200003526 | An abandoned birth with f_d = 0 was never repaired, and `status` never passed. | The nodes, and not the check: its [last data member never took its floor](birth-with-one-data-member.md). That is fixed. |
 
-## The 22,000 seeds from 300000000
+## The 26,000 seeds from 300000000
 
 These ran on `b41a581b`, the last code. We meant to run 50,000. **None broke safety. Two got stuck**, 300010979 and 300011678, both because [an old disk was set aside after it had caught up](old-disks-found-late.md). That is open.

@@ -75,3 +75,10 @@ So the cost at peak seems to have come after `c82b5e1`. After the zone's return 
 ## What was not run
 
 No other scenario was measured for this comparison. These have never been run, on any commit: a real cluster of 960 nodes (only [simulated ones](../docs/scale.md)), the C# SDK in Unity, and the Compose, Kubernetes and systemd files.
+
+## The last code, `b41a581b`
+
+The same commands gave [the README's figures](../README.md), which replace those of `98a802c3` there. All 18 runs passed their checks. The host took 0.5 to 20.8% of the cores' time in the old code's runs, and 0.3 to 9.0% in the new code's.
+
+After the zone's return, the new code failed 63,780, 35,989 and 316,386 requests (seeds 1977918449, 104750760 and 1702124009), mostly as `overloaded`. Its worst run also failed 156,815 during the outage.
+That is far more than `98a802c3` had failed. But `d9b77cb` did worse than before too, with 116,027, 157,052 and 58,020. So **these runs neither show nor rule out a regression**, and we traced none of them.
