@@ -34,6 +34,14 @@ These ran on `0f769f34`. **None broke safety. One got stuck.**
 |---|---|---|
 | 200003526 | An abandoned birth with f_d = 0 was never repaired, and `status` never passed. | The nodes, and not the check: its [last data member never took its floor](birth-with-one-data-member.md). That is fixed. |
 
-## The 26,000 seeds from 300000000
+## The 50,000 seeds from 300000000
 
-These ran on `b41a581b`, the last code. We meant to run 50,000. **None broke safety. Two got stuck**, 300010979 and 300011678, both because [an old disk was set aside after it had caught up](old-disks-found-late.md). That is open.
+These ran on `b41a581b`, the last code. **No check of safety failed. Eight got stuck**, and a run that is stuck ends before its history is judged. All eight are expected failures in `seeds::known_issues`.
+
+| seed | what happened | cause |
+|---|---|---|
+| 300010979, 300011678 | A restarted node never caught up. | [An old disk was set aside after it had caught up](old-disks-found-late.md). |
+| 300035454 | The same. | Not traced. |
+| 300038312, 300042108 | A partition had no leader. | Not traced. |
+| 300039246, 300039268 | A partition went on refusing as `overloaded`. | Not traced. |
+| 300049700 | A node did not serve. | Not traced. |

@@ -81,4 +81,16 @@ mod known_issues {
         let summary = run_seeds(300_011_678..300_011_679, 1);
         assert!(summary.violations.is_empty(), "{summary}");
     }
+
+    /// These have not been traced. Each must go on failing until it is taken off the list.
+    #[test]
+    #[should_panic(expected = "6 of 6 seeds are stuck")]
+    fn the_cluster_recovers_in_the_last_seeds_that_got_stuck() {
+        let seeds = [300_035_454, 300_038_312, 300_039_246, 300_039_268, 300_042_108, 300_049_700];
+        let is_stuck = |seed: &&u64| {
+            run_seeds(**seed..**seed + 1, 1).to_string().contains("the cluster is stuck")
+        };
+        let stuck = seeds.iter().filter(is_stuck).count();
+        assert!(stuck == 0, "{stuck} of {} seeds are stuck", seeds.len());
+    }
 }
