@@ -61,7 +61,7 @@ impl Surveys {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.silences.on_tick(self.unanswered(view).collect(), view.now());
+        self.silences.on_tick(self.unanswered(view).collect(), view);
         let advance = |it: &mut Rounds| it.advance(&self.silences, partitions, traffic, view);
         self.rounds.each_mut().map(advance).contains(&true)
     }
@@ -123,33 +123,45 @@ struct Silence {
     length: Duration,
     /// How much of that had passed at its last answer that could not count. It may never give others.
     replied_after: Duration,
+    /// For how much of the rest its heartbeats have come. One that has just returned has had little time to answer.
+    while_up: Duration,
 }
 
 impl Silences {
-    fn on_tick(&mut self, unanswered: BTreeSet<NodeId>, now: Instant) {
+    fn on_tick(&mut self, unanswered: BTreeSet<NodeId>, view: View) {
+        let now = view.now();
         // If this node has stood still, the answers may be waiting to be read.
         let step = (now - std::mem::replace(&mut self.ticked_at, now)).min(timeouts::STALL / 2);
         self.of.retain(|node, _| unanswered.contains(node));
-        unanswered.into_iter().for_each(|node| self.of.entry(node).or_default().length += step);
+        for node in unanswered {
+            let silence = self.of.entry(node).or_default();
+            silence.length += step;
+            if is_plainly_up(node, view) {
+                silence.while_up += step;
+            }
+        }
     }
 
     /// One whose answers never count must not hold up a survey for longer than a silent one.
     fn on_answer(&mut self, header: &Header, view: View) {
         if knows_the_same(header, view) || header.catalog_version > view.catalog().version {
             self.of.remove(&header.from.node);
-        } else {
-            self.of.entry(header.from.node).and_modify(|it| it.replied_after = it.length);
+        } else if let Some(it) = self.of.get_mut(&header.from.node) {
+            (it.replied_after, it.while_up) = (it.length, Duration::ZERO);
         }
     }
 
     /// Unless the node `has_replied` to the present round, it has yet to say what it holds of those partitions.
     fn is_long(&self, node: NodeId, has_replied: bool, view: View) -> bool {
         self.of.get(&node).is_some_and(|it| {
-            let length = if has_replied { it.length } else { it.length - it.replied_after };
-            // Heartbeats overtake an answer that is stuck in a queue.
-            let is_late = !has_replied
-                && view.peers().get(node).is_some_and(|peer| is_heard(peer, view.now()));
-            let longest = if is_late { timeouts::LATE_SURVEY } else { timeouts::SURVEY };
+            let (length, longest) = if has_replied {
+                (it.length, timeouts::SURVEY)
+            } else if is_plainly_up(node, view) {
+                // Heartbeats overtake an answer that is stuck in a queue.
+                (it.while_up, timeouts::LATE_SURVEY)
+            } else {
+                (it.length - it.replied_after, timeouts::SURVEY)
+            };
             length >= longest + view.peers().margin([node], view.now())
         })
     }
@@ -164,7 +176,7 @@ struct Rounds {
     /// What it asks about. There is no round while this is empty.
     ids: BTreeSet<PartitionId>,
     answered: Runs,
-    /// All that have answered it, also in a way that could not count.
+    /// All that have answered it, also in a way that could not count, unless they had a newer catalog.
     replied: BTreeSet<NodeId>,
     /// Those that were known when it began.
     expected: Runs,
@@ -287,7 +299,10 @@ impl Rounds {
         if (answer.run_id, answer.round) != (view.runs().own(), self.round) {
             return;
         }
-        self.replied.insert(header.from.node);
+        // A newer catalog may have nodes that are yet to be asked, so the wait for that is as long as for an answer.
+        if header.catalog_version <= view.catalog().version {
+            self.replied.insert(header.from.node);
+        }
         if view.catalog().has_fenced_since(header.catalog_version, header.from.node) {
             return;
         }
@@ -390,6 +405,10 @@ fn answer(
 fn knows_the_same(header: &Header, view: View) -> bool {
     header.catalog_version == view.catalog().version
         && header.incarnations_checksum == view.peers().incarnations().checksum()
+}
+
+fn is_plainly_up(node: NodeId, view: View) -> bool {
+    view.peers().get(node).is_some_and(|peer| is_heard(peer, view.now()))
 }
 
 fn last_run(node: NodeId, view: View) -> (Member, Option<u32>) {

@@ -485,3 +485,41 @@ fn an_answer_that_did_not_count_does_not_shorten_the_wait_in_a_later_round() {
     script.run(TICK);
     assert!(promises(&mut script, &second, 2));
 }
+
+/// Runs for so many seconds, in each of which a heartbeat comes from node 5.
+fn run_with_heartbeats(script: &mut Script, seconds: Range<u64>) {
+    for second in seconds {
+        script.cluster.on_frame(&Header { sequence: 2 + second, ..header(5) }, &[], Route::Direct);
+        script.run(ms(1000));
+    }
+}
+
+/// The partition may be on nodes that only the newer catalog has, and that is behind the same queue.
+#[test]
+fn an_answer_that_shows_a_newer_catalog_does_not_shorten_the_wait() {
+    let (mut script, birth) = restarted_together(990_000);
+    assert!(!promises(&mut script, &birth, 2));
+    script.run(ms(500));
+    let round = last_round(&mut script);
+    answer(&mut script, 5..6, round, |header, _| header.catalog_version += 1);
+    run_with_heartbeats(&mut script, 0..29);
+    assert!(!promises(&mut script, &birth, 2));
+    run_with_heartbeats(&mut script, 29..32);
+    assert!(promises(&mut script, &birth, 2));
+}
+
+/// A full survey has long been asking node 5, which was cut off. It is back before the brief one begins.
+#[test]
+fn a_node_that_is_back_after_a_long_silence_is_waited_for_like_any_whose_heartbeats_come() {
+    let (mut script, birth) = restarted_together(990_000);
+    let from = Member { incarnation: Incarnation(9), ..member(3) };
+    script.cluster.on_frame(&Header { from, ..new_disk() }, &[], Route::Direct);
+    assert!(!promises(&mut script, &floor([1, 3, ME]), 1));
+    script.run(ms(40_000));
+    run_with_heartbeats(&mut script, 0..1);
+    assert!(!promises(&mut script, &birth, 2));
+    run_with_heartbeats(&mut script, 1..29);
+    assert!(!promises(&mut script, &birth, 2));
+    run_with_heartbeats(&mut script, 29..32);
+    assert!(promises(&mut script, &birth, 2));
+}
