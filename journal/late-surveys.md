@@ -22,6 +22,7 @@ A birth cannot be cancelled. Its registry's leader asks for it as soon as a disk
 had to make [a brief survey](former-groups.md#the-brief-survey), whose 3 s are more than one attempt has. The test now lets the first floor arrive, asserts that it was listed, and still allows one attempt.
 It then showed that [the cluster counted as whole too early](whole-before-the-elections.md). The old story is kept, with its faults and timing, as
 `a_birth_that_a_power_cut_kept_from_its_registry_waits_only_briefly_for_an_unrelated_node`. That allows 5 s, for the survey's cost. A further reader found the new test stricter than the old one. The kept story is looser, by just the 3 s that the brief survey costs.
+It takes 3.2 s. With no node silent, `a_birth_that_a_power_cut_kept_from_its_registry_takes_one_attempt_if_no_node_is_silent` holds the same story to the old limit.
 
 **Review.** A second reader found no way to cancel a creation that has served: the member only reads, and the directory's condition decides as for any reader. In some 560 stories, six creations and some births were cut short by a power cut of all nodes,
 with a disk wiped or put back in most zones, or a whole zone put back, and then a paused node. About 60 cancelled a creation. None lost a write or gave a wrong answer.

@@ -139,4 +139,5 @@ Recovery from the zone's loss had a p99 of 1,057 ms against 856, which is 23% lo
 all as `overloaded`, from 2 to 6 s after the return. With no outage, the same load and surge failed none on five seeds of six, and 20 on the other. With it, all six failed 27 to 1,165. The return is not the whole cause: with an outage of 20 s, failures began in the same second, just after the repairs had become urgent.
 That zone has no time for its clients, its elections and its repairs together, and the last two are promised or protect data. We made no fourth attempt.
 
-The test's control, the same load with no outage, was first run on one seed, and then allowed to be clean on any one of six. A review found that too loose. Now a seed counts only if its own control is clean, and at least three must be.
+The test's control, the same load with no outage, was first run on one seed, and then allowed to be clean on any one of six. A review found that too loose. Then a seed counted only if its own control was clean, and at least three had to be.
+A further review found that this let the other seeds refuse any number. So all six count again, and none may refuse more after the return than its own control fails.

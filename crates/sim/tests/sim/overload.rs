@@ -332,12 +332,12 @@ mod known_issues {
             let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
             Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
         };
-        // Only a seed that is served in full without the outage can blame the return.
-        let fair: Vec<u64> = (0..6).filter(|&seed| run(seed, 0).failed() == 0).collect();
-        assert!(fair.len() >= 3, "the load alone is too much");
-        for seed in fair {
+        // The return is to blame only for what a seed does not fail without the outage too.
+        let without = Vec::from_iter((0..6).map(|seed| run(seed, 0).failed()));
+        assert!(without.iter().filter(|it| **it == 0).count() >= 3, "the load alone is too much");
+        for (seed, anyway) in (0..).zip(without) {
             let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
-            assert!(refused == 0, "{refused} requests were refused after the return");
+            assert!(refused <= anyway, "{refused} requests were refused after the return");
         }
     }
 }
