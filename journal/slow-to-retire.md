@@ -19,14 +19,33 @@ A review added `a_watcher_that_is_away_across_a_jump_of_the_time_is_told_of_a_de
 Keys, results and matches expire by the same timer. The other suspect was a member that is never told of the floor, but the leader repeats that for as long as the member is up.
 720 seeds that each created, moved and deleted 60 `regional` partitions amid pauses, starvation, stalled disks, losses and kills left none unretired 70 s later.
 
+## Partitions that nobody watched still waited
+
+**How it showed.** [The next check](the-check-of-b41a581b.md#deleted-partitions-that-waited-out-each-restart) broke P73 again.
+
+**Cause.** A creation could not tell whether its own name was watched, for three reasons.
+A jump of the time could expire a marker, so after a restart of the whole cluster every new partition kept its changes, and each further restart began that wait again.
+Names shared their markers, and the audit watches so many absent names that a good part of all markers is always there.
+And a creation learned that there was a marker, but not when it ended.
+
+**Fix.** The directory's leader expires nothing for 370 s after a jump, so an absent marker means that nobody watches, and the rule above is gone. It stamps its commands as a leader with no agreed time does.
+A name has a marker of its own. Only a node that has written 128 of those within a minute falls back on the shared ones, so a flood of watches still costs a bounded amount of state.
+A creation that meets its own marker reads when that ends, and keeps changes until then. Its put is conditional on the marker's version, so a renewal in between is not missed.
+
+**A bug that this brought out.** A watch's first step was answered if changes were kept at all, even for only a second more. The leader then renewed that only if it was free to propose, which a new one is not.
+A watcher that went away was told `changes_gone`. The step now waits for the renewal.
+
+**Tests.** In `absent_watches`, two that were expected to fail: `a_deleted_partition_retires_once_its_only_watcher_has_been_gone_for_seven_minutes` and `a_second_power_cut_does_not_put_off_a_deleted_partitions_retirement`.
+`a_partition_that_nobody_watched_retires_at_once_after_a_power_cut_and_beside_watched_names` has the audit's case, and `a_watch_that_races_a_creations_look_at_its_marker_misses_nothing` fails without the last fix.
+`a_partition_that_is_created_after_a_power_cut_waits_only_for_watchers_from_before` had demanded the wait although nobody watched. It now has a watcher before the cut, and the same bounds.
+
+**Cost.** Wire format 12, since a node must test for the markers that others write. Each creation has one more condition. One that meets its own marker takes three round trips to the directory in place of two, unless the watch was at the same node.
+A node makes up to 128 more writes to the directory in a minute. After a jump or a restart of the whole cluster, markers and the epitaphs of matches stay up to 370 s longer, and each further one meanwhile begins that again.
+
 ## What is left
 
-A partition can still take up to 370 s from its creation to retire: if it is created just after such a restart, or if it finds its marker. It cannot tell whether a watcher will come back for its first changes, which are promised for five minutes.
-`a_partition_that_shares_a_marker_retires_once_its_changes_are_no_longer_kept` shows that the wait ends.
-But each further jump or restart [begins it again](the-check-of-b41a581b.md#deleted-partitions-that-waited-out-each-restart), as the last check found. A second expected failure shows that.
+A partition that *was* watched keeps its changes for 370 s after each restart of the whole cluster. Test: `absent_watches::known_issues`.
+The nodes cannot tell time that they were down from a jump of their clocks, and to drop the changes could break P58, while to keep them costs only room.
+Disks that recorded each jump could shorten the wait to the length of the gap in their times. That needs a new record, and a limit on the wait in each command. It was not attempted.
 
-P73 sets no time for a chosen name, and matches keep no changes from their birth. But [the data model](../docs/data-model.md#deleted-partitions) says that a partition retires once nobody watches it, and counts as watched for 5 to 6 minutes after a watcher last asked.
-A creation that finds a marker in its last second keeps changes until twelve minutes after that, and the watcher may have wanted another name. The audit's `leftovers` allows five minutes, and so can still fail. Test: `absent_watches::known_issues`.
-
-We did not attempt a fix. A creation could read when its marker ends, and keep changes only until then, at the price of a third round trip to the directory. That would not help while another name that shares the marker is being watched.
-Only a marker for each name would, and [a read-only token could then fill the directory](absent-watches.md).
+Beyond 128 names a minute at one node, names that nobody watches can again share a marker with one that is watched. No summary of bounded size can avoid that, and [a read-only token could fill the directory](absent-watches.md) with an unbounded one.

@@ -19,7 +19,7 @@ and so begins the wait again. The four came 65 to 135 s apart, and the last was 
 We did not see those two retire, so we tried the rule on two single nodes, each of which was restarted and then given a partition to delete. One retired it 370 to 375 s after that restart.
 The other was restarted again 66 s later, and retired it about 370 s after the *second* restart.
 
-It costs only room, but for as long as such restarts keep coming. It is a [known issue](../README.md#known-issues), with an expected failure of its own.
+It costs only room, but for as long as such restarts keep coming. It has since been [fixed](slow-to-retire.md#partitions-that-nobody-watched-still-waited) for partitions that nobody watched.
 
 ## Late answers from a node that had been frozen
 

@@ -42,6 +42,8 @@ use crate::{Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_dire
 const BALLOT_BYTES: usize = 18;
 /// The place of a [`Claim`]'s first condition in a write.
 const CLAIMED_FROM: usize = 2;
+/// How many conditions a claim has.
+const CLAIMED: usize = 2;
 /// An epitaph's key is this, the partition's ID and the generation.
 const EPITAPH: &[u8] = b"ended/";
 
@@ -255,7 +257,14 @@ impl Update {
     pub fn refusal(&self, answer: &Answer) -> Option<(Player, Shortage)> {
         let (Answer::Written(put), Some(claim)) = (answer, &self.claim) else { return None };
         let at = (put.failed_condition? as usize).checked_sub(CLAIMED_FROM)?;
-        Some((claim.player(), claim.shortage(at)))
+        (at < CLAIMED).then(|| (claim.player(), claim.shortage(at)))
+    }
+
+    /// Which of the tests in [`Self::body_unless_watched`] has failed, if it was one of them.
+    pub fn failed_marker(&self, put: &Written) -> Option<usize> {
+        let at = put.failed_condition.filter(|_| !is_birth(&self.entry.floor))? as usize;
+        let last = CLAIMED_FROM + self.claim.as_ref().map_or(0, |_| CLAIMED);
+        [1, last].iter().position(|it| *it == at)
     }
 
     /// The ID under which it must be sent. Only a birth needs one that is remembered.
@@ -279,11 +288,26 @@ impl Update {
 
     /// The write for the directory partition of `id`. A `further` condition comes after its own.
     pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
+        self.body_with(id, further, None)
+    }
+
+    /// The write of a creation, with its tests of the name's two watch markers.
+    pub fn body_unless_watched(&self, id: PartitionId, tests: Option<[Condition; 2]>) -> Body {
+        let (further, last) = tests.map(Into::into).unzip();
+        self.body_with(id, further, last)
+    }
+
+    fn body_with(
+        &self,
+        id: PartitionId,
+        further: Option<Condition>,
+        last: Option<Condition>,
+    ) -> Body {
         let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
         // A claim's conditions keep their places, whether or not there is a further one.
         let further = further.or_else(|| own.clone().filter(|_| self.claim.is_some()));
         let claimed = self.claim.iter().flat_map(Claim::conditions);
-        let conditions = own.into_iter().chain(further).chain(claimed).collect();
+        let conditions = own.into_iter().chain(further).chain(claimed).chain(last).collect();
         let action = match self.is_removal {
             true => Action::Delete { key: Entry::key(id) },
             false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },

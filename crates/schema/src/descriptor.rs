@@ -6,8 +6,9 @@ use edgeward_store::{RequestId, RestoreTime, Retention, State, Version};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
 use crate::issued::IssuedName;
+use crate::request::DIRECTORY_PREFIX;
+use crate::{Address, SYSTEM_KEYSPACE};
 
 /// A partition's names, and where its generation's state begins.
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +65,11 @@ impl<'a> Descriptor<'a> {
 
     pub fn address(&self) -> Address {
         Address::new(self.keyspace.into(), Bytes::copy_from_slice(self.name))
+    }
+
+    /// Whether it is one of the directory's partitions.
+    pub fn is_directory(&self) -> bool {
+        self.keyspace == SYSTEM_KEYSPACE && self.name.starts_with(DIRECTORY_PREFIX.as_bytes())
     }
 
     pub fn issued_name(&self) -> Option<IssuedName<'a>> {

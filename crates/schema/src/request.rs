@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::player::{Player, Shortage};
 use crate::{Catalog, SYSTEM_KEYSPACE};
 
+/// How the names of the directory's partitions begin.
+pub(crate) const DIRECTORY_PREFIX: &str = "directory-";
+
 /// A partition's full name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
@@ -43,7 +46,7 @@ impl Address {
 
     /// One of the directory's partitions.
     pub fn directory(index: u16) -> Self {
-        Self::new(SYSTEM_KEYSPACE.into(), format!("directory-{index}").into())
+        Self::new(SYSTEM_KEYSPACE.into(), format!("{DIRECTORY_PREFIX}{index}").into())
     }
 
     /// The keyspace's name.

@@ -9,7 +9,7 @@ use edgeward_schema::Descriptor;
 use edgeward_store::{Clock, Command, Stage, State};
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
-use super::watchers::has_time_jumped;
+use super::watchers::{has_time_jumped, may_expire};
 use super::writes::Writes;
 use crate::core::Core;
 use crate::env::Env;
@@ -62,7 +62,7 @@ impl Expiry {
     ) {
         if !self.is_due(env.view()) {
             self.set_timer(env);
-        } else if !env.view().is_time_agreed() {
+        } else if !may_expire(core, env.view()) {
             forget_large_results(generation, writes, core, env);
             env.wake(env.now() + ms(1000));
         } else if generation.may_propose(core) && residency::load_head(core, env) {

@@ -124,7 +124,7 @@ fn answer(
     let now_ms = env.view().agreed_ms();
     let changes = core.with_state(env, |state, pages| {
         if after == Operation::FROM_NOW && state.stage() == Stage::Open && !state.is_finished() {
-            let is_kept = state.changes_kept_until_ms() > state.now_ms().max(now_ms);
+            let is_kept = !needs_renewal(state.changes_kept_until_ms(), state.now_ms().max(now_ms));
             return Ok(is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() })));
         }
         let changes = state.changes(after, prefix, pages)?;
@@ -149,11 +149,23 @@ pub(super) fn has_time_jumped(view: View) -> bool {
     keep_after_jump_ms(view).is_some()
 }
 
+/// Whether keys may expire. Those of the directory do not while the time has jumped, since a watch
+/// marker stands for a watcher that may still come back.
+#[inline]
+pub(super) fn may_expire(core: &Core, view: View) -> bool {
+    view.is_time_agreed() && !(has_time_jumped(view) && core.descriptor().is_directory())
+}
+
 /// For how much longer a watcher may come back that relies on a renewal from before that jump.
 #[inline]
 pub fn keep_after_jump_ms(view: View) -> Option<u64> {
     let since_ms = view.time().since_jump_ms(view.now())?;
     (since_ms < KEEP_CHANGES_MS).then(|| KEEP_CHANGES_MS - since_ms)
+}
+
+/// Whether a watcher that left now could not stay away for as long as it may.
+fn needs_renewal(kept_until_ms: u64, now_ms: u64) -> bool {
+    kept_until_ms < now_ms + KEEP_CHANGES_MS - RENEW_CHANGES_MS
 }
 
 /// Has the state keep its changes for a while longer, if it would soon stop.
@@ -166,7 +178,7 @@ fn keep_changes(generation: &mut Generation, core: &mut Core, env: &mut Env) {
         Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms(), state.is_finished()))
     });
     if let Some((now_ms, kept_until_ms, false)) = times
-        && kept_until_ms < now_ms + KEEP_CHANGES_MS - RENEW_CHANGES_MS
+        && needs_renewal(kept_until_ms, now_ms)
         && generation.may_propose(core)
     {
         generation.propose(&Command::KeepChanges { until_ms: now_ms + KEEP_CHANGES_MS }, core, env);

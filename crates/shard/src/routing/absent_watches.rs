@@ -5,18 +5,23 @@
 //! its creation on. The watching node asks for that by writing a **watch marker** to the directory
 //! before it reports the name as absent. A creation tests for the marker in its conditional put.
 //!
-//! Names share a small, fixed set of markers, which expire. So watching any number of names costs a
-//! bounded amount of state, and none of it stays.
+//! Markers expire, though not just after a jump of the time. A name has a marker of its own, unless the
+//! node is asked for too many names. The others then share a small, fixed set. So watching any number
+//! of names costs a bounded amount of state, and none of it stays.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, View, ms};
-use edgeward_partition::{KEEP_CHANGES_MS, RENEW_CHANGES_MS, RequestKey, WATCH_WAIT};
+use edgeward_partition::{
+    KEEP_CHANGES_MS, RENEW_CHANGES_MS, RequestKey, WATCH_WAIT, keep_after_jump_ms,
+};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::{Answer, Failure, Operation, Response};
-use edgeward_store::{Action, Body, Condition, Test, Transaction, Write};
+use edgeward_schema::{Address, Answer, Failure, Operation, Response};
+use edgeward_store::{
+    Action, Body, Compare, Condition, Finding, Found, Read, Test, Transaction, Version, Write,
+};
 
 use super::directory;
 use crate::requests::DirectoryRequest;
@@ -26,28 +31,86 @@ use crate::traffic::Traffic;
 const LOOK_AGAIN_AFTER: Duration = ms(500);
 /// A marker lasts as long as a partition keeps changes for a watcher, and is renewed as often.
 const RENEW_AFTER: Duration = ms(RENEW_CHANGES_MS);
-/// With more markers, fewer partitions would keep changes in vain, but nodes would renew more.
+/// A node writes at most this many names' own markers in each [`RENEW_AFTER`].
+const MAX_OWN_MARKERS: usize = 128;
+/// With more shared markers, fewer partitions would keep changes in vain, but nodes would renew more.
 const MARKERS_PER_DIRECTORY_PARTITION: u64 = 16;
 
-/// The markers that this node has written, by directory partition and number.
+/// The markers that this node has written.
 #[derive(Default)]
 pub(super) struct AbsentWatches {
-    markers: BTreeMap<(u16, u8), Marker>,
+    own: BTreeMap<PartitionId, Marker>,
+    /// By directory partition and number.
+    shared: BTreeMap<(u16, u8), Marker>,
 }
 
-enum Marker {
-    /// The write is under way, and these watches wait for it.
-    Writing(Vec<RequestKey>),
-    Written {
-        renew_at: Instant,
-    },
+struct Marker {
+    renew_at: Instant,
+    /// While the write is under way, the watches that wait for it.
+    waiting: Option<Vec<RequestKey>>,
+}
+
+/// What a creation takes to be true of those who watch its name.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Watched {
+    #[default]
+    No,
+    /// The name's own marker ends at this time, as of this version of its directory partition.
+    Until(u64, Version),
+    Now,
+}
+
+impl Marker {
+    fn counts(&self, view: View) -> bool {
+        self.waiting.is_none() && view.now() < self.renew_at
+    }
+}
+
+impl Watched {
+    /// Takes the answer to [`look_at_marker`].
+    pub(super) fn of_marker(answer: Option<Answer>) -> Self {
+        let Some(Answer::Found(Found { finding: Finding::Item(item), .. })) = answer else {
+            return Self::Now;
+        };
+        let Some(item) = item else { return Self::Until(0, Version(0)) };
+        // Its time of expiry may be a guess, and its value may be from a write that was held up.
+        let written_ms = <[u8; 8]>::try_from(&item.value[..]).map(u64::from_be_bytes).ok();
+        let ends_ms = written_ms.zip(item.expires_at_ms).map(|(one, other)| one.max(other));
+        ends_ms.map_or(Self::Now, |it| Self::Until(it, item.version))
+    }
+
+    /// Until when the new partition must keep its changes, or zero.
+    pub(super) fn keep_changes_until_ms(self, view: View) -> u64 {
+        let now_ms = view.agreed_ms();
+        let keep_ms = match self {
+            Self::No => 0,
+            // After a jump of the time, the marker's end may only seem to have come.
+            Self::Until(ends_ms, _) if view.is_time_agreed() => {
+                let left_ms = ends_ms.saturating_sub(now_ms).min(KEEP_CHANGES_MS);
+                left_ms.max(keep_after_jump_ms(view).unwrap_or(0))
+            }
+            Self::Until(..) | Self::Now => KEEP_CHANGES_MS,
+        };
+        if keep_ms == 0 { 0 } else { now_ms + keep_ms }
+    }
+
+    /// Tests of the shared marker and of the name's own, which hold unless somebody has watched it later.
+    pub(super) fn conditions(self, id: PartitionId) -> Option<[Condition; 2]> {
+        let test = match self {
+            Self::No => Test::Absent,
+            Self::Until(_, version) => Test::Version(Compare::LessOrEqual, version),
+            Self::Now => return None,
+        };
+        let shared = Condition { key: shared_key(id), test: Test::Absent };
+        Some([shared, Condition { key: own_key(id), test }])
+    }
 }
 
 impl AbsentWatches {
-    /// Whether any creation of `id` that a lookup sent now does not find will see the marker.
+    /// Whether any creation of `id` that a lookup sent now does not find will see a marker.
     pub(super) fn is_marked(&self, id: PartitionId, view: View) -> bool {
-        let marker = self.markers.get(&place(id, view));
-        matches!(marker, Some(Marker::Written { renew_at }) if view.now() < *renew_at)
+        let markers = [self.own.get(&id), self.shared.get(&place(id, view))];
+        markers.into_iter().flatten().any(|it| it.counts(view))
     }
 
     /// Takes a watch whose name a lookup found absent. `was_marked` is what [`Self::is_marked`] said
@@ -77,20 +140,22 @@ impl AbsentWatches {
         }
     }
 
-    /// Takes the outcome of writing the marker of `id`.
+    /// Takes the outcome of writing a marker for `id`.
     pub(super) fn on_marker_written(
         &mut self,
-        id: PartitionId,
+        (id, is_shared): (PartitionId, bool),
         is_ok: bool,
         traffic: &mut Traffic,
         view: View,
     ) {
-        let Some(Marker::Writing(waiting)) = self.markers.remove(&place(id, view)) else {
-            unreachable!("only one write of a marker is under way at a time");
+        let marker = match is_shared {
+            true => self.shared.get_mut(&place(id, view)),
+            false => self.own.get_mut(&id),
         };
-        if is_ok {
-            let renew_at = view.now() + RENEW_AFTER;
-            self.markers.insert(place(id, view), Marker::Written { renew_at });
+        let marker = marker.expect("a marker is kept while it is being written");
+        let waiting = marker.waiting.take().expect("only one write of it is under way at a time");
+        if !is_ok {
+            marker.renew_at = view.now();
         }
         for key in waiting {
             match is_ok {
@@ -115,21 +180,31 @@ impl AbsentWatches {
         if self.is_marked(id, view) {
             return look_again(key, traffic, view);
         }
-        if let Some(Marker::Writing(waiting)) = self.markers.get_mut(&place(id, view)) {
+        self.own.retain(|_, it| it.waiting.is_some() || it.counts(view));
+        let is_shared = self.own.len() >= MAX_OWN_MARKERS && !self.own.contains_key(&id);
+        let unwritten = Marker { renew_at: view.now(), waiting: None };
+        let (marker, marker_key) = match is_shared {
+            true => (self.shared.entry(place(id, view)).or_insert(unwritten), shared_key(id)),
+            false => (self.own.entry(id).or_insert(unwritten), own_key(id)),
+        };
+        if let Some(waiting) = &mut marker.waiting {
             return waiting.push(key);
         }
-        self.markers.insert(place(id, view), Marker::Writing(vec![key]));
-        let ttl_ms = Some(KEEP_CHANGES_MS);
-        let actions = vec![Action::Put { key: marker_key(id), value: Bytes::new(), ttl_ms }];
+        *marker = Marker { renew_at: view.now() + RENEW_AFTER, waiting: Some(vec![key]) };
+        let ends_ms = view.is_time_agreed().then(|| view.agreed_ms() + KEEP_CHANGES_MS);
+        let value = ends_ms.iter().flat_map(|it| it.to_be_bytes()).collect();
+        let actions = vec![Action::Put { key: marker_key, value, ttl_ms: Some(KEEP_CHANGES_MS) }];
         let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
         let body = Body::encode(&write).expect("a marker is within the limits");
-        directory::write(DirectoryRequest::MarkWatched, &address, body, traffic, view);
+        let kind = DirectoryRequest::MarkWatched { is_shared };
+        directory::write(kind, &address, body, traffic, view);
     }
 }
 
-/// Holds in the directory partition of `id` unless somebody may be watching that name.
-pub(super) fn is_unwatched(id: PartitionId) -> Condition {
-    Condition { key: marker_key(id), test: Test::Absent }
+/// Asks the directory when the name's own marker ends.
+pub(super) fn look_at_marker(address: &Address, traffic: &mut Traffic, view: View) {
+    let get = Operation::Read(Read::Get { key: own_key(address.id()) });
+    directory::send(DirectoryRequest::LookAtMarker, address, get, traffic, view);
 }
 
 fn look_again(key: RequestKey, traffic: &mut Traffic, view: View) {
@@ -147,7 +222,11 @@ fn marker_number(id: PartitionId) -> u8 {
     (id.0 % MARKERS_PER_DIRECTORY_PARTITION) as u8
 }
 
-/// It is shorter than a partition's ID, so it is never the key of an entry.
-fn marker_key(id: PartitionId) -> Bytes {
+/// Like [`own_key`], it is shorter than a partition's ID, so it is never the key of an entry.
+fn shared_key(id: PartitionId) -> Bytes {
     format!("watched/{}", marker_number(id)).into()
+}
+
+fn own_key(id: PartitionId) -> Bytes {
+    [&b"await/"[..], &id.0.to_be_bytes()].concat().into()
 }

@@ -3,7 +3,7 @@
 use edgeward_cluster::{
     Placer, View, may_be_false_alarm, too_few_nodes, with_enough_voters, without_unreported_disks,
 };
-use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, keep_after_jump_ms};
+use edgeward_partition::RequestKey;
 use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
@@ -11,6 +11,7 @@ use edgeward_schema::shares::Claim;
 use edgeward_schema::{Failure, Operation, Pace};
 use edgeward_topology::NodeId;
 
+use super::absent_watches::Watched;
 use crate::traffic::Traffic;
 
 pub(super) enum Creation {
@@ -24,7 +25,7 @@ pub(super) enum Creation {
 pub(super) fn plan_creation(
     key: RequestKey,
     tombstone: Option<&Floor>,
-    is_watched: bool,
+    watched: Watched,
     traffic: &mut Traffic,
     view: View,
 ) -> Result<Creation, Failure> {
@@ -72,11 +73,9 @@ pub(super) fn plan_creation(
     if is_passed_to(leader) {
         return Ok(Creation::At(leader));
     }
-    // A jump of the time may have expired the name's watch marker, which would have ended by then anyway.
-    let keep_ms = if is_watched { Some(KEEP_CHANGES_MS) } else { keep_after_jump_ms(view) };
     // A name that has a tombstone has its entry already.
     let player = pending.request().player.filter(|_| tombstone.is_none());
-    let keep_changes_until_ms = keep_ms.map_or(0, |it| view.agreed_ms() + it);
+    let keep_changes_until_ms = watched.keep_changes_until_ms(view);
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));

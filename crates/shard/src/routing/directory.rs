@@ -18,8 +18,6 @@ use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
 
 pub(super) const UNREACHABLE: &str = "the directory cannot be reached";
-/// The place of the test for a watch marker among the conditions of a creation.
-pub(super) const UNWATCHED_CONDITION: u32 = 1;
 
 pub(super) fn look_up(
     kind: DirectoryRequest,

@@ -17,7 +17,7 @@ use edgeward_store::Rejection;
 use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
-use super::absent_watches::{self, AbsentWatches};
+use super::absent_watches::{self, AbsentWatches, Watched};
 use super::creation::{Creation, plan_creation};
 use super::forward::forward;
 use super::hints::{Hints, is_defunct};
@@ -50,8 +50,9 @@ struct Search {
     pointer: Option<Hint>,
     /// What the directory last held, if the name was used before and is free.
     tombstone: Option<Floor>,
-    /// Whether the name's watch marker is known to have been there when the directory was last asked.
-    is_watched: bool,
+    /// Whether this node's watch marker for the name was there when the directory was last asked.
+    was_marked: bool,
+    watched: Watched,
     /// For an issued name: whether its registry may still accept the request ID in it.
     may_be_issued: bool,
     /// For an issued name: whether every zone's registrars have been asked.
@@ -65,6 +66,8 @@ enum Stage {
         until: Instant,
     },
     Looking,
+    /// A creation has met the name's own watch marker, and asks when that ends.
+    LookingAtMarker,
     /// A first floor is being written for this request, or the tombstone that takes an abandoned one back.
     Putting(Box<Update>, Option<RequestKey>),
     /// The name is free, and its creation will be tried again.
@@ -82,14 +85,15 @@ impl Locator {
     /// A search that has no timer waits for exactly one request to the directory, and no other search
     /// has one. With none it would never end, and with two it could take an old answer for a new one.
     pub(super) fn check_invariants(&self, requests: &Requests) {
-        use DirectoryRequest::{Look, Put};
+        use DirectoryRequest::{Look, LookAtMarker, Put};
         let awaited = self.searches.iter().filter_map(|(id, search)| match search.stage {
             Stage::Looking => Some((*id, Look)),
+            Stage::LookingAtMarker => Some((*id, LookAtMarker)),
             Stage::Putting(..) => Some((*id, Put)),
             Stage::Zone { .. } | Stage::Resting { .. } => None,
         });
         let asked = requests.iter().filter_map(|pending| match pending.reply_to() {
-            ReplyTo::Router(kind @ (Look | Put), id) => Some((id, kind)),
+            ReplyTo::Router(kind @ (Look | LookAtMarker | Put), id) => Some((id, kind)),
             _ => None,
         });
         let mut asked: Vec<_> = asked.collect();
@@ -262,10 +266,13 @@ impl Locator {
             }
             // The name is still free, but its partition must keep changes from the start.
             (Stage::Putting(update, _), Ok(Answer::Written(put)))
-                if put.failed_condition == Some(directory::UNWATCHED_CONDITION)
-                    && !is_birth(update.entry().floor()) =>
+                if let Some(marker) = update.failed_marker(&put) =>
             {
-                search.is_watched = true;
+                if marker == 1 && search.watched == Watched::No {
+                    search.stage = Stage::LookingAtMarker;
+                    return absent_watches::look_at_marker(&search.address, traffic, view);
+                }
+                search.watched = Watched::Now;
                 self.create(id, traffic, view);
             }
             // A birth is put under the caller's ID, so another attempt has been here, or the caller
@@ -287,14 +294,27 @@ impl Locator {
         }
     }
 
-    pub(super) fn on_marker_written(
+    /// The directory has said when the name's own watch marker ends, or with `None` has failed to.
+    pub(super) fn on_marker_read(
         &mut self,
         id: PartitionId,
+        answer: Option<Answer>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        search.watched = Watched::of_marker(answer);
+        self.create(id, traffic, view);
+    }
+
+    pub(super) fn on_marker_written(
+        &mut self,
+        marker: (PartitionId, bool),
         is_ok: bool,
         traffic: &mut Traffic,
         view: View,
     ) {
-        self.absent_watches.on_marker_written(id, is_ok, traffic, view);
+        self.absent_watches.on_marker_written(marker, is_ok, traffic, view);
     }
 
     /// Asks this zone's registrar about a hint that leads to another zone, while the request is on
@@ -366,7 +386,7 @@ impl Locator {
     }
 
     fn ask_directory(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
-        let is_watched = self.absent_watches.is_marked(id, view);
+        let is_marked = self.absent_watches.is_marked(id, view);
         let Some(search) = self.gather(id, traffic.requests()) else { return };
         if directory::home(&search.address, view.topology()).is_none() {
             return self.give_up(id, traffic, view);
@@ -376,7 +396,8 @@ impl Locator {
         if is_dark && !search.has_asked_everywhere {
             return self.ask_everywhere(id, traffic, view);
         }
-        (search.stage, search.is_watched) = (Stage::Looking, is_watched);
+        (search.stage, search.was_marked) = (Stage::Looking, is_marked);
+        search.watched = if is_marked { Watched::Now } else { Watched::No };
         directory::look_up(DirectoryRequest::Look, &search.address, traffic, view);
     }
 
@@ -477,7 +498,7 @@ impl Locator {
             match search.answer(pending.request(), view) {
                 None => return true,
                 Some(Ok(progress @ Answer::Changes(_))) => {
-                    self.absent_watches.on_absent(*key, search.is_watched, progress, traffic, view);
+                    self.absent_watches.on_absent(*key, search.was_marked, progress, traffic, view);
                 }
                 Some(result) => traffic.finish(*key, Response { leader: None, result }, view),
             }
@@ -504,14 +525,13 @@ impl Locator {
             traffic.requests_mut().update(waiting, |it| it.stage_timer().on_creating());
         }
         search.stage = Stage::Resting { until: view.now() + timeouts::HEARTBEAT };
-        match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
+        match plan_creation(key, search.tombstone.as_ref(), search.watched, traffic, view) {
             Ok(Creation::Here(update)) => {
-                let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
                 let body = match traffic.requests()[key].operation() {
                     Operation::Write { id, body } if *id == update.request_id() => {
                         update.birth_body(&search.address, body.sender())
                     }
-                    _ => update.body(id, unwatched),
+                    _ => update.body_unless_watched(id, search.watched.conditions(id)),
                 };
                 let write = Operation::Write { id: update.request_id(), body };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
@@ -554,7 +574,7 @@ impl Locator {
 impl Search {
     fn new(address: Address, key: RequestKey, pointer: Option<Hint>) -> Self {
         let (stage, asking, waiting) = (Stage::Looking, Vec::new(), vec![key]);
-        let (tombstone, is_watched, has_asked_everywhere) = Default::default();
+        let (tombstone, was_marked, watched, has_asked_everywhere) = Default::default();
         Self {
             address,
             stage,
@@ -562,7 +582,8 @@ impl Search {
             waiting,
             pointer,
             tombstone,
-            is_watched,
+            was_marked,
+            watched,
             may_be_issued: true,
             has_asked_everywhere,
         }

@@ -414,8 +414,11 @@ impl Router {
                 self.locator.on_looked_up(id, answer.ok(), partitions, traffic, view);
             }
             DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
-            DirectoryRequest::MarkWatched => {
-                self.locator.on_marker_written(id, answer.is_ok(), traffic, view);
+            DirectoryRequest::MarkWatched { is_shared } => {
+                self.locator.on_marker_written((id, is_shared), answer.is_ok(), traffic, view);
+            }
+            DirectoryRequest::LookAtMarker => {
+                self.locator.on_marker_read(id, answer.ok(), traffic, view);
             }
             DirectoryRequest::Recall => {
                 partitions.on_recalled(id, answer.map(directory_tasks::live_floor), traffic, view);

@@ -132,12 +132,13 @@ fn a_watcher_that_leaves_after_a_jump_of_the_time_may_be_away_for_almost_five_mi
     Ok(())
 }
 
-/// The nodes must assume that the time has jumped, and that some marker has expired early.
+/// The nodes must assume that the time has jumped, and that the marker's end may only seem to come.
 #[test]
 fn a_partition_that_is_created_after_a_power_cut_waits_only_for_watchers_from_before()
 -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
     cluster.wait(30_000)?;
+    step(&mut cluster, 0, Operation::FROM_NOW)?;
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
     cluster.wait(115_000)?;
     cluster.put(0)?;
@@ -257,40 +258,117 @@ fn a_marker_counts_although_the_time_has_jumped_before_it() -> Result<(), Violat
     Ok(())
 }
 
+#[test]
+fn a_deleted_partition_retires_once_its_only_watcher_has_been_gone_for_seven_minutes()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    step(&mut cluster, 0, Operation::FROM_NOW)?;
+    cluster.wait(300_000)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(120_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
+/// Nobody ever watches it.
+#[test]
+fn a_second_power_cut_does_not_put_off_a_deleted_partitions_retirement() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    cluster.wait(30_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(115_000)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(200_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(200_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
+#[test]
+fn a_partition_that_nobody_watched_retires_at_once_after_a_power_cut_and_beside_watched_names()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(100)?;
+    (1..100).try_for_each(|other| step(&mut cluster, other, Operation::FROM_NOW).map(drop))?;
+    cluster.wait(30_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(5000)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(10_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.wait(740_000)?;
+    // Only the tombstone is left.
+    assert!(directory_bytes(&mut cluster)? < 200);
+    cluster.finish()
+}
+
+#[test]
+fn a_watcher_of_one_name_too_many_is_given_the_first_writes() -> Result<(), Violation> {
+    let mut cluster = three_zones(200)?;
+    (1..200).try_for_each(|other| step(&mut cluster, other, Operation::FROM_NOW).map(drop))?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(290_000)?;
+    write_and_follow(&mut cluster, after)?;
+    cluster.finish()
+}
+
+/// The disks have the new time by the power cut, and the directory changes its leaders.
+#[test]
+fn a_marker_outlasts_a_jump_of_the_time_and_a_power_cut() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.wait(30_000)?;
+    cluster.all().iter().try_for_each(|node| cluster.await_checkpoint(node))?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    for wait_ms in [100_000, 100_000] {
+        cluster.wait(wait_ms)?;
+        cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+    }
+    assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 2);
+    Ok(())
+}
+
+/// The creation reads a marker that is about to end, while a new watcher renews it.
+#[test]
+fn a_watch_that_races_a_creations_look_at_its_marker_misses_nothing() -> Result<(), Violation> {
+    let mut cluster = three_zones(20)?;
+    (0..20).try_for_each(|it| step(&mut cluster, it, Operation::FROM_NOW).map(drop))?;
+    cluster.wait(330_000)?;
+    let mut marks = Vec::new();
+    for partition in 0..20 {
+        let put = cluster.draw_put(partition);
+        cluster.start_asking(NodeId(0), partition, put);
+        cluster.wait(30 * partition as u64)?;
+        marks.push(step(&mut cluster, partition, Operation::FROM_NOW)?.through);
+    }
+    cluster.wait(250_000)?;
+    for (partition, after) in marks.into_iter().enumerate() {
+        cluster.put(partition)?;
+        assert_eq!(step(&mut cluster, partition, after)?.changes[0].version.0, after.0 + 1);
+    }
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
 
-    /// A creation learns that there is a marker, but not when that ends.
+    /// No disk records a jump of the time, so each start of the whole cluster may hide one.
     #[test]
     #[should_panic(expected = "it is still on")]
-    fn a_deleted_partition_retires_once_its_only_watcher_has_been_gone_for_seven_minutes() {
+    fn a_power_cut_does_not_put_off_the_retirement_of_a_partition_that_was_watched() {
         let story = || {
             let mut cluster = three_zones(1)?;
+            cluster.put(0)?;
             step(&mut cluster, 0, Operation::FROM_NOW)?;
+            cluster.delete(0)?;
             cluster.wait(300_000)?;
-            cluster.put(0)?;
-            cluster.delete(0)?;
-            cluster.wait(120_000)?;
-            assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
-            cluster.finish()
-        };
-        story().expect("no other check fails");
-    }
-
-    /// Nobody ever watches it. With only the first power cut, it retires in time.
-    #[test]
-    #[should_panic(expected = "it is still on")]
-    fn a_second_power_cut_does_not_put_off_a_deleted_partitions_retirement() {
-        let story = || {
-            let mut cluster = three_zones(1)?;
-            cluster.wait(30_000)?;
             cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
-            cluster.wait(115_000)?;
-            cluster.put(0)?;
-            cluster.delete(0)?;
-            cluster.wait(200_000)?;
-            cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
-            cluster.wait(200_000)?;
+            cluster.wait(150_000)?;
             assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
             cluster.finish()
         };
