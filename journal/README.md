@@ -343,5 +343,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Fresh seeds on the last code](seeds-on-the-last-code.md): none broke safety, but some got stuck.
 - [The check of commits ignored the seed's bandwidth](commits-that-wait-for-a-snapshot.md)
 - [A seed's second round of faults began before a birth was repaired](a-second-round-before-a-repair.md)
-- [An old disk was set aside after it had caught up](old-disks-found-late.md): open.
+- [An old disk was set aside after it had caught up](old-disks-found-late.md)
 - [The seeds never reached a limit](small-limits.md).

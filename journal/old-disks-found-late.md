@@ -1,7 +1,5 @@
 # An old disk was set aside after it had caught up
 
-**This is open.** It was found on `b41a581b`, after the last change to the nodes. One fix was tried, and not kept.
-
 **How it showed.** Seeds 300010979 and 300011678 end with "a node that had restarted never caught up", although every node is up and reachable.
 
 **Cause.** Both have the same one. In the first round of faults a disk is rolled back. The peers that answer cannot show that, so it catches up and serves, and the cluster settles.
@@ -20,19 +18,41 @@ Another disk of the group is lost before the repair is done.
 Only a leader can pay those debts. The match of the first seed still has a quorum, and wins its pre-votes. But its members withhold their votes until the registry lists its name, and the registry has no leader.
 
 **Were the faults within the tolerance?** Yes, as the simulator counts them, and as an operator would: the old disk had caught up, and the cluster had settled. The node itself made the loss that was one too many.
-So this counts against [P1, P34, P35 and P70](../docs/promises.md), and the check is left as it is.
+So this counted against [P1, P34, P35 and P70](../docs/promises.md), and the check is left as it is.
 
-**What is lost.** The partitions above refuse until an operator [recovers them](../docs/runbooks/lost-disks.md). Each of them still has a replica, but we did not try the recovery, nor show that those replicas hold every acknowledged write.
+**What was lost.** The partitions above refused until an operator [recovered them](../docs/runbooks/lost-disks.md). Each of them still has a replica, but we did not try the recovery, nor show that those replicas hold every acknowledged write.
 A write that only the two disks had would be missing, though the one that was set aside is kept as `remains-N`. No check that runs along with a seed saw a wrong answer. Both seeds end before their histories are judged.
 
-With the failing wait skipped, the first seed fails because the moving partition takes no write, and the second because n13 still has not caught up after two more minutes.
+**Fix.** A disk that has voted is [kept](../docs/protocol.md#late-watermarks), and the node logs an error. One that has yet to vote anywhere is set aside as before. The siblings:
 
-**Tests.** Both seeds are expected failures, in the simulator's `seeds::known_issues`. There is no story, so a change that shifts the seeds can hide the bug.
+| case | what happens |
+|---|---|
+| It votes in some groups, and is behind in others. | It is kept. In the others it abstains or is in debt, like any old disk that no peer can expose. |
+| It restarts before the watermark comes, or the same one comes again. | The node logs a watermark of its own disk when it first votes in a boot. A peer's from an earlier boot is late at every later start. |
+| The disk went back over a restart, so that its next boot repeated a number. | Boots are numbered by the clock, and by a count only if that is higher. |
+| It goes back a second time. | Its peers have seen the boot that voted or a later one, so their watermarks are not late. |
+| A survey did without a silent node. | It asks those nodes again, and is set aside only if one of them has the partition in another group. |
+| It was adopted. | It is set aside, since its votes rest on a word that was wrong. |
 
-**The attempt.** `RollbackCheck::on_watermark` ignored a watermark that came after the check had passed. Such a disk is then like any old one that no peer can expose, and votes only once its groups have reported.
-Both seeds passed, and so did 63 stories of old disks and former groups. But the cluster's script `a_peer_that_was_passed_over_is_still_asked_and_still_believed` failed, since it holds just this behaviour.
-A late watermark may also be what ends [a former group that was revived](former-groups.md#what-is-left) while others were silent. The simulator stops at the revival, so we could not show whether it is.
-We did not remove a guard against lost writes without that argument, and undid the change.
+**Why it is safe.** Within the tolerance, [the argument for old disks](../docs/protocol.md#why-it-is-safe) never uses a watermark: it must hold for a disk that no peer can expose. A disk that is kept behaves exactly as it would
+if the late answer had been lost, except that it asks questions whose answers it does not take up. Nothing else rests on the check either. Ballots, handoffs and frames name a run, whose ID is random. The catalog and the records of disks come from peers at every start.
+A boot's number only tells peers sooner of a restart, and so makes them forget a leader.
 
-**What is left to try.** Ignore a late watermark only if the node has caught up everywhere, and none of its surveys did without a silent node.
-Keeping the disk only while a group needs it would not be enough: in both seeds, the other disk was lost afterwards.
+Beyond the tolerance a watermark can do two things. If every holder of a write went back, it makes the partition refuse. Once the disks have voted, the write is lost already, and to set them aside would lose every later one too.
+If a former group was revived, it can end that, and so stop further losses. That is kept, but only on evidence of the other group, since a zone that restarts while it is cut off always does without silent nodes.
+
+**Tests.** `late_watermarks` in the simulator. Without the fix, its first story leaves a group without a majority, and so does the one with a restart. That one also fails without the logged watermark, or without the clock.
+The story of a revived group fails if no node is asked again. The cluster's scripts in `rollback` and the last in the shard's `surveying` hold the two rules. `a_peer_that_was_passed_over_is_still_asked_and_still_believed` is unchanged, since its node has no group to vote in.
+The new record and the longer numbers shift the seeds. With those two left out, both seeds still fail without the rule, and pass with it.
+
+**Cost.** No format changes. A start beside a silent peer logs one more record. A boot's number takes up to 4 bytes more in each frame and each saved row. A survey that did without a node keeps a copy of each replica's intents for the rest of the run.
+A partition whose disks all went back unnoticed now goes on serving without the writes that they forgot, where a late watermark used to make it refuse. A revived group ends 5 s later than it did, and not by a watermark if its members have restarted in between.
+
+**Limits.** A disk that has forgotten a restart, and whose clock has gone back since, may number its boot no higher than the forgotten one. A watermark that comes before its first vote of a later run then looks exactly like one of a new rollback, and the disk is set aside.
+So it is if the node crashes between its first vote and that record, which follows at the tick after its next sweep, or within a second of that if every peer has answered. In both cases the node has just started, and counts as failed anyway.
+
+**What we did not take.**
+
+- *Ignoring every watermark after the check has passed.* That was the first attempt. It keeps disks that have yet to vote, and a revived group for ever.
+- *Keeping only a disk that has caught up everywhere, and whose surveys heard every node.* One dead node anywhere would bring the bug back.
+- *Keeping the disk only while a group needs it.* In both seeds, the other disk was lost afterwards.

@@ -67,15 +67,16 @@ impl Cluster {
         let (incarnations, stopped_cleanly) =
             (past.incarnations().to_vec(), past.stopped_cleanly());
         let reached_ms = past.reached_ms();
-        let mut known =
-            Knowledge::new(settings, (me, run_id), found, catalog, past.into_watermarks(), now);
+        let watermarks = past.into_watermarks();
+        let voted_in = watermarks.voted_in(me);
+        let mut known = Knowledge::new(settings, (me, run_id), found, catalog, watermarks, now);
         known.time_mut().on_restart(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
         Self {
             known,
             clock: now,
             run_id,
-            rollback: RollbackCheck::new(found, stopped_cleanly, now.instant),
+            rollback: RollbackCheck::new(found, stopped_cleanly, voted_in, now.instant),
             catalog_sync: CatalogSync::new(me != Member::founding(me.node), now.instant),
             founding: Founding::Unproven,
             failing_disk: FailingDisk::default(),
@@ -162,7 +163,7 @@ impl Cluster {
                 self.known.runs_mut().on_far_report();
             }
         }
-        if self.known.watermarks_mut().see(header) {
+        if header.from != self.view().me() && self.known.watermarks_mut().see(header) {
             self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
         }
         let view = self.known.view(clock.instant);
@@ -199,7 +200,8 @@ impl Cluster {
             PeerMessage::Watermark { run_id, position, unbroken_since }
                 if run_id == self.run_id =>
             {
-                if let Err(why) = self.rollback.on_watermark(from, position, unbroken_since, view) {
+                let told = (position, unbroken_since);
+                if let Err(why) = self.rollback.on_watermark(from, told, view, &mut self.outputs) {
                     self.distrust(why);
                 }
             }
@@ -256,6 +258,22 @@ impl Cluster {
         }
     }
 
+    /// Some group has reported all that the disk may have forgotten, so the node votes there if it serves.
+    /// From then on no watermark has the disk set aside for what happened before this run.
+    pub fn on_voting(&mut self) {
+        let view = self.view();
+        let (me, votes) = (view.me(), matches!(view.phase(), Phase::Serving | Phase::Leaving));
+        if votes && !view.is_stopped() && self.rollback.on_voting() {
+            let position = self.known.position();
+            let watermarks = self.known.watermarks_mut();
+            watermarks.note_voting(me, self.run_id, position);
+            // Otherwise it can wait for the peers' watermarks, and needs no sync of its own.
+            if self.rollback.has_silent_peers() {
+                self.outputs.log(LogRecord::Watermarks(watermarks.take_unsaved()));
+            }
+        }
+    }
+
     /// The log has been synced up to `position`.
     pub fn on_synced(&mut self, position: Position) {
         self.known.set_position(position);
@@ -298,7 +316,7 @@ impl Cluster {
         }
         if *self.view().phase() == Phase::Checking
             && let Err(why) =
-                self.rollback.advance(replicas, self.known.view(now), &mut self.outputs)
+                self.rollback.advance(replicas, self.clock, self.known.view(now), &mut self.outputs)
         {
             self.distrust(why);
         }
@@ -439,14 +457,12 @@ impl Cluster {
         self.mistake = Some(mistake);
     }
 
-    #[cfg(feature = "mistakes")]
     fn makes(&self, mistake: Mistake) -> bool {
-        self.mistake == Some(mistake)
-    }
-
-    #[cfg(not(feature = "mistakes"))]
-    fn makes(&self, _: Mistake) -> bool {
-        false
+        #[cfg(feature = "mistakes")]
+        let planted = self.mistake;
+        #[cfg(not(feature = "mistakes"))]
+        let planted = None;
+        planted == Some(mistake)
     }
 
     /// Says how much room the disk has.
@@ -472,7 +488,8 @@ impl Cluster {
     pub fn leave(&mut self) {
         if self.known.lifecycle_mut().leave(self.clock.instant) {
             // If the folder is moved, it is judged by the boots in which it last saw its peers.
-            for node in self.known.watermarks_mut().nodes() {
+            let me = self.view().me().node;
+            for node in self.known.watermarks_mut().nodes_but(me) {
                 self.outputs.send(node, PeerMessage::WatermarkWanted);
             }
         }

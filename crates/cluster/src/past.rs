@@ -52,7 +52,7 @@ impl Past {
         is_readable.then_some(()).ok_or_else(|| Error::Undecodable("the catalog".into()))
     }
 
-    /// How often the node has passed its rollback check.
+    /// The number of the last boot that passed its rollback check, or 0.
     pub fn boot(&self) -> u32 {
         self.boot
     }

@@ -42,6 +42,8 @@ pub enum Event {
     Damaged { partition: PartitionId, why: String },
     /// This node will give up its disk as soon as no group needs it.
     DiskCondemned { why: String },
+    /// A peer has shown that this node's disk had gone back. It has voted since, and is kept.
+    OldDiskKept { why: String },
     /// The catalog has a new version.
     CatalogChanged,
 }

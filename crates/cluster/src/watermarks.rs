@@ -1,5 +1,7 @@
 //! How far each peer's disk was seen to have come. An old disk looks healthy from the inside, so
 //! only others can tell it that it has forgotten something.
+//!
+//! A node also keeps a watermark of its own disk, from the boot in which that last began to vote.
 
 use std::collections::BTreeMap;
 
@@ -40,6 +42,16 @@ impl Watermarks {
         self.insert(PeerWatermark { member, run_id, position }, Saved::No)
     }
 
+    /// This node's disk, which is at `position`, has begun to vote in the run `run_id`.
+    pub(crate) fn note_voting(&mut self, member: Member, run_id: u32, position: Position) {
+        self.insert(PeerWatermark { member, run_id, position }, Saved::No);
+    }
+
+    /// The last boot that was so noted, or 0.
+    pub(crate) fn voted_in(&self, me: Member) -> u32 {
+        self.members.get(&me).and_then(|runs| runs[0]).map_or(0, |(it, _)| it.position.boot)
+    }
+
     pub(crate) fn restore(&mut self, watermark: PeerWatermark) {
         self.insert(watermark, Saved::Yes);
     }
@@ -75,8 +87,8 @@ impl Watermarks {
         furthest.map(|(watermark, _)| (watermark.member, watermark.position.boot)).collect()
     }
 
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.members.keys().map(|member| member.node)
+    pub(crate) fn nodes_but(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
+        self.members.keys().map(|member| member.node).filter(move |node| *node != me)
     }
 
     pub(crate) fn all(&self) -> Vec<PeerWatermark> {

@@ -164,6 +164,7 @@ impl Metrics {
             Event::Arrived { .. }
             | Event::CreationCancelled { .. }
             | Event::DiskCondemned { .. }
+            | Event::OldDiskKept { .. }
             | Event::CatalogChanged
             | Event::Slow { .. }
             | Event::Contested => {}

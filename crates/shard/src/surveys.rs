@@ -21,6 +21,7 @@ use edgeward_schema::creation::is_issued_generation;
 use edgeward_schema::{Header, PeerMessage, SurveyAnswer};
 use edgeward_topology::{NodeId, Zone};
 
+use crate::omissions::Omissions;
 use crate::partitions::{Partitions, survey_due, take_report};
 use crate::traffic::Traffic;
 
@@ -39,11 +40,13 @@ type Runs = BTreeMap<NodeId, (Member, Option<u32>)>;
 pub(crate) struct Surveys {
     rounds: [Rounds; 3],
     silences: Silences,
+    omissions: Omissions,
 }
 
 impl Default for Surveys {
     fn default() -> Self {
-        Self { rounds: KINDS.map(Rounds::new), silences: Silences::default() }
+        let (silences, omissions) = Default::default();
+        Self { rounds: KINDS.map(Rounds::new), silences, omissions }
     }
 }
 
@@ -62,8 +65,13 @@ impl Surveys {
         view: View,
     ) -> bool {
         self.silences.on_tick(self.unanswered(view).collect(), view);
-        let advance = |it: &mut Rounds| it.advance(&self.silences, partitions, traffic, view);
-        self.rounds.each_mut().map(advance).contains(&true)
+        let Self { rounds, silences, omissions } = self;
+        let advance = |it: &mut Rounds| it.advance(silences, omissions, partitions, traffic, view);
+        rounds.each_mut().map(advance).contains(&true)
+    }
+
+    pub(crate) fn omissions_mut(&mut self) -> &mut Omissions {
+        &mut self.omissions
     }
 
     /// `node` has come up or restarted, so it is asked at once if it is still to answer.
@@ -98,6 +106,9 @@ impl Surveys {
                 _ if has_ended(partitions, view) => {}
                 PeerMessage::SurveyWanted { round, ids } => {
                     answer(header, (round, ids), partitions, traffic, view);
+                }
+                PeerMessage::Survey(it) if Omissions::has_round(it.round) => {
+                    self.omissions.on_answer(header, &it, partitions, view);
                 }
                 PeerMessage::Survey(it) => {
                     self.silences.on_answer(header, view);
@@ -237,6 +248,7 @@ impl Rounds {
     fn advance(
         &mut self,
         silences: &Silences,
+        omissions: &mut Omissions,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -254,6 +266,9 @@ impl Rounds {
             // One that was removed before it answered may have passed a partition on to one that had.
             has_surveyed = self.is_covered(is_expected, silences, view)
                 && self.expected.keys().all(|it| self.must_ask(*it, view) || is_expected(*it));
+            if has_surveyed {
+                omissions.note(self.unanswered(view), &self.ids, partitions);
+            }
             for id in self.ids.extract_if(.., |_| has_surveyed) {
                 if let Some(index) = partitions.table().find(id) {
                     partitions.handle(index, Input::Surveyed(self.kind), traffic, view);

@@ -411,6 +411,9 @@ impl Cluster {
                 self.checks.disks.finds_damage(self.machines[id.index()].member, why)?;
                 self.tally.note(Rare::DamageWhileServing);
             }
+            if let edgeward_node::Event::OldDiskKept { why } = &event {
+                self.checks.disks.is_kept(self.machines[id.index()].member, why)?;
+            }
             if let edgeward_node::Event::Diverged { partition, .. } = event {
                 return Err(Violation::Diverged(format!("{id} says so of {partition}")));
             }

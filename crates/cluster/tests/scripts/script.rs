@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Cluster, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, TICK, ms,
+    Cluster, Event, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, TICK, ms,
 };
 use edgeward_paxos::{Member, Reach};
 use edgeward_schema::{Header, LinkReport, LogRecord, Pace, PeerMessage, Position};
@@ -55,6 +55,7 @@ pub(crate) struct Script {
     /// Each peer that was reported as changed, and whether as up.
     pub(crate) changes: Vec<(u16, bool)>,
     pub(crate) is_busy_with_outage: bool,
+    pub(crate) keeps_old_disk: bool,
     now: Now,
 }
 
@@ -86,6 +87,7 @@ impl Script {
             logged,
             changes,
             is_busy_with_outage,
+            keeps_old_disk: false,
             now,
         };
         script.turn();
@@ -180,6 +182,7 @@ impl Script {
                 Output::Log(record) => self.logged.push(record),
                 Output::Probe(to, relay) => self.probes.push((to.0, relay)),
                 Output::AskStranger(to) => self.sent.push((to.0, PeerMessage::CatalogWanted)),
+                Output::Event(Event::OldDiskKept { .. }) => self.keeps_old_disk = true,
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
                 Output::Restarted(_) | Output::Run(..) => {}
             }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashSet;
 
 use super::lost_disks::{LostDisks, Unrepaired};
 use crate::heirs::heirs;
-use crate::partitions::{Index, Partitions, survey_due};
+use crate::partitions::{Index, Partitions, note_if_voting, survey_due};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
@@ -301,6 +301,7 @@ impl Pass {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.has_urgent_repairs |= needs_urgent_repair(&partitions.table()[index], view);
+        note_if_voting(partitions, index);
         count_if_behind(index, partitions, (&mut self.stats.at_risk, &mut self.asked_for), view);
         let acceptor = partitions.table()[index].replica().acceptor();
         self.findings

@@ -600,6 +600,23 @@ pub(crate) fn survey_due(acceptor: &Acceptor, neighbours: &Neighbours) -> Option
     acceptor.survey_needed(neighbours).filter(|kind| *kind == Survey::Full || has_heard_mates())
 }
 
+pub(crate) fn note_if_voting(partitions: &mut Partitions, index: Index) {
+    let replica = partitions.table[index].replica();
+    if !partitions.disk.has_voted() && votes_by_reports(replica, partitions.neighbours()) {
+        partitions.disk.note_voting();
+    }
+}
+
+/// Whether it is a member that need not abstain. An operator's word stands in for reports, and may be wrong.
+pub(crate) fn votes_by_reports(replica: &Replica, neighbours: &Neighbours) -> bool {
+    let acceptor = replica.acceptor();
+    !neighbours.is_trusted()
+        && !neighbours.is_withheld(replica.id())
+        && neighbours.own_groups(acceptor.intents()).next().is_some()
+        && neighbours.may_vote(acceptor.intents())
+        && !acceptor.needs_survey(neighbours)
+}
+
 /// A neighbour cannot report the names that it has forgotten. They may have finished with a vote
 /// that this disk has lost, so the node takes no part in them until the registry lists them.
 pub(crate) fn withhold_forgotten(partitions: &mut Partitions, node: NodeId, set: Forgotten) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use edgeward_cluster::{MemoryBudget, Now, Route, TICK, first_floor, ms};
 use edgeward_paxos::{
     Accept, Ballot, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member,
-    Message, Slot,
+    Message, Outbox, Replica, Slot,
 };
 use edgeward_schema::creation::Entry;
 use edgeward_schema::issued::{Forgotten, IssuedName};
@@ -522,4 +522,41 @@ fn a_node_that_is_back_after_a_long_silence_is_waited_for_like_any_whose_heartbe
     assert!(!promises(&mut script, &birth, 2));
     run_with_heartbeats(&mut script, 29..32);
     assert!(promises(&mut script, &birth, 2));
+}
+
+/// After a survey without node 5, the disk is found to have been old. That node answers with each of `floors` in
+/// turn, as a round and its members, and then with the last. Returns whether the disk is given up.
+fn is_taken_for_revived(floors: &[(u32, [u16; 3])]) -> bool {
+    let (mut script, birth) = restarted_together(990_000);
+    let id = Descriptor::of(&birth).address().id();
+    promises(&mut script, &birth, 2);
+    script.run(ms(4000));
+    assert!(promises(&mut script, &birth, 2));
+    script.sent();
+    script.shard.disk_mut().note_old();
+    let mut floors = floors.iter().chain(floors.last().into_iter().cycle());
+    for _ in 0..20 {
+        script.run(ms(1000));
+        for (to, message) in script.sent() {
+            let (5, PeerMessage::SurveyWanted { round, .. }) = (to, message) else { continue };
+            let (ballot_round, nodes) = *floors.next().expect("they never end");
+            let (ballot, configuration) = (ballot(ballot_round, 1), floor(nodes).configuration);
+            let theirs = Floor { ballot, configuration, ..birth.clone() };
+            let replica = Replica::new(id, theirs, &mut Outbox::new(member(5)));
+            let (reports, forgotten) =
+                (vec![(id, replica.acceptor().report())], Default::default());
+            let answer = SurveyAnswer { run_id: RUN_ID, round, reports, forgotten };
+            script.hear(5, PeerMessage::Survey(Box::new(answer)));
+        }
+    }
+    script.shard.disk().distrusted_for().is_some()
+}
+
+#[test]
+fn an_old_disk_is_given_up_only_if_a_node_that_it_did_without_stays_in_a_newer_group() {
+    assert!(is_taken_for_revived(&[(7, [3, 4, 5])]));
+    assert!(!is_taken_for_revived(&[(0, [3, 4, 5])]), "it missed the move to this group");
+    assert!(!is_taken_for_revived(&[(7, [1, 2, ME])]), "it knows of this group");
+    assert!(!is_taken_for_revived(&[(7, [2, 3, 4])]), "it is no member, so it hears no news");
+    assert!(!is_taken_for_revived(&[(7, [3, 4, 5]), (8, [1, 2, ME])]), "a move was under way");
 }

@@ -19,6 +19,8 @@ pub(crate) struct Disks {
     old: BTreeMap<Member, Restore>,
     /// Rolled back while no peer that saw more could be reached.
     unseen: BTreeSet<Member>,
+    /// Those of them that a late watermark has shown to be old.
+    kept: BTreeSet<Member>,
 }
 
 impl Disks {
@@ -73,6 +75,19 @@ impl Disks {
         self.old.get(&member).map_or(Ok(rare), |how| {
             Err(Violation::DiskMisjudged(format!("{member} serves after a {how:?}")))
         })
+    }
+
+    /// A node says that its disk was old, and that it goes on with it.
+    pub(crate) fn is_kept(&mut self, member: Member, why: &str) -> Result<(), Violation> {
+        self.kept.insert(member);
+        match self.unseen.contains(&member) || self.old.contains_key(&member) {
+            true => Ok(()),
+            false => Err(Violation::DiskMisjudged(format!("{member} was good, yet: {why}"))),
+        }
+    }
+
+    pub(crate) fn count_kept(&self) -> usize {
+        self.kept.len()
     }
 
     /// Returns what to count, if the disk was old.

@@ -186,6 +186,11 @@ impl Cluster {
         }
     }
 
+    /// How many disks have been shown to be old after they had voted.
+    pub fn old_disks_kept(&self) -> usize {
+        self.checks.disks.count_kept()
+    }
+
     pub(super) fn must_be_found(&self, how: Restore) -> bool {
         how == Restore::CopiedFolder || self.has_witness() && self.faults.struck().is_empty()
     }

@@ -63,24 +63,9 @@ fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
     assert!(summary.violations.is_empty(), "{summary}");
 }
 
-/// An old disk is set aside long after it has caught up, as another of its group is lost.
-/// A change that shifts the seeds can hide that.
+/// A change that shifts the seeds can hide these.
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a node that had restarted never caught up")]
-    fn a_late_watermark_and_one_lost_disk_leave_a_local_group_its_majority() {
-        let summary = run_seeds(300_010_979..300_010_980, 1);
-        assert!(summary.violations.is_empty(), "{summary}");
-    }
-
-    #[test]
-    #[should_panic(expected = "a node that had restarted never caught up")]
-    fn a_late_watermark_and_losses_within_the_tolerance_leave_a_regional_quorum() {
-        let summary = run_seeds(300_011_678..300_011_679, 1);
-        assert!(summary.violations.is_empty(), "{summary}");
-    }
 
     /// These have not been traced. Each must go on failing until it is taken off the list.
     #[test]

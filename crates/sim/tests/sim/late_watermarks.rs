@@ -1,0 +1,209 @@
+//! An old disk that has voted is as good as any, and a watermark that comes afterwards must not take it away.
+
+use edgeward_node::Phase;
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
+use edgeward_storage::simulated::Restore;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
+const LOCAL: usize = 0;
+const REGIONAL: usize = 1;
+
+/// `A` leads both partitions, in the first of three zones.
+fn nine() -> Result<(Cluster, Nodes), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in [LOCAL, REGIONAL] {
+        cluster.put(partition)?;
+        cluster.move_to(partition, A)?;
+    }
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    let home = cluster.zone(ZoneId(0));
+    Ok((cluster, home))
+}
+
+/// How many were set aside, and how many were kept at first.
+fn disks_found_old(cluster: &Cluster) -> (u64, usize) {
+    (cluster.tally().get(Rare::RollbackCaught), cluster.old_disks_kept())
+}
+
+/// The `old` disks go back by many writes to the regional partition, and `B` by some `restarts`. Only the other zones
+/// have seen that, and they are cut off for `cut_ms`.
+fn go_back(cluster: &mut Cluster, old: Nodes, restarts: u32, cut_ms: u64) -> Result<(), Violation> {
+    let home = cluster.zone(ZoneId(0));
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    cluster.inflict(Harm::Kill.on(home - old));
+    for _ in 0..restarts {
+        cluster.inflict_for(Harm::Kill.on(old & B.into()), 100);
+        cluster.wait(1500)?;
+    }
+    for _ in 0..200 {
+        cluster.start_putting(A, REGIONAL);
+        cluster.start_putting(NodeId(3), REGIONAL);
+        cluster.wait(10)?;
+    }
+    cluster.inflict(Harm::Kill.on(old));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.inflict_for(Harm::Cut(cluster.all() - home, Way::Both).on(home), cut_ms);
+    Ok(())
+}
+
+/// `C` is the only failure, so the write is on the other two disks.
+#[test]
+fn a_late_watermark_and_one_lost_disk_leave_a_group_its_majority() -> Result<(), Violation> {
+    let (mut cluster, _) = nine()?;
+    go_back(&mut cluster, A.into(), 0, 10_000)?;
+    cluster.wait(8000)?;
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    cluster.inflict(Harm::Kill.on(C));
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    cluster.wait(20_000)?;
+    cluster.wipe(C);
+    cluster.heal();
+    cluster.put(LOCAL)?;
+    assert_eq!(disks_found_old(&cluster), (0, 1));
+    cluster.finish()
+}
+
+/// The local partition had no write to forget, and has taken some since.
+#[test]
+fn a_zone_that_has_gone_back_keeps_what_it_took_while_it_was_cut_off() -> Result<(), Violation> {
+    let (mut cluster, home) = nine()?;
+    go_back(&mut cluster, home, 0, 10_000)?;
+    cluster.wait(8000)?;
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    cluster.wait(20_000)?;
+    cluster.put(LOCAL)?;
+    assert_eq!(disks_found_old(&cluster), (0, 3));
+    cluster.finish()
+}
+
+/// The watermarks then come before the node has voted in that run.
+#[test]
+fn a_restart_does_not_make_a_late_watermark_early() -> Result<(), Violation> {
+    for (restarts, has_checkpoint) in [(0, false), (0, true), (2, false)] {
+        let (mut cluster, home) = nine()?;
+        go_back(&mut cluster, home, restarts, 3_600_000)?;
+        cluster.wait(8000)?;
+        assert!(cluster.try_put(A, LOCAL)?.is_ok());
+        for node in home.iter().filter(|_| has_checkpoint) {
+            cluster.await_checkpoint(node)?;
+        }
+        cluster.inflict(Harm::PowerCut.on(home));
+        cluster.wait(500)?;
+        cluster.heal();
+        cluster.wait(10_000)?;
+        cluster.put(LOCAL)?;
+        assert_eq!(disks_found_old(&cluster), (0, 3));
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// That it has voted once does not excuse its going back again.
+#[test]
+fn a_disk_that_was_kept_is_set_aside_if_it_goes_back_again() -> Result<(), Violation> {
+    let (mut cluster, home) = nine()?;
+    go_back(&mut cluster, home, 2, 8000)?;
+    cluster.wait(15_000)?;
+    cluster.back_up(B);
+    cluster.put(LOCAL)?;
+    cluster.wait(2000)?;
+    cluster.put_back(Restore::BlockRollback);
+    cluster.wait(5000)?;
+    assert_eq!(disks_found_old(&cluster), (1, 3));
+    cluster.finish()
+}
+
+/// They serve by then, but their surveys have not ended. Nothing is lost with them, and a write may be without.
+#[test]
+fn old_disks_that_have_yet_to_vote_are_set_aside() -> Result<(), Violation> {
+    let (mut cluster, _) = nine()?;
+    go_back(&mut cluster, A.into(), 0, 0)?;
+    cluster.inflict(Harm::Kill.on(C));
+    cluster.inflict_for(Harm::Pause.on(cluster.all() - A - B - C), 5000);
+    cluster.wait(4000)?;
+    assert!(cluster.node(A).is_some_and(|it| it.status().stats.at_risk.awaited.contains(&C)));
+    cluster.wait(6000)?;
+    assert_eq!(disks_found_old(&cluster), (1, 0));
+    cluster.heal();
+    cluster.finish()
+}
+
+/// It votes in the groups that have reported, and has forgotten a write that only the silent node has.
+#[test]
+fn an_old_disk_that_votes_in_some_groups_catches_up_in_the_rest() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL; 5]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for (partition, node) in cluster.all().iter().enumerate() {
+        cluster.put(partition)?;
+        cluster.move_to(partition, node)?;
+    }
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    let mut pairs = (0..5).flat_map(|it| (0..5).map(move |other| (it, other)));
+    let (behind, other, silent, old) = pairs
+        .find_map(|(it, other)| {
+            let leader = cluster.leader(it).filter(|it| !cluster.members(other).contains(*it))?;
+            Some((it, other, leader, (cluster.members(it) & cluster.members(other)).iter().next()?))
+        })
+        .expect("some groups overlap");
+    cluster.isolate(Nodes::from(silent) | old);
+    cluster.back_up(old);
+    assert!(cluster.try_put(silent, behind)?.is_ok());
+    cluster.inflict(Harm::Kill.on(old));
+    cluster.wait(50)?;
+    cluster.put_back(Restore::BlockRollback);
+    cluster.heal();
+    cluster.inflict_for(Harm::Pause.on(silent), 6000);
+    cluster.wait(4000)?;
+    assert!(cluster.node(old).is_some_and(|it| *it.phase() == Phase::Serving));
+    cluster.put(other)?;
+    cluster.wait(8000)?;
+    cluster.await_catching_up()?;
+    assert_eq!(disks_found_old(&cluster), (0, 1));
+    cluster.finish()
+}
+
+/// Its votes rest on that word, which the watermark shows to be wrong.
+#[test]
+fn an_old_disk_that_was_adopted_is_set_aside_however_late() -> Result<(), Violation> {
+    let (mut cluster, _) = nine()?;
+    go_back(&mut cluster, A.into(), 0, 10_000)?;
+    cluster.adopt(A);
+    cluster.wait(8000)?;
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    cluster.wait(10_000)?;
+    assert_eq!(disks_found_old(&cluster), (1, 0));
+    cluster.finish()
+}
+
+/// The revival itself is a known issue. The checks report it, and the story goes on.
+#[test]
+fn old_disks_that_have_revived_a_former_group_are_set_aside() -> Result<(), Violation> {
+    let (mut cluster, home) = nine()?;
+    let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+    cluster.move_to(LOCAL, NodeId(8))?;
+    cluster.put(LOCAL)?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(home));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.inflict_for(Harm::Cut(cluster.all() - home, Way::Both).on(home), 10_000);
+    let (end_ms, mut was_revived) = (cluster.now_ms() + 25_000, false);
+    while cluster.now_ms() < end_ms && disks_found_old(&cluster).0 < 3 {
+        cluster.start_putting(A, LOCAL);
+        was_revived |= cluster.wait(500).is_err();
+    }
+    assert!(was_revived);
+    assert_eq!(disks_found_old(&cluster), (3, 3));
+    Ok(())
+}
