@@ -14,7 +14,19 @@ const MOST_UNJUDGED: (u32, Duration) = (4, SLOW_HEARTBEAT.saturating_mul(2));
 /// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
 const SHORTAGE_LASTS: Duration = SLOW_HEARTBEAT.saturating_mul(30);
 /// The same while only a few replicas are left to repair, which may well be waiting for something else.
-const RECENT_SHORTAGE: Duration = SLOW_HEARTBEAT.saturating_mul(10);
+pub(super) const RECENT_SHORTAGE: Duration = SLOW_HEARTBEAT.saturating_mul(10);
+
+/// The peers that a node monitors.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PeerCounts {
+    pub(super) all: usize,
+    /// Those that put repairs first.
+    pub(super) starved: usize,
+    /// Those whose margins show that they have answered late again and again.
+    pub(super) late: usize,
+    /// Those of the late that last did so within [`RECENT_SHORTAGE`].
+    pub(super) still_late: usize,
+}
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -33,6 +45,8 @@ pub struct OwnPauses {
     shortage_until: Instant,
     /// As of the last tick.
     is_among_starved: bool,
+    /// Likewise.
+    are_most_still_late: bool,
 }
 
 impl OwnPauses {
@@ -60,13 +74,16 @@ impl OwnPauses {
 
     /// Whether it, or most of its peers, have been short of CPU in the last few seconds.
     pub fn is_shortage_recent(&self, now: Instant) -> bool {
+        // Margins renew that time for as long as they fade, so the last delay must be recent too.
         now + (SHORTAGE_LASTS - RECENT_SHORTAGE) < self.shortage_until
+            && (self.on_time_for(now) < RECENT_SHORTAGE || self.are_most_still_late)
     }
 
-    /// Of `all` the peers that it monitors, so many put repairs first, and so many answer late.
-    /// Their word is not enough: they may have it from each other, and would keep each other refusing
-    /// to the end of the repairs.
-    pub(super) fn judge_peers(&mut self, all: usize, starved: usize, late: usize, now: Instant) {
+    /// The word of those that put repairs first is not enough: they may have it from each other, and would
+    /// keep each other refusing to the end of the repairs.
+    pub(super) fn judge_peers(&mut self, peers: PeerCounts, now: Instant) {
+        let PeerCounts { all, starved, late, still_late } = peers;
+        self.are_most_still_late = 2 * still_late > all;
         if 2 * late > all || self.has_been_starved(now) {
             self.shortage_until = now + SHORTAGE_LASTS;
         }
@@ -89,6 +106,7 @@ impl OwnPauses {
             congested_until,
             shortage_until,
             is_among_starved: false,
+            are_most_still_late: false,
         }
     }
 

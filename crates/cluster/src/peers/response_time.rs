@@ -27,6 +27,8 @@ pub(super) struct ResponseTime {
     late_share: f32,
     is_outlier: bool,
     margin: Margin,
+    /// When a delay last called for a margin.
+    delayed_at: Instant,
     sampled_at: Instant,
 }
 
@@ -44,6 +46,10 @@ impl ResponseTime {
 
     pub(super) fn margin(&self) -> Margin {
         self.margin
+    }
+
+    pub(super) fn delayed_at(&self) -> Instant {
+        self.delayed_at
     }
 
     pub(super) fn is_outlier(&self) -> bool {
@@ -65,6 +71,9 @@ impl ResponseTime {
     /// An answer came `delay` later than the network explains.
     pub(super) fn note_delay(&mut self, delay: Duration, now: Instant) {
         self.margin.note_delay(delay, now);
+        if delay * 3 > DETECTION {
+            self.delayed_at = now;
+        }
     }
 }
 

@@ -381,6 +381,36 @@ fn a_few_stalled_repairs_turn_no_client_away_for_long_after_the_shortage() -> Re
     cluster.finish()
 }
 
+/// The margins of nodes that were badly starved take a minute to fade, and there is always a recent repair.
+#[test]
+fn a_few_repairs_that_go_on_turn_no_client_away_while_the_margins_fade() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 12, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let groups = Vec::from_iter((0..PARTITIONS).map(|it| cluster.members(it)));
+    let without = |nodes: Nodes| {
+        groups.iter().position(|it| (*it & nodes).is_empty()).expect("the groups differ")
+    };
+    let (first, second) = (groups[0], groups[without(groups[0])]);
+    let sound = without(first | second);
+    let asked = cluster.leader(sound).expect("it has one");
+    let stall_a_repair = |cluster: &mut Cluster, group: Nodes| {
+        let [_, away, wiped] = Vec::from_iter(group.iter()).try_into().expect("three members");
+        cluster.inflict(Harm::Kill.on(away));
+        cluster.wipe(wiped);
+    };
+    cluster.inflict_for(Harm::Starve(600).on(cluster.all()), 20_000);
+    cluster.wait(5000)?;
+    stall_a_repair(&mut cluster, first);
+    cluster.wait(21_000)?;
+    assert_eq!(cluster.try_put(asked, sound)?, Err(Failure::Overloaded));
+    stall_a_repair(&mut cluster, second);
+    cluster.wait(7000)?;
+    cluster.try_put(asked, sound)?.expect("nobody has stood still for 13 s");
+    cluster.heal();
+    cluster.finish()
+}
+
 /// Only a leader can send the damaged replica another state.
 #[test]
 fn an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first()
