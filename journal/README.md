@@ -237,6 +237,8 @@ Partitions that stopped serving although their disks were there.
 - [Removed zones took the places for a detour](removed-neighbours.md)
 - [An idle leader never resent its answer to a member that was behind](idle-leader-and-behind.md)
 - [A debt for what a copy in doubt had forgotten](debt-to-a-forgetful-copy.md) held up every election.
+- [A partition waited for a copy in doubt](digest-of-a-copy.md), although the others had every write between them.
+- [Nodes that had time again went on refusing](refusals-while-margins-fade.md) for a few repairs, while their margins faded.
 
 ## Bugs: answers
 

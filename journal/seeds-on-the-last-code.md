@@ -36,12 +36,12 @@ These ran on `0f769f34`. **None broke safety. One got stuck.**
 
 ## The 50,000 seeds from 300000000
 
-These ran on `b41a581b`, the last code. **No check of safety failed. Eight got stuck**, and a run that is stuck ends before its history is judged. All eight are expected failures in `seeds::known_issues`.
+These ran on `b41a581b`, the last code. **No check of safety failed. Eight got stuck**, and a run that is stuck ends before its history is judged.
 
 | seed | what happened | cause |
 |---|---|---|
 | 300010979, 300011678 | A restarted node never caught up. | [An old disk was set aside after it had caught up](old-disks-found-late.md). |
-| 300035454 | The same. | Not traced. |
+| 300035454 | The same. | Its election waited while [nodes that had time again put repairs first](refusals-while-margins-fade.md). That is fixed. |
 | 300038312, 300042108 | A partition had no leader. | Not traced. |
-| 300039246, 300039268 | A partition went on refusing as `overloaded`. | Not traced. |
-| 300049700 | A node did not serve. | Not traced. |
+| 300039246, 300039268 | A partition went on refusing as `overloaded`. | [Nodes that had time again put repairs first](refusals-while-margins-fade.md). That is fixed. |
+| 300049700 | A node did not serve. | It was a copy in doubt, which [could not show that the others had its writes](digest-of-a-copy.md). That is fixed. |

@@ -1,7 +1,7 @@
 //! A member that restarts owes its group's reporters their slots, even a reporter that never votes again.
 
 use edgeward_node::{Member, Phase};
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -158,6 +158,33 @@ fn disks_in_doubt_that_are_alone_in_their_zones_are_kept_while_only_a_witness_se
     cluster.wait(60_000)?;
     assert!(moved.iter().all(|node| has_first_disk(&cluster, *node)));
     Ok(())
+}
+
+/// One member has the earlier writes, and the witness that took its place only the last. Neither knows that its
+/// slots were committed, and the leader, whose folder is then moved, has applied and dropped them.
+#[test]
+fn a_disk_in_doubt_confirms_the_writes_that_the_others_hold_between_them() -> Result<(), Violation>
+{
+    let mut plan = Plan::calm([3, 1, 1], &[Tolerance { f_d: 0, f_z: 1 }]);
+    plan.settings.limits.log.retained_slots = 0;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("it has one");
+    let followers = cluster.holders(0) - leader;
+    cluster.try_put(leader, 0)?.expect("all are well");
+    cluster.inflict(Harm::PowerCut.on(followers));
+    (0..100).for_each(|_| cluster.lay(Ambush { step: Step::Snapshot, blow: Blow::Hold }));
+    cluster.try_put(leader, 0)?.expect("the witness takes the follower's place");
+    cluster.wait(200)?;
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    cluster.move_folder(leader);
+    cluster.expect_set_aside(leader);
+    cluster.heal();
+    cluster.wait(60_000)?;
+    assert!(cluster.leader(0).is_some(), "the partition waits for an operator");
+    assert!(!has_first_disk(&cluster, leader), "it is still in doubt");
+    cluster.finish()
 }
 
 /// Two nodes of a zone restart in turn, and catch up. Later another zone goes dark, and their mate gets

@@ -69,9 +69,9 @@ mod known_issues {
 
     /// These have not been traced. Each must go on failing until it is taken off the list.
     #[test]
-    #[should_panic(expected = "6 of 6 seeds are stuck")]
+    #[should_panic(expected = "2 of 2 seeds are stuck")]
     fn the_cluster_recovers_in_the_last_seeds_that_got_stuck() {
-        let seeds = [300_035_454, 300_038_312, 300_039_246, 300_039_268, 300_042_108, 300_049_700];
+        let seeds = [300_038_312, 300_042_108];
         let is_stuck = |seed: &&u64| {
             run_seeds(**seed..**seed + 1, 1).to_string().contains("the cluster is stuck")
         };
