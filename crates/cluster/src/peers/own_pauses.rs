@@ -16,18 +16,6 @@ const SHORTAGE_LASTS: Duration = SLOW_HEARTBEAT.saturating_mul(30);
 /// The same while only a few replicas are left to repair, which may well be waiting for something else.
 pub(super) const RECENT_SHORTAGE: Duration = SLOW_HEARTBEAT.saturating_mul(10);
 
-/// The peers that a node monitors.
-#[derive(Clone, Copy, Default)]
-pub(super) struct PeerCounts {
-    pub(super) all: usize,
-    /// Those that put repairs first.
-    pub(super) starved: usize,
-    /// Those whose margins show that they have answered late again and again.
-    pub(super) late: usize,
-    /// Those of the late that last did so within [`RECENT_SHORTAGE`].
-    pub(super) still_late: usize,
-}
-
 /// How late this node's own turns have been.
 pub struct OwnPauses {
     turn_at: Instant,
@@ -79,10 +67,16 @@ impl OwnPauses {
             && (self.on_time_for(now) < RECENT_SHORTAGE || self.are_most_still_late)
     }
 
-    /// The word of those that put repairs first is not enough: they may have it from each other, and would
-    /// keep each other refusing to the end of the repairs.
-    pub(super) fn judge_peers(&mut self, peers: PeerCounts, now: Instant) {
-        let PeerCounts { all, starved, late, still_late } = peers;
+    /// Of `all` the peers that it monitors, so many put repairs first, so many answer late by their margins, and
+    /// so many of those have done so recently. Their word is not enough: they may have it from each other, and
+    /// would keep each other refusing to the end of the repairs.
+    pub(super) fn judge_peers(
+        &mut self,
+        all: usize,
+        starved: usize,
+        (late, still_late): (usize, usize),
+        now: Instant,
+    ) {
         self.are_most_still_late = 2 * still_late > all;
         if 2 * late > all || self.has_been_starved(now) {
             self.shortage_until = now + SHORTAGE_LASTS;
