@@ -30,6 +30,11 @@ Forgetting by elapsed time alone is right for the outage. For the fast clocks it
 The partition gets the same commands in both cases, so no choice of horizon serves both, and we keep the refusal that is retryable and ends with the cut.
 What could serve both is to keep each such ID and drop just what it had read. That needs a new command, a new kind of stored result and a rewrite of sealed pages, and **was not attempted**.
 
+It was weighed again, with two cheaper ways. To refund the budget by elapsed time and keep the results would trade the refusal for a disk that fills, by up to 64 MiB for each partition and result time.
+To refuse a slow client in place of the readers would turn away writes that read nothing, which P106 rules out, and its IDs may be the timely ones.
+What was read could also go in pages of its own, which are dropped whole by the order of arrival. That spares the rewrite, but changes how every retry finds its result, and a mistake there applies a write twice.
+The refusal changes nothing, is within the documented budget, and ends with the cut, so we keep it.
+
 ## A time that was logged under fast clocks
 
 **How it showed.** A review took one node down while all clocks were a week ahead, and corrected them. Later its zone restarted while cut off. One write with no ID then made the partition forget

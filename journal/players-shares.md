@@ -46,12 +46,19 @@ Nothing counts a subject's bytes across partitions, so one player can still use 
 though the greedy should be refused first. `shares::known_issues` in the simulator shows that. We considered letting small partitions go on growing, but one player's 10,000 issued names
 of 64 KiB each are more than the reserve. A fix needs a count of bytes for each subject that follows its partitions as they move, and we have not tried one.
 
+Weighed again, and not built. A count in each leader's memory would be lost at every restart and move, and the disks are filled over days. A count in each partition's state would need an owner
+for every key, since one player may delete what another wrote, and each node would have to add them up without loading its partitions. That is a new format for every page.
+To let anybody grow below twice the reserve also takes from the room that is kept for servers. The refusal is retryable, and nothing is lost.
+
 ## Many accounts
 
-Somebody with many accounts gets many shares. A dozen or two, by the length of their names, fill the players' part of a registry, and a player with no name is then refused too.
-`shares::tests::known_issues` in the schema shows it, and that servers keep their part.
+**How it showed.** Somebody with many accounts gets many shares. A dozen or two, by the length of their names, filled the players' part of a registry, and a player with no name was then refused too.
 
-It breaks no row of [the promises](../docs/promises.md). P86 holds one player to its limits, and the tokens' page has always said that these do not stop somebody with many accounts.
-P88 asks that a request over a limit is not applied and has the documented reason, and both hold. P41 is about a node's load. It is listed as a known issue since it is so cheap to do.
+**Cause.** The test of room was the same for a subject with no name as for one with thousands.
 
-A share that shrinks as the registry fills would raise the number of accounts, but not remove it, since any room is finite. It would also need a new kind of condition in the log, so we left it.
+**Fix.** A subject that has eight names in a registry gets more only while that holds under 48 MiB. So the last 16 MiB of the players' part take over 2,000 accounts to fill, even with the longest names.
+No rule can do without such a number, since any room is finite. The rule is a condition of the birth's one write, because a registry remembers a refusal under the caller's ID, and a second write could not follow.
+
+**Tests.** In `shares::tests` in the schema: `two_dozen_accounts_that_take_all_they_can_leave_another_player_a_name`, which was expected to fail, and `it_takes_thousands_of_accounts_to_fill_the_players_part_of_a_registry`.
+
+**Cost.** A new kind of condition in the log, so disk format 9. Players with many names are refused at 48 MiB in place of 64.

@@ -42,8 +42,6 @@ use crate::{Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_dire
 const BALLOT_BYTES: usize = 18;
 /// The place of a [`Claim`]'s first condition in a write.
 const CLAIMED_FROM: usize = 2;
-/// How many conditions a claim has.
-const CLAIMED: usize = 2;
 /// An epitaph's key is this, the partition's ID and the generation.
 const EPITAPH: &[u8] = b"ended/";
 
@@ -257,13 +255,13 @@ impl Update {
     pub fn refusal(&self, answer: &Answer) -> Option<(Player, Shortage)> {
         let (Answer::Written(put), Some(claim)) = (answer, &self.claim) else { return None };
         let at = (put.failed_condition? as usize).checked_sub(CLAIMED_FROM)?;
-        (at < CLAIMED).then(|| (claim.player(), claim.shortage(at)))
+        (at < claim.conditions().count()).then(|| (claim.player(), claim.shortage(at)))
     }
 
     /// Which of the tests in [`Self::body_unless_watched`] has failed, if it was one of them.
     pub fn failed_marker(&self, put: &Written) -> Option<usize> {
         let at = put.failed_condition.filter(|_| !is_birth(&self.entry.floor))? as usize;
-        let last = CLAIMED_FROM + self.claim.as_ref().map_or(0, |_| CLAIMED);
+        let last = CLAIMED_FROM + self.claim.as_ref().map_or(0, |it| it.conditions().count());
         [1, last].iter().position(|it| *it == at)
     }
 

@@ -1,9 +1,10 @@
 //! How much of the directory, and of a registry, players may take.
 //!
 //! **The rule: a player adds an entry only while three quarters of the partition that would hold it are
-//! free, and its subject has fewer than its share of entries there.**
+//! free, and its subject has fewer than its share of entries there.** The last sixteenth of a registry that players
+//! may fill is for subjects with only a few names, so that it takes thousands of accounts to keep those out.
 //!
-//! Both are conditions of the write that adds the entry, so every replica gives the same verdict, and it
+//! These are conditions of the write that adds the entry, so every replica gives the same verdict, and it
 //! does not matter through how many nodes a player asks. The same write leaves a *receipt*, a key that
 //! names the subject and the partition, and a share is a count of those. A chosen name keeps its entry
 //! when it is deleted, and so its receipt stays too. That of an issued name expires after the name has.
@@ -22,7 +23,10 @@ use crate::{Address, Catalog};
 
 /// What a partition of the directory, or a registry, must have left for a player to add to it.
 pub const RESERVED_BYTES: u64 = MAX_PARTITION_BYTES / 4 * 3;
-/// Likewise for an epitaph. Players can cause those too, and it is not known whose they are.
+/// What a registry must have left for a subject that has [`FEW_ISSUED_NAMES`] there already.
+const RESERVED_FROM_MANY_BYTES: u64 = RESERVED_BYTES + MAX_PARTITION_BYTES / 16;
+const FEW_ISSUED_NAMES: u64 = 8;
+/// Like [`RESERVED_BYTES`], for an epitaph. Players can cause those too, and it is not known whose they are.
 pub const RESERVED_FROM_EPITAPHS_BYTES: u64 = MAX_PARTITION_BYTES / 4;
 /// The chosen names of one subject, which are divided evenly among the directory's partitions.
 pub const CHOSEN_NAMES: u64 = 1024;
@@ -67,9 +71,11 @@ impl Claim {
         shortage(condition, self.ttl_ms.is_some())
     }
 
-    pub(crate) fn conditions(&self) -> [Condition; 2] {
-        [Test::FewerKeys(self.share), Test::Room(RESERVED_BYTES)]
-            .map(|test| Condition { key: self.prefix().into(), test })
+    pub(crate) fn conditions(&self) -> impl Iterator<Item = Condition> {
+        let few = Test::RoomOrFewerKeys(RESERVED_FROM_MANY_BYTES, FEW_ISSUED_NAMES);
+        let tests = [Test::FewerKeys(self.share), Test::Room(RESERVED_BYTES)];
+        let tests = tests.into_iter().chain(self.ttl_ms.map(|_| few));
+        tests.map(|test| Condition { key: self.prefix().into(), test })
     }
 
     pub(crate) fn receipt(&self) -> Action {
@@ -194,16 +200,21 @@ mod tests {
         assert_eq!(home.take_all("eve", Some(HOUR_MS)), (ISSUED_NAMES, Shortage::IssuedNames));
     }
 
-    mod known_issues {
-        use super::*;
+    #[test]
+    fn two_dozen_accounts_that_take_all_they_can_leave_another_player_a_name() {
+        let (mut home, lifetime_ms) = (Home::new(), Some(HOUR_MS));
+        (0..24).for_each(|account| _ = home.take_all(&account.to_string(), lifetime_ms));
+        home.add(None, lifetime_ms).expect("servers have the rest");
+        home.add(Some("ada"), lifetime_ms).expect("she has no name yet");
+    }
 
-        #[test]
-        #[should_panic(expected = "she has no name yet: Room")]
-        fn two_dozen_accounts_that_take_all_they_can_leave_another_player_a_name() {
-            let (mut home, lifetime_ms) = (Home::new(), Some(HOUR_MS));
-            (0..24).for_each(|account| _ = home.take_all(&account.to_string(), lifetime_ms));
-            home.add(None, lifetime_ms).expect("servers have the rest");
-            home.add(Some("ada"), lifetime_ms).expect("she has no name yet");
-        }
+    #[test]
+    fn it_takes_thousands_of_accounts_to_fill_the_players_part_of_a_registry() {
+        let (mut home, lifetime_ms) = (Home::new(), Some(HOUR_MS));
+        let mut taken = (0..).map(|it: u32| home.take_all(&it.to_string(), lifetime_ms).0);
+        let accounts = taken.position(|names| names == 0);
+        assert!(accounts > Some(2000), "{accounts:?} accounts took all");
+        assert!(home.state.size() <= MAX_PARTITION_BYTES / 4 + 1024);
+        assert_eq!(home.add(None, lifetime_ms), Ok(()));
     }
 }

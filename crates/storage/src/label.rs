@@ -8,7 +8,7 @@ use crate::Error;
 use crate::files::{Files, publish};
 
 /// The format of the disks that this program writes and reads.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 
 pub(crate) const FILES: [&str; 2] = ["label", "label.copy"];
 const MAGIC: &[u8] = b"edgeward";

@@ -117,6 +117,7 @@ pub(crate) enum TestView<'a> {
     Integer(Compare, i64),
     FewerKeys(u64),
     Room(u64),
+    RoomOrFewerKeys(u64, u64),
 }
 
 #[derive(Deserialize)]

@@ -135,6 +135,8 @@ pub enum Test {
     FewerKeys(u64),
     /// The partition may grow by this many bytes yet, whatever the key. Likewise.
     Room(u64),
+    /// [`Self::Room`] holds for the first number, or [`Self::FewerKeys`] for the second. Likewise.
+    RoomOrFewerKeys(u64, u64),
 }
 
 /// How what is stored (on the left) must relate to what is given (on the right).

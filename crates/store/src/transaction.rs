@@ -82,6 +82,7 @@ pub(crate) fn failed_condition(
     pager: &mut Pager,
 ) -> Result<Option<u32>, Damage> {
     for (index, (key, test)) in (0..).zip(conditions) {
+        let room = keys.room();
         let record = keys.record(key, pager)?;
         let holds = match *test {
             TestView::Exists => record.is_some(),
@@ -92,11 +93,12 @@ pub(crate) fn failed_condition(
             TestView::Integer(compare, given) => record
                 .map_or(Some(0), |record| integer(record.value))
                 .is_some_and(|stored| compare.holds(&stored, &given)),
-            TestView::FewerKeys(limit) => {
+            TestView::RoomOrFewerKeys(bytes, _) if room >= bytes => true,
+            TestView::FewerKeys(limit) | TestView::RoomOrFewerKeys(_, limit) => {
                 let end = past_prefix(key);
                 keys.count(KeyRange { start: key, end: end.as_deref() }, pager)? < limit
             }
-            TestView::Room(bytes) => keys.room() >= bytes,
+            TestView::Room(bytes) => room >= bytes,
             TestView::Value(compare, given) => match record.map(|record| record.value) {
                 Some(Value::Small(stored)) => compare.holds(stored, given),
                 Some(Value::Large { size, .. }) if !needs_value(compare, given, size as usize) => {

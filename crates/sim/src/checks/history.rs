@@ -226,7 +226,9 @@ fn condition(condition: &Condition) -> history::Condition {
         Test::Version(how, version) => history::Test::Version(compare(how), version.0),
         Test::Integer(how, integer) => history::Test::Integer(compare(how), *integer),
         Test::Value(..) => unreachable!("clients do not compare values"),
-        Test::FewerKeys(_) | Test::Room(_) => unreachable!("only the directory is asked this"),
+        Test::FewerKeys(_) | Test::Room(_) | Test::RoomOrFewerKeys(..) => {
+            unreachable!("only the directory is asked this")
+        }
     };
     history::Condition { key: number(&condition.key), test }
 }

@@ -126,7 +126,7 @@ impl Contents {
         let mut has_leaves = true;
         for (key, test) in &conditions {
             has_leaves &= keys.preload_leaf(key, pager)?;
-            if let TestView::FewerKeys(_) = test {
+            if let TestView::FewerKeys(_) | TestView::RoomOrFewerKeys(..) = test {
                 let end = past_prefix(key);
                 keys.preload_count(KeyRange { start: key, end: end.as_deref() }, pager)?;
             }

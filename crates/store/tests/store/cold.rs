@@ -37,7 +37,7 @@ macro_rules! kinds {
 
 kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire);
 kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore);
-kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room);
+kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
 kinds!(Action: Put, Delete, Add, Get, Max, DeleteRange);
 kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor);
 
@@ -209,7 +209,10 @@ impl Dice {
             4 => Test::Room(limits::MAX_PARTITION_BYTES - 100_000),
             5 => {
                 key.truncate(1 + self.below(4) as usize);
-                Test::FewerKeys(self.below(200).into())
+                match self.below(200).into() {
+                    limit if limit % 4 > 0 => Test::FewerKeys(limit),
+                    limit => Test::RoomOrFewerKeys(limits::MAX_PARTITION_BYTES - 100_000, limit),
+                }
             }
             _ => Test::Value(compare, self.value(false)),
         };

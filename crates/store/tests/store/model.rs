@@ -197,6 +197,10 @@ impl Model {
                 let weights = self.keys.values().map(|it| size(it) + limits::KEY_OVERHEAD_BYTES);
                 return weights.sum::<u64>() + bytes <= limits::MAX_PARTITION_BYTES;
             }
+            Test::RoomOrFewerKeys(bytes, limit) => {
+                let holds = |test| self.holds(&Condition { key: key.clone(), test });
+                return holds(Test::Room(*bytes)) || holds(Test::FewerKeys(*limit));
+            }
             Test::Version(compare, given) => {
                 (compare, Some(item.map_or(Version(0), |item| item.version).cmp(given)))
             }
