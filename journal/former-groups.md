@@ -127,21 +127,32 @@ We found no survey that never ends. In `a_zone_that_restarts_behind_bad_links_se
 **Cost.** Such moves and repairs go elsewhere, or are refused and can be retried, for the time of one write to the root. `local` partitions and new ones are placed as before.
 
 **What we did not take.** Keeping all new members out of the zone. With three zones, a partition whose witness there was removed would have no configuration at all, and could replace no lost disk elsewhere.
-Nor is a rescue held back, since the root may need one before it can record anything. So a witness group there still becomes a data group if another zone fails. Former members wait for that group unless its members had been replaced.
-In a story in which all three of its disks had been, the former members abstained too. We did not trace why, and do not count on it.
 
 **Review.** A leader that was cut off from the root while the fence went up still moved its partition there. It could know better only by asking the root before each move, and the result is that of a move just before the fence.
 The guarantees now say so. A drain, a pin and a repair moved no data there, and confining the keyspace gave the zone only a witness. The record sets off the moves that waited: `a_pin_and_a_repair_wait_for_a_zones_return_and_no_longer`.
 With three zones, one that came back on empty disks stood in for a dead data zone, and the root took the record.
 
+## A rescue before the return was recorded
+
+**How it showed.** In a story. A zone that was given up became a partition's witness, and stood in for a data zone that failed. Four disks then went back to before it had joined, it fell silent, and the former group replaced a committed value.
+
+**Fix.** Witnesses in such a zone take no data until its return is recorded. The root is the exception. When it waited too, three zones with one given up and another dead could never record the return.
+
+**Tests.** In `former_groups`: `a_zone_that_is_given_up_rescues_no_partition`, which loses the write without the fix, and `a_rescue_waits_for_a_zones_return_and_no_longer`, which fails if the root waits.
+
+**Cost.** If a data zone fails between the witness zone's return and the record, the partition takes no write until the root has that. In the test it is under 5 s.
+
 ## What is left
 
-Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows both forms, and in each a committed value is replaced.
+Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows each form, and in each a committed value is replaced.
 
 - **`local`, or f_d = 0.** The members are in exactly the state of a zone that has had a power cut and is cut off, which must serve.
 - **`regional`, with two old disks in each former data zone, if no zone has two others that know of the move.** The test has six old disks and one silent node. The rest are in exactly the state of a cluster that has had a power cut,
   and has one dead node outside the partition, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` requires to serve.
   A zone that is given up is left out altogether, so the same holds if it has come back and taken the partition, and no node that answers knows of [its return](#a-move-before-the-return-was-recorded).
+  Two stories show that: one in which only silent nodes know of the return, and one in which a leader that had not heard of the fence moved the partition there. The root's own rescue is such a move too, and has no story of its own.
+  Those that answer are in exactly the state of a cluster that has given up a dead zone and then had a power cut, which must serve, or that zone could not be removed.
+  With a survey that waits for the zone, both stories pass, and `after_a_power_cut_no_survey_waits_for_a_zone_that_has_been_given_up` fails.
 
 **The attempt that failed.** We surveyed whenever f_z + 1 groups were doubtful, with or without a lost disk. The `regional` stories then stalled, which we did not trace, and 21 tests of `paxos` failed.
 It would also let one dead node hold up every `regional` partition after a power cut, which `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` forbids.

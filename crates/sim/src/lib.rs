@@ -47,7 +47,7 @@ mod writes;
 pub use bad_link::BadLink;
 pub use checks::Violation;
 pub use cluster::Cluster;
-pub use faults::{Ambush, Blow, End, Fault, Harm, Step, Way};
+pub use faults::{Ambush, Backup, Blow, End, Fault, Harm, Step, Way};
 pub use fleet::{Figures, Fleet};
 pub use lost_zone::lose_zone;
 pub use nodes::Nodes;

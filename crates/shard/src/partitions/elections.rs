@@ -129,7 +129,7 @@ impl PreVote {
         let configuration = &self.cohort.1;
         self.voters.push(voter);
         if is_majority(own_group(configuration, view), |member| self.voters.contains(&member)) {
-            self.won = regroup(configuration, view.voters(configuration), view);
+            self.won = regroup(None, configuration, view.voters(configuration), view);
         }
         self.won.is_some()
     }

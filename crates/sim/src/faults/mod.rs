@@ -8,6 +8,7 @@ mod nemesis;
 use edgeward_topology::NodeId;
 
 pub use ambush::{Ambush, Blow, End, Step};
+pub use amnesia::Backup;
 pub(crate) use nemesis::Nemesis;
 
 use crate::agenda::{Event, MS, Micros};

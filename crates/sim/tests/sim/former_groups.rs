@@ -1,7 +1,7 @@
 //! An old disk may believe in a group that its partition has left, and a lost one cannot say otherwise.
 
 use edgeward_node::Operation;
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation, Way};
+use edgeward_sim::{Backup, Cluster, Harm, Nodes, Plan, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -579,6 +579,82 @@ fn nodes_that_restart_in_turn_wait_for_no_other_zone() -> Result<(), Violation> 
     cluster.finish()
 }
 
+/// Only the last zone holds the partition's last write, but for the disks that go back. That zone is then cut
+/// off with the other `silent` nodes, and the `former` members that were away come back.
+fn forget_the_last_zone(
+    mut cluster: Cluster,
+    (former, silent): (Nodes, Nodes),
+    backups: Vec<(NodeId, Backup)>,
+) -> Result<(), Violation> {
+    let (leader, last) = (cluster.leader(0).expect("it is led"), cluster.zone(ZoneId(7)));
+    assert!(cluster.try_put(leader, 0)?.is_ok());
+    cluster.wait(1000)?;
+    assert_eq!((cluster.holders(0) & last, former & last), (last, Nodes::default()));
+    cluster.inflict(Harm::Kill.on(Nodes::from_iter(backups.iter().map(|(node, _)| *node))));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|(_, it)| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.isolate(last | silent);
+    cluster.wait(7000)?;
+    write_through(cluster, former - silent)
+}
+
+fn back_up(cluster: &mut Cluster, nodes: Nodes) -> Vec<(NodeId, Backup)> {
+    nodes.iter().map(|node| (node, cluster.take_backup(node))).collect()
+}
+
+/// Also gives the partition's members, and the two of each data group that are not away.
+fn with_members_away() -> Result<(Cluster, Nodes, Nodes), Violation> {
+    let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL)?;
+    let (former, pairs) = (cluster.members(0), data_pairs(&cluster, NodeId(15)));
+    let old = Nodes::from_iter(pairs.concat());
+    cluster.inflict(Harm::Kill.on(former - old));
+    cluster.wait(500)?;
+    Ok((cluster, former, old))
+}
+
+/// The zone is made the witness, and a data zone then fails. No survey would wait for it.
+#[test]
+fn a_zone_that_is_given_up_rescues_no_partition() -> Result<(), Violation> {
+    let (mut cluster, former, old) = with_members_away()?;
+    let (backups, last) = (back_up(&mut cluster, old), cluster.zone(ZoneId(7)));
+    let zones = data_pairs(&cluster, NodeId(15)).into_iter().map(|it| cluster.zone_of(it[0]));
+    let zones = Vec::from_iter(zones.chain([ZoneId(7)]));
+    cluster.give_up(ZoneId(7))?;
+    cluster.confine(&zones)?;
+    cluster.wait(5000)?;
+    assert_eq!(cluster.members(0) & last, last);
+    cluster.inflict(Harm::Kill.on(cluster.zone(zones[1])));
+    cluster.wait(3000)?;
+    if cluster.try_put(NodeId(15), 0)?.is_ok() {
+        forget_the_last_zone(cluster, (former, Nodes::default()), backups)?;
+        panic!("it was rescued");
+    }
+    assert!((cluster.holders(0) & last).is_empty());
+    cluster.note_return(ZoneId(7))?;
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+/// The root may need that very zone to record its return.
+#[test]
+fn a_rescue_waits_for_a_zones_return_and_no_longer() -> Result<(), Violation> {
+    for (returned, dead) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut cluster = led_by(A, 3, 3, Tolerance::REGIONAL)?;
+        cluster.give_up(ZoneId(returned))?;
+        cluster.wait(3000)?;
+        cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(dead))));
+        let began_ms = cluster.now_ms();
+        cluster.note_return(ZoneId(returned))?;
+        cluster.put(0)?;
+        assert!(cluster.now_ms() - began_ms < 5000, "{returned} and {dead}");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// Whoever knows of the move is silent. The others see a power cut, after which they must serve.
 mod known_issues {
     use super::*;
@@ -599,5 +675,37 @@ mod known_issues {
         cluster.isolate(former);
         cluster.wait(5000).unwrap();
         write_through(cluster, former).unwrap();
+    }
+
+    /// Each other zone has two old disks, and one node that knows of the return and is silent.
+    #[test]
+    #[should_panic(expected = "NotDurable")]
+    fn old_disks_wait_for_a_zone_whose_return_only_silent_nodes_know_of() {
+        let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL).unwrap();
+        let (former, last) = (cluster.members(0), cluster.zone(ZoneId(7)));
+        let pairs = Nodes::from_iter(data_pairs(&cluster, NodeId(15)).concat());
+        let others = cluster.all() - former - last;
+        let silent = Nodes::from_iter(others.iter().step_by(3));
+        cluster.give_up(ZoneId(7)).unwrap();
+        cluster.wait(3000).unwrap();
+        cluster.inflict(Harm::Kill.on(former - pairs));
+        cluster.wait(500).unwrap();
+        let backups = back_up(&mut cluster, pairs | (others - silent));
+        cluster.note_return(ZoneId(7)).unwrap();
+        cluster.wait(5000).unwrap();
+        cluster.move_to(0, NodeId(21)).unwrap();
+        forget_the_last_zone(cluster, (former, silent), backups).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "NotDurable")]
+    fn old_disks_wait_for_a_zone_that_took_the_partition_from_a_leader_unaware_of_its_fence() {
+        let (mut cluster, former, old) = with_members_away().unwrap();
+        let backups = back_up(&mut cluster, old);
+        cluster.isolate(former | cluster.zone(ZoneId(7)));
+        cluster.give_up(ZoneId(7)).unwrap();
+        cluster.start_move(0, NodeId(21));
+        cluster.wait(3000).unwrap();
+        forget_the_last_zone(cluster, (former, Nodes::default()), backups).unwrap();
     }
 }
