@@ -42,7 +42,7 @@ The same runs had answers that came 1 to 1.8 s after their timeouts. We looked f
   behind some 480 other calls. That node's answers came in bursts 0.1 to 0.25 s apart.
 
 **What is left.** A node that gets too little of a core answers late. `overload::known_issues` shows it. A node that does not run cannot answer, so [that much has no fix](late-answers.md).
-Shorter turns might make it rarer, at the price of less work done just when time is short. We did not try that. The SDKs end a call at its deadline whatever the node does.
+Shorter turns might make it rarer, at the price of less work done just when time is short. [We tried that later](calls-that-waited-unread.md#what-is-left). The SDKs end a call at its deadline whatever the node does.
 
 ### A call behind a flood
 
@@ -60,4 +60,4 @@ These attempts failed. Each ran three times.
 | the last two together | 10 |
 
 What remains is probably the socket's buffer, which the client must fill again between turns. Even if they had helped, the last three would let one flood take memory, and the thread, from a node that has elections to hold.
-Counting a timeout from the call's arrival would gain at most the timeout, which was 3 or 40 ms. So we changed nothing. `silence::known_issues` in the frontend's tests shows the bug.
+Counting a timeout from the call's arrival would gain at most the timeout, which was 3 or 40 ms. So we changed nothing then. It was [fixed later](calls-that-waited-unread.md), in the driver.

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::Trace;
 use crate::activity::Activity;
+use crate::intermission::Intermission;
 use crate::metrics::{EventCounts, Metrics};
 
 /// How long a connection waits for the node's response after a request's timeout. The node's error
@@ -86,6 +87,7 @@ pub(crate) struct Shared {
     caught_up_at: AtomicU64,
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
+    pub(crate) intermission: Intermission,
     window: AtomicU32,
     is_recovering: AtomicBool,
     /// As of the node's last turn, and when its next is due.
@@ -110,6 +112,7 @@ impl NodeHandle {
             caught_up_at: AtomicU64::new(NO_VERSION),
             metrics: Metrics::default(),
             activity: Activity::default(),
+            intermission: Intermission::default(),
             window: AtomicU32::new(Window::default().size()),
             is_recovering: AtomicBool::new(false),
             lateness: Mutex::new((Lateness::default(), u64::MAX)),
@@ -121,6 +124,7 @@ impl NodeHandle {
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
     pub(crate) fn submit(&self, client: Client, requests: Vec<(u64, Request)>, sink: &ReplySink) {
         let (sink, submitted_us) = (sink.clone(), edgeward_link::now_us());
+        self.shared.intermission.on_input(1);
         let submission = Submission { requests, sink, client, submitted_us };
         if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
             submission.turn_away();
@@ -227,6 +231,11 @@ impl NodeHandle {
     pub async fn stopping(&self) {
         let mut stopping = self.shared.stopping.subscribe();
         stopping.wait_for(|stopping| *stopping).await.expect("`self` holds the sender");
+    }
+
+    /// What a node that shares its thread with the connections takes before each turn.
+    pub fn intermission(&self) -> &Intermission {
+        &self.shared.intermission
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

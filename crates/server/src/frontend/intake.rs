@@ -140,6 +140,10 @@ impl Intake {
         }
     }
 
+    pub(super) fn is_authenticated(&self) -> bool {
+        self.is_trusted.get().is_some()
+    }
+
     pub(super) fn is_trusted(&self) -> bool {
         self.is_trusted.get() == Some(&true)
     }

@@ -62,6 +62,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
+use tokio_util::io::InspectReader;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tower::{Layer, Service, ServiceExt};
@@ -198,7 +199,13 @@ impl Frontend {
         permit: Permit,
     ) {
         let intake = Intake::new(&self.intakes);
-        let stream = Socket::new(stream, intake.clone());
+        let (intermission, reader) = (self.handle.intermission().clone(), intake.clone());
+        let stream =
+            InspectReader::new(Socket::new(stream, intake.clone()), move |read: &[u8]| {
+                if reader.is_authenticated() {
+                    intermission.on_input(read.len());
+                }
+            });
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
         let connection = Arc::new(Connection::new(
             permit.clone(),

@@ -52,7 +52,10 @@ impl Fleet {
             });
         }
         let (clock_lead, holding) = Default::default();
-        Self { first: Server { address, token, stalled, clock_lead, holding }, accepted }
+        Self {
+            first: Server { address, token, stalled, clock_lead, holding, parts: None },
+            accepted,
+        }
     }
 
     async fn overview(&self, keyspaces: &[&str]) -> Overview {

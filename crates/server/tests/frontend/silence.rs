@@ -1,9 +1,15 @@
 //! A call is answered by its timeout even if the node has not got round to it.
 
+use std::future::ready;
 use std::time::{Duration, Instant};
 
-use edgeward_api::{Fate, Reason};
+use edgeward_api::call::Request;
+use edgeward_api::{Call, CallBatch, Fate, PutRequest, Reason};
 use edgeward_client::went_unanswered;
+use hyper_util::rt::TokioIo;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::transport::Endpoint;
 
 use crate::stream;
 use crate::support::Server;
@@ -50,66 +56,35 @@ async fn a_starved_node_asks_for_time_and_allows_for_the_wait_in_its_socket() {
     assert!(began.elapsed() < Duration::from_secs(35), "it took the whole timeout");
 }
 
-/// This shows a bug that the README lists, and fails once that is fixed.
-mod known_issues {
-    use edgeward_api::call::Request;
-    use edgeward_api::{Call, CallBatch, PutRequest};
-    use tokio::sync::{mpsc, oneshot, watch};
-    use tokio_stream::wrappers::UnboundedReceiverStream;
-
-    use super::*;
-
-    /// As on a node that has just been frozen with its zone, and has all its partitions to elect for.
-    const TURN: Duration = Duration::from_millis(150);
+/// A connection is read by a megabyte at a time, and the flood ignores its credit.
+#[tokio::test]
+async fn a_call_behind_a_flood_is_answered_on_time_although_the_turns_are_long() {
     const FLOOD_CALLS: u64 = 1500;
     const FLOOD_CALL_BYTES: usize = 16 << 10;
+    let server = Server::start().await;
+    let (batches, queue) = mpsc::unbounded_channel();
+    let mut pipes = std::iter::once(TokioIo::new(server.pipe()));
+    let connector = tower::service_fn(move |_| ready(pipes.next().ok_or("it connects once")));
+    let endpoint = Endpoint::from_static("http://node").initial_stream_window_size(1 << 16);
+    let channel = endpoint.connect_with_connector(connector).await.unwrap();
+    let queue = UnboundedReceiverStream::new(queue);
+    let mut replies = stream::open_with(channel, &server.token, queue).await;
+    let send = |tag, timeout_ms, request| {
+        let call = Call { tag, timeout_ms, request: Some(request), trace: false };
+        batches.send(CallBatch { calls: vec![call], ping: false, demand: 0 }).unwrap();
+    };
+    let (keyspace, partition, key) = ("local".into(), "p".into(), "flood".into());
+    let value = vec![0; FLOOD_CALL_BYTES].into();
+    let put = PutRequest { keyspace, partition, key, value, ..Default::default() };
+    (1..=FLOOD_CALLS).for_each(|tag| send(tag, 5000, Request::Put(put.clone())));
+    send(0, 3, stream::get());
 
-    /// A server on a thread of its own, and a count of its turns. Those are long once it is told.
-    async fn start_with_long_turns() -> (Server, oneshot::Sender<()>, watch::Receiver<u32>) {
-        let ((started, server), (begin, begun)) = (oneshot::channel(), oneshot::channel());
-        let (counter, turns) = watch::channel(0);
-        let serve = async move {
-            assert!(started.send(Server::start().await).is_ok());
-            begun.await.unwrap();
-            while !counter.is_closed() {
-                std::thread::sleep(TURN);
-                counter.send_modify(|turns| *turns += 1);
-                tokio::task::yield_now().await;
-            }
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        std::thread::spawn(move || runtime.block_on(async { tokio::spawn(serve).await.unwrap() }));
-        (server.await.unwrap(), begin, turns)
-    }
-
-    /// A connection is read by a megabyte in each turn at most, and the flood ignores its credit.
-    #[tokio::test]
-    #[should_panic(expected = "waited unread for a second")]
-    async fn a_call_behind_a_flood_is_answered_on_time_although_the_turns_are_long() {
-        let (server, begin, mut turns) = start_with_long_turns().await;
-        let (batches, queue) = mpsc::unbounded_channel();
-        let (channel, queue) =
-            (stream::connect(&server).await, UnboundedReceiverStream::new(queue));
-        let mut replies = stream::open_with(channel, &server.token, queue).await;
-        let send = |tag, timeout_ms, request| {
-            let call = Call { tag, timeout_ms, request: Some(request), trace: false };
-            batches.send(CallBatch { calls: vec![call], ping: false, demand: 0 }).unwrap();
-        };
-        let (keyspace, partition, key) = ("local".into(), "p".into(), "flood".into());
-        let value = vec![0; FLOOD_CALL_BYTES].into();
-        let put = PutRequest { keyspace, partition, key, value, ..Default::default() };
-        (1..=FLOOD_CALLS).for_each(|tag| send(tag, 5000, Request::Put(put.clone())));
-        send(0, 3, stream::get());
-        begin.send(()).unwrap();
-
-        let answered = async {
-            while stream::read(&mut replies, 1).await.unwrap().iter().all(|it| it.tag != 0) {}
-        };
-        tokio::select! {
-            () = answered => {}
-            _ = turns.wait_for(|turns| TURN * *turns > Duration::from_secs(1)) => {
-                panic!("it waited unread for a second");
-            }
-        }
+    let answered = async {
+        while stream::read(&mut replies, 1).await.unwrap().iter().all(|it| it.tag != 0) {}
+    };
+    tokio::select! {
+        biased;
+        () = answered => {}
+        () = server.take_long_turns_for_a_second() => panic!("it waited unread for a second"),
     }
 }

@@ -24,6 +24,7 @@ use edgeward_topology::{NodeId, Topology, TopologyFile};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -40,6 +41,8 @@ pub(crate) struct Server {
     pub(crate) clock_lead: watch::Sender<Duration>,
     /// Whether the node is keeping a request waiting because it is `stalled`.
     pub(crate) holding: watch::Sender<bool>,
+    /// `None` if the test has started the frontend itself.
+    pub(crate) parts: Option<(NodeHandle, Frontend)>,
 }
 
 impl Server {
@@ -83,7 +86,7 @@ impl Server {
         let (frontend, stalled) =
             (Frontend::new(handle.clone(), &KEY.public_key(), 10_000), watch::Sender::new(false));
         let frontend = frontend.with_origins(&[LISTED_ORIGIN.parse().unwrap()]);
-        let pool = Pool::new(&handle);
+        let (pool, parts) = (Pool::new(&handle), Some((handle.clone(), frontend.clone())));
         let (states, waiting, holding) = (BTreeMap::new(), Vec::new(), watch::Sender::new(false));
         let node = StandIn { handle, port, states, waiting, holding: holding.clone() };
         let clock_lead = watch::Sender::default();
@@ -94,7 +97,32 @@ impl Server {
                 pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
             }
         });
-        Self { address, token: KEY.admin_token(), stalled, clock_lead, holding }
+        Self { address, token: KEY.admin_token(), stalled, clock_lead, holding, parts }
+    }
+
+    /// A connection in memory, whose bytes wait for no timer of the kernel's.
+    pub(crate) fn pipe(&self) -> DuplexStream {
+        let (handle, frontend) = self.parts.clone().unwrap();
+        let ((near, far), remote) = (tokio::io::duplex(1 << 20), ([127, 0, 0, 1], 1).into());
+        Pool::new(&handle).spawn(remote, |permit| frontend.serve(far, permit));
+        near
+    }
+
+    /// Plays a node whose turns are long, as after a freeze, and returns once they have taken a
+    /// second. The clock stands still between them, so the machine's speed does not count.
+    pub(crate) async fn take_long_turns_for_a_second(&self) {
+        const TURN: Duration = Duration::from_millis(150);
+        let intermission = self.parts.as_ref().unwrap().0.intermission().clone();
+        tokio::time::pause();
+        let turns = async move {
+            for _ in 0..1000 / TURN.as_millis() {
+                std::thread::sleep(TURN);
+                // This also gives the other tasks as many rounds as any turn does.
+                tokio::time::advance(TURN).await;
+                intermission.take(TURN).await;
+            }
+        };
+        tokio::spawn(turns).await.unwrap();
     }
 
     pub(crate) async fn until_submitted(&self) {

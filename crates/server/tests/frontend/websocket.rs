@@ -438,3 +438,26 @@ async fn a_large_batch_comes_in_parts_to_a_client_that_asks() {
         matches!(reply.response, Some(Response::Get(it)) if it.item.as_ref().unwrap().value == value)
     );
 }
+
+/// As the calls that were sent to a node while it was frozen, each in a message of its own.
+#[tokio::test]
+async fn calls_that_wait_in_a_socket_are_answered_on_time_although_the_turns_are_long() {
+    const CALLS: usize = 1000;
+    for subprotocol in [PROTOBUF, JSON] {
+        let server = Server::start().await;
+        let mut socket = Socket::open(&server, subprotocol, &server.token).await;
+        socket.call(get()).await.unwrap();
+        for _ in 0..CALLS {
+            socket.frames.feed(socket.encode(&batch([get()]))).await.unwrap();
+        }
+        let answered = async {
+            socket.frames.flush().await.unwrap();
+            socket.replies(CALLS).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = answered => tokio::time::resume(),
+            () = server.take_long_turns_for_a_second() => panic!("they waited unread for a second"),
+        }
+    }
+}
