@@ -2,7 +2,7 @@
 
 **How it showed.** A node that had been frozen [for 4 s](the-check-of-b41a581b.md#late-answers-from-a-node-that-had-been-frozen), or [for 22 s](disks-that-stall-by-turns.md#a-call-behind-a-flood), answered over a second late.
 
-**Cause.** In the first case its peers' logs show two turns of up to 0.6 and 0.3 s. But the late calls had timeouts of 3 ms, and were answered in the order of their tags over the 0.4 s after that. So they had yet to be read.
+**Cause.** In the first case its peers' logs show two turns of up to 0.6 and 0.3 s. But two of the late calls had timeouts of 3 ms, were nine apart on their socket, and were answered 0.2 and 0.3 s after those turns. So we infer that they had yet to be read.
 Connections share the node's thread, and a turn left them only a few rounds of the scheduler, however long it had taken. In a round a WebSocket passes on one message, and a gRPC stream cannot have its window refilled.
 The input that a node read in a second therefore fell with the length of its turns. The earlier attempts had raised what one round may read, and not the number of rounds.
 

@@ -30,7 +30,7 @@ All came over WebSocket, had timeouts of 3 or 300 ms, and were answered as `unav
 Three runs' nodes and clients shared ten cores. We did not measure where the node spent that second.
 
 In the check before, the node had been frozen for 22 s and the calls were [behind a flood](disks-that-stall-by-turns.md#a-call-behind-a-flood). Here the freeze was short, and we have no sign of a flood ahead of them, though we cannot rule one out.
-So the [known issue](../README.md#known-issues) no longer says that it needs either.
+It has [since been traced and fixed](calls-that-waited-unread.md).
 
 ## The list
 
@@ -49,4 +49,4 @@ A sync took 52 ms at the median and 357 ms at worst, and the load reached 417. *
 | `harmed-disks` | 78269191 | 250 s | Nodes stay up, and repair unasked (×1); not played: disk-wiped disk-old amnesia hot-copy unsynced |
 | `five-zones` | 229645646 | 222 s | A zone's return fails nothing (×64) |
 
-Three clusters were not whole a minute after a fault. In the other two runs, the first refusal was a retryable `not_serving` from a node that was not the one restarted. We traced none of them further.
+Three clusters were not whole a minute after a fault. In the other two runs, the first refusal was a retryable `not_serving` from a node that was not the one restarted. They were [traced later](refusals-on-an-overloaded-host.md).

@@ -80,3 +80,50 @@ fn the_neighbours_of_a_stopping_node_expect_its_load() -> Result<(), Violation> 
     cluster.heal();
     cluster.finish()
 }
+
+/// Each of these shows a bug that the README lists, and fails once that is fixed.
+mod known_issues {
+    use edgeward_topology::NodeId;
+
+    use super::*;
+
+    /// As on an overloaded host, a node of the last zone waits for its disk for a second and a half.
+    /// Its client asks no other node.
+    fn write_while_a_bystander_stalls(cluster: &mut Cluster) -> Result<(), Violation> {
+        let bystander = NodeId(7);
+        cluster.inflict_for(Harm::StalledDisk.on(bystander), 1500);
+        for _ in 0..20 {
+            cluster.start_putting(bystander, 0);
+            cluster.wait(100)?;
+            let answer = cluster.try_put(bystander, 0)?;
+            assert!(answer.is_ok(), "a bystander refused: {answer:?}");
+        }
+        Ok(())
+    }
+
+    fn three_zones() -> Result<Cluster, Violation> {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, NodeId(8))?;
+        cluster.settle().map(|()| cluster)
+    }
+
+    #[test]
+    #[should_panic(expected = "a bystander refused: Err(NotServing)")]
+    fn a_rolling_restart_fails_no_request_although_a_disk_elsewhere_stalls() {
+        let mut cluster = three_zones().unwrap();
+        cluster.inflict_for(Harm::Leave.on(NodeId(2)), 5000);
+        write_while_a_bystander_stalls(&mut cluster).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "a bystander refused: Err(NotServing)")]
+    fn a_zones_return_fails_no_request_although_a_disk_elsewhere_stalls() {
+        let mut cluster = three_zones().unwrap();
+        let zone: edgeward_sim::Nodes = (0..3).map(NodeId).collect();
+        cluster.inflict(Harm::PowerCut.on(zone));
+        cluster.wait(25_000).unwrap();
+        cluster.heal();
+        write_while_a_bystander_stalls(&mut cluster).unwrap();
+    }
+}
