@@ -39,6 +39,9 @@ A watcher that went away was told `changes_gone`. The step now waits for the ren
 `a_partition_that_nobody_watched_retires_at_once_after_a_power_cut_and_beside_watched_names` has the audit's case, and `a_watch_that_races_a_creations_look_at_its_marker_misses_nothing` fails without the last fix.
 `a_partition_that_is_created_after_a_power_cut_waits_only_for_watchers_from_before` had demanded the wait although nobody watched. It now has a watcher before the cut, and the same bounds.
 
+We then ran the audit's `leftovers`, `early-watches`, `absent-watchers` and `matches` for five minutes, with kills, freezes and 19 restarts of the whole cluster. Within a minute of the load's end nothing was left, and no watch missed anything.
+That run broke "Answered by its timeout" 17 times, with ten nodes on three cores of a host whose load average was about 500. We did not trace those.
+
 **Cost.** Wire format 12, since a node must test for the markers that others write. Each creation has one more condition. One that meets its own marker takes three round trips to the directory in place of two, unless the watch was at the same node.
 A node makes up to 128 more writes to the directory in a minute. After a jump or a restart of the whole cluster, markers and the epitaphs of matches stay up to 370 s longer, and each further one meanwhile begins that again.
 
