@@ -213,6 +213,7 @@ Partitions that stopped serving although their disks were there.
 - [A zone whose members abstained](zone-that-abstains.md) was chosen to hold the data of new partitions.
 - [A node in a failed zone](creation-in-a-failed-zone.md) refused to create a partition that spans zones.
 - [An interrupted creation waited for a survey that began late](late-surveys.md).
+- [A node that had caught up waited for a survey](surveys-after-catching-up.md), of a group of which it had only just heard.
 - [A node stayed in debt for a log with no slots](debts-for-no-slots.md), and so never caught up.
 - [A zone that had all its disks surveyed for those of another](survey-for-another-zone.md), and so waited for a paused node.
 - [A node that was wiped twice made its mates survey](wiped-twice.md), although they had never stopped.

@@ -42,6 +42,6 @@ These ran on `b41a581b`, the last code. **No check of safety failed. Eight got s
 |---|---|---|
 | 300010979, 300011678 | A restarted node never caught up. | [An old disk was set aside after it had caught up](old-disks-found-late.md). |
 | 300035454 | The same. | Its election waited while [nodes that had time again put repairs first](refusals-while-margins-fade.md). That is fixed. |
-| 300038312, 300042108 | A partition had no leader. | Not traced. |
+| 300038312, 300042108 | A partition had no leader. | A node that had caught up [waited for a survey](surveys-after-catching-up.md). That is fixed. |
 | 300039246, 300039268 | A partition went on refusing as `overloaded`. | [Nodes that had time again put repairs first](refusals-while-margins-fade.md). That is fixed. |
 | 300049700 | A node did not serve. | It was a copy in doubt, which [could not show that the others had its writes](digest-of-a-copy.md). That is fixed. |

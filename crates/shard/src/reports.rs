@@ -1,9 +1,9 @@
 //! Asks the other nodes of the zone what they hold, after every start, and answers when they ask. It asks
 //! other zones only if its own cannot show it to be sound, as when that has restarted as a whole.
 //!
-//! Each neighbour lists every partition in which it shares a configuration with this node, or once did, a page
-//! at a time. Asking only about its own records would not do: an old disk also forgets which partitions
-//! it is in. `paxos` decides [where the node may then vote](edgeward_paxos::Neighbours).
+//! Each neighbour lists every partition in which it shares a configuration with this node, or once did, and those that
+//! are on their way here, a page at a time. Asking only about its own records would not do: an old disk also forgets
+//! which partitions it is in. `paxos` decides [where the node may then vote](edgeward_paxos::Neighbours).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -119,11 +119,12 @@ impl Reports {
             .then(|| (checksum, zone.filter(is_unreported).collect()))
     }
 
-    /// Sends the questions that are due. `is_behind` says that some replica has yet to catch up.
+    /// Sends the questions that are due. `is_behind` says that some replica has yet to catch up, and
+    /// `is_doubted` that a survey which is held up may be spared by a node's next report.
     /// Returns whether the node may vote in more groups now.
     pub(crate) fn on_tick(
         &mut self,
-        is_behind: bool,
+        (is_behind, is_doubted): (bool, impl Fn(NodeId) -> bool),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -162,6 +163,7 @@ impl Reports {
                 has_silent && is_held_up && may_do_without()
                     || progress.is_unsound_successor && neighbours.needs_sound_mates()
                     || neighbours.may_say_more(disk, is_held_up)
+                    || is_doubted(*node)
             };
             if progress.wanted.is_none()
                 && (has_other_disk
@@ -423,7 +425,10 @@ pub(crate) fn send_page(
         let is_concerned = || is_neighbour || spans_zones || may_have_spanned_zones(acceptor, view);
         let report = acceptor.report_for(to, neighbours).filter(|_| is_concerned());
         let handed_on = || is_heir(replica, to, view).then(|| acceptor.report());
-        let Some(report) = report.or_else(handed_on) else { continue };
+        let Some(report) = report.or_else(handed_on) else {
+            reports.extend(acceptor.report_of_move(to).map(|it| (replica.id(), it)));
+            continue;
+        };
         let may_have_ended = may_forget && neighbours.is_withheld(replica.id());
         if !acceptor.may_vouch(neighbours) || spans_zones && may_have_ended {
             gaps = Gaps::default();

@@ -20,6 +20,7 @@ use edgeward_paxos::{Member, PartitionId, Survey};
 use edgeward_schema::creation::is_issued_generation;
 use edgeward_schema::{Header, PeerMessage, SurveyAnswer};
 use edgeward_topology::{NodeId, Zone};
+use rustc_hash::FxHashSet;
 
 use crate::omissions::Omissions;
 use crate::partitions::{Partitions, survey_due, take_report};
@@ -54,6 +55,11 @@ impl Surveys {
     /// The nodes that a round waits for.
     pub(crate) fn unanswered(&self, view: View) -> impl Iterator<Item = NodeId> {
         self.rounds.iter().flat_map(move |it| it.unanswered(view))
+    }
+
+    /// Whether a round waits for a silent node, and might not be needed if `node` has become sound since it reported.
+    pub(crate) fn doubts(&self, node: NodeId) -> bool {
+        self.rounds.iter().any(|it| !it.ids.is_empty() && it.doubted.contains(&node))
     }
 
     /// Ends the rounds that are complete, begins the next, and sends the questions that are due. Returns
@@ -191,6 +197,8 @@ struct Rounds {
     replied: BTreeSet<NodeId>,
     /// Those that were known when it began.
     expected: Runs,
+    /// See [`Surveys::doubts`].
+    doubted: BTreeSet<NodeId>,
     /// By then those that are up have had time to answer.
     review_at: Instant,
     /// Whether the next round is to look through the table, although no sweep has found anything.
@@ -211,6 +219,7 @@ impl Rounds {
             answered,
             replied,
             expected,
+            doubted: BTreeSet::new(),
             review_at,
             must_look,
             ask_at,
@@ -280,8 +289,26 @@ impl Rounds {
         }
         if view.now() >= self.ask_at {
             self.ask(partitions, traffic, view);
+            self.doubted = self.find_doubted(silences, partitions, view);
         }
         has_surveyed
+    }
+
+    /// A whole report costs much more than a survey, so nobody is doubted while the round can still end by itself.
+    fn find_doubted(
+        &self,
+        silences: &Silences,
+        partitions: &Partitions,
+        view: View,
+    ) -> BTreeSet<NodeId> {
+        let is_silent = |it| silences.is_long(it, self.replied.contains(&it), view);
+        if self.kind == Survey::Brief || !self.unanswered(view).any(is_silent) {
+            return BTreeSet::new();
+        }
+        let replicas = self.ids.iter().filter_map(|id| partitions.table().get(*id));
+        let live =
+            FxHashSet::from_iter(replicas.flat_map(|it| it.replica().acceptor().intents().live()));
+        live.into_iter().flat_map(|it| partitions.neighbours().doubted(it)).collect()
     }
 
     /// A round needs a moment at which all the runs are alive. Where nodes often restart, such moments are few

@@ -631,6 +631,19 @@ impl Neighbours {
             && !self.makes(Mistake::TrustingRestartedMates)
     }
 
+    /// The members of doubtful groups that were not sound when they last reported. Their next reports may spare
+    /// it a survey. Those beside a lost disk are left out, since their group stays doubtful whatever they say.
+    pub fn doubted(&self, of: &Configuration) -> Vec<NodeId> {
+        if of.tolerance().f_z == 0 || !self.has_too_many_doubtful_groups(of) {
+            return Vec::new();
+        }
+        let was_unsound = |disk: &Member| {
+            self.statements(*disk).last().is_some_and(|it| !it.testimony.gaps.spare(of))
+        };
+        let whole = of.groups().filter(|group| !group.iter().any(|it| self.is_lost_unheard(*it)));
+        whole.flat_map(|group| self.others(group)).filter(was_unsound).map(|it| it.node).collect()
+    }
+
     fn is_lost_unheard(&self, disk: Member) -> bool {
         !self.reporters.contains_key(&disk) && self.may_be_lost(disk)
     }

@@ -1,7 +1,7 @@
 //! An old disk may believe in a group that its partition has left, and a lost one cannot say otherwise.
 
 use edgeward_node::Operation;
-use edgeward_sim::{Backup, Cluster, Harm, Nodes, Plan, Violation, Way};
+use edgeward_sim::{Ambush, Backup, Blow, Cluster, Harm, Nodes, Plan, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -653,6 +653,26 @@ fn a_rescue_waits_for_a_zones_return_and_no_longer() -> Result<(), Violation> {
         cluster.finish()?;
     }
     Ok(())
+}
+
+/// The power fails as the handoff is sent, so only the old members know of the new group. The transferee's
+/// disk is lost. Its mates must make their survey before they count as caught up.
+#[test]
+fn the_mates_of_a_lost_transferee_need_no_other_node_once_they_have_caught_up()
+-> Result<(), Violation> {
+    let (leader, follower) = (NodeId(3), NodeId(5));
+    let mut cluster = led_by(leader, 2, 3, Tolerance::LOCAL)?;
+    cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
+    cluster.start_move(0, A);
+    cluster.wait_until(|it| !it.is_ambush_waiting())?;
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    cluster.wipe(A);
+    cluster.wait(500)?;
+    cluster.heal();
+    cluster.await_catching_up()?;
+    cluster.inflict(Harm::Kill.on(follower));
+    cluster.put(0)?;
+    cluster.finish()
 }
 
 /// Whoever knows of the move is silent. The others see a power cut, after which they must serve.

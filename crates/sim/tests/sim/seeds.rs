@@ -62,20 +62,3 @@ fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
     let summary = run_seeds(100_009_066..100_009_067, 1);
     assert!(summary.violations.is_empty(), "{summary}");
 }
-
-/// A change that shifts the seeds can hide these.
-mod known_issues {
-    use super::*;
-
-    /// These have not been traced. Each must go on failing until it is taken off the list.
-    #[test]
-    #[should_panic(expected = "2 of 2 seeds are stuck")]
-    fn the_cluster_recovers_in_the_last_seeds_that_got_stuck() {
-        let seeds = [300_038_312, 300_042_108];
-        let is_stuck = |seed: &&u64| {
-            run_seeds(**seed..**seed + 1, 1).to_string().contains("the cluster is stuck")
-        };
-        let stuck = seeds.iter().filter(is_stuck).count();
-        assert!(stuck == 0, "{stuck} of {} seeds are stuck", seeds.len());
-    }
-}
