@@ -12,20 +12,20 @@ Meanwhile they sent 1,900 pre-votes and 6,000 rows of reports a second, for 50 e
 | cause | fix | test |
 |---|---|---|
 | A round that a restart had spoiled was waited out, for as long as any node was paused or cut off. The next then met the next restart. | It begins again at once. | `a_round_begins_again_as_soon_as_a_restart_has_spoiled_it` in the shard's `surveying`, and `repair::a_disk_is_replaced_although_other_nodes_keep_restarting_and_pausing` |
-| A round for the first partition that was due kept hundreds waiting for another moment. So did the limit of 1,024 to a round. | It begins again once twice as many are due, and takes 4,096. | `a_round_for_one_partition_does_not_keep_many_others_waiting` |
-| A full survey began only after the mates and the other zones had reported, and the node served. Those reports need such a moment too. | It begins as soon as it is needed, even while the node starts. | `a_survey_beside_a_lost_disk_does_not_wait_for_the_other_mates_report`; none for the start |
+| A round for the first partition that was due kept hundreds waiting for another moment. So did the limit of 1,024 to a round. | It begins again once twice as many are due, and takes 4,096. | `a_round_for_one_partition_does_not_keep_many_others_waiting`, `a_long_survey_takes_4096_partitions_a_round_and_leaves_none_out` |
+| A full survey began only after the mates and the other zones had reported, and the node served. Those reports need such a moment too. | It begins as soon as it is needed, even while the node starts. | `a_survey_beside_a_lost_disk_does_not_wait_for_the_other_mates_report`, `a_survey_beside_a_lost_disk_begins_while_the_node_starts` |
 | A starved node started three repairs in a turn, and put repairs first only at the end of a sweep. | The backlog, handoffs and elections each get as much time as the input, from the first replica that the sweep finds. | `starvation::a_zone_that_is_slower_still_gives_its_turns_to_the_repair` |
 | An idle partition with a damaged replica waited for the repairs before it elected, and only a leader can send another state. | It elects as usual while a member has a damaged replica. | `starvation::an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first` |
 | A handful of replicas kept all nodes refusing for 30 s after the shortage had ended. | With up to 32, that takes 10 s. | `starvation::a_few_stalled_repairs_turn_no_client_away_for_long_after_the_shortage` |
 
 Each test fails without these fixes. What makes a round count has not changed, and nor has any rule for voting.
 
-These only save CPU, and have no test of their own. We did not measure them one by one.
+These only save CPU. We did not measure them one by one. Each that changes what a node does has a test that fails without it.
 
-- While repairs come first, a replica that abstains holds no pre-vote, a partition that spans zones backs off after a failed one, and whole reports are asked for again less often.
-- A node that comes up is sent a survey's question alone, and no longer with all that have yet to answer.
-- A sweep works out the missing reports once for each configuration.
-- A new authority has a P-256 key. Checking its P-384 signature took some 4% of the core, and a node that starts does so for every peer before it can vote.
+- While repairs come first, a replica that abstains holds no pre-vote, a partition that spans zones backs off after a failed one, and whole reports are asked for again less often. The shard's `sparing` has a script for each.
+- A node that comes up is sent a survey's question alone, and no longer with all that have yet to answer: `a_node_that_comes_up_is_asked_at_once_and_alone`.
+- A sweep works out the missing reports once for each configuration, and a long survey looks through the table once instead of for every round. Neither changes what is asked, so neither has a test.
+- A new authority has a P-256 key. Checking its P-384 signature took some 4% of the core, and a node that starts does so for every peer before it can vote. The test is `a_new_authority_has_a_p256_key`.
 
 **A test that changed.** `a_round_counts_only_if_its_runs_had_been_heard_of_before_it` let 3 s pass between a restart and the answers, in which a new round now begins, and rightly counts.
 The answers now follow the restart at once, and so are still to a round that began before it. The runs and the assertions are the same.

@@ -350,4 +350,14 @@ mod tests {
         }
         secrets.issue(&topology("honest"), NodeId(1), 1).unwrap();
     }
+
+    /// A node that starts checks its signature for every peer before it can vote.
+    #[test]
+    fn a_new_authority_has_a_p256_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let secrets = Secrets::new(folder.path());
+        secrets.create("test").unwrap();
+        let key = std::fs::read_to_string(secrets.ca_path().with_extension("key")).unwrap();
+        assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
+    }
 }

@@ -7,6 +7,7 @@ mod replaying;
 mod reporting;
 mod script;
 mod searching;
+mod sparing;
 mod surveying;
 mod sweeping;
 mod voting;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use edgeward_cluster::{MemoryBudget, Now, Route, TICK, first_floor, ms};
+use edgeward_cluster::{MemoryBudget, Now, PeerChange, Route, TICK, first_floor, ms};
 use edgeward_paxos::{
     Accept, Ballot, Configuration, Floor, Handoff, Incarnation, Intents, Introduction, Member,
     Message, Outbox, Replica, Slot,
@@ -14,21 +14,22 @@ use edgeward_schema::{
     SurveyAnswer,
 };
 use edgeward_store::{Finding, Found, Item, RequestId, Version};
-use edgeward_topology::{NodeState, Topology};
+use edgeward_topology::{NodeId, NodeState, Topology};
 
 use crate::reporting::promises;
 use crate::script::{
-    ME, RUN_ID, Script, ballot, done, floor, header, hint, member, starting_cluster_as, topology,
+    ME, RUN_ID, Script, ballot, done, floor, header, hint, member, starting_cluster,
+    starting_cluster_as, topology,
 };
 
 /// The header of node 2, once it has an empty disk.
-fn new_disk() -> Header {
+pub(crate) fn new_disk() -> Header {
     let from = Member { incarnation: Incarnation(9), ..member(2) };
     Header { from, run_id: 2, incarnation_number: 5, incarnations_checksum: 1, ..header(2) }
 }
 
 /// Node 1 has reported and campaigns on `floor`, and node 2 has lost its disk.
-fn beside_a_lost_disk(floor: &Floor) -> Script {
+pub(crate) fn beside_a_lost_disk(floor: &Floor) -> Script {
     let mut script = Script::unreported();
     script.hear_report(1, Forgotten::default());
     script.cluster.on_frame(&new_disk(), &[], Route::Direct);
@@ -37,7 +38,7 @@ fn beside_a_lost_disk(floor: &Floor) -> Script {
 }
 
 /// Every node answers the present round with no record. `change` may alter what node 5 says.
-fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
+pub(crate) fn answer_round(script: &mut Script, change: impl Fn(&mut Header, &mut SurveyAnswer)) {
     script.run(ms(3000));
     answer_last_question(script, change);
 }
@@ -559,4 +560,52 @@ fn an_old_disk_is_given_up_only_if_a_node_that_it_did_without_stays_in_a_newer_g
     assert!(!is_taken_for_revived(&[(7, [1, 2, ME])]), "it knows of this group");
     assert!(!is_taken_for_revived(&[(7, [2, 3, 4])]), "it is no member, so it hears no news");
     assert!(!is_taken_for_revived(&[(7, [3, 4, 5]), (8, [1, 2, ME])]), "a move was under way");
+}
+
+/// Each round needs a moment at which all the runs are alive, and its question must fit in a frame.
+#[test]
+fn a_long_survey_takes_4096_partitions_a_round_and_leaves_none_out() {
+    let first = floor([1, 2, ME]);
+    let named = |it: usize| Address::new("local".into(), it.to_string().into());
+    let floors = (1..4200).map(|it| first_floor(&named(it), first.configuration.clone()));
+    let floors = Vec::from_iter(floors.chain([first.clone()]));
+    let mut script = beside_a_lost_disk(&first);
+    assert!(floors.iter().all(|floor| !promises(&mut script, floor, 1)));
+    for surveyed in [4096, 4200] {
+        answer_round(&mut script, |_, _| {});
+        let has_voted = |floor: &&Floor| promises(&mut script, floor, 1);
+        assert_eq!(floors.iter().filter(has_voted).count(), surveyed);
+    }
+}
+
+#[test]
+fn a_node_that_comes_up_is_asked_at_once_and_alone() {
+    let mut script = beside_a_lost_disk(&floor([1, 2, ME]));
+    script.run(ms(3000));
+    script.sent();
+    script.shard.on_peer_changed(PeerChange { node: NodeId(5), up: true }, script.cluster.view());
+    script.run(TICK);
+    let asked = script.sent().into_iter();
+    let asked = asked.filter(|(_, it)| matches!(it, PeerMessage::SurveyWanted { .. }));
+    assert_eq!(Vec::from_iter(asked.map(|(to, _)| to)), [5]);
+}
+
+/// Where nodes often restart, it may be long before this one serves and sweeps.
+#[test]
+fn a_survey_beside_a_lost_disk_begins_while_the_node_starts() {
+    let (mut reporter, floor) = (Script::new(), floor([1, 2, ME]));
+    let id = Descriptor::of(&floor).address().id();
+    promises(&mut reporter, &floor, 1);
+    let report = reporter.shard.replica(id).expect("it has promised").acceptor().report();
+
+    let mut script = Script::starting(starting_cluster(Now::default()), 0);
+    script.run(ms(100));
+    script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+    script.run(TICK);
+    let (reports, (groups, gaps, forgotten)) = (vec![(id, report)], Default::default());
+    let (run_id, era) = (RUN_ID, script.era);
+    let page = ReportPage { run_id, start: 0, era, next: None, reports, groups, gaps, forgotten };
+    script.shard.on_reports(&header(1), page, script.cluster.view());
+    script.run(ms(100));
+    assert!(script.sent().iter().any(|(_, it)| matches!(it, PeerMessage::SurveyWanted { .. })));
 }

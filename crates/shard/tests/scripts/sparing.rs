@@ -1,0 +1,77 @@
+//! What a node leaves out while it puts repairs first.
+
+use edgeward_cluster::{Route, ms};
+use edgeward_paxos::{Configuration, Floor};
+use edgeward_schema::issued::Forgotten;
+use edgeward_schema::{Load, PeerMessage, PreVote};
+
+use crate::reporting::promises;
+use crate::script::{ME, Script, floor, member};
+use crate::surveying::{answer_round, beside_a_lost_disk, new_disk};
+
+fn put_repairs_first(script: &mut Script, puts_repairs_first: bool) {
+    script.cluster.header(Load { puts_repairs_first, ..Load::default() });
+}
+
+/// How many pre-votes it begins in the next half minute. Nobody answers them.
+fn count_pre_votes(script: &mut Script) -> usize {
+    script.sent();
+    script.run(ms(30_000));
+    let is_question = |(to, it): &(u16, PeerMessage)| {
+        matches!(it, PeerMessage::Failover(_, it) if matches!(**it, PreVote::Question { .. }))
+            && *to == 1
+    };
+    script.sent().into_iter().filter(is_question).count()
+}
+
+#[test]
+fn a_replica_that_abstains_holds_no_pre_vote_until_its_survey_has_ended() {
+    for repairs_first in [false, true] {
+        let mut script = beside_a_lost_disk(&floor([1, 2, ME]));
+        put_repairs_first(&mut script, repairs_first);
+        assert_eq!(count_pre_votes(&mut script) == 0, repairs_first);
+        answer_round(&mut script, |_, _| {});
+        assert!(count_pre_votes(&mut script) > 0);
+    }
+}
+
+#[test]
+fn only_a_partition_that_spans_zones_backs_off_after_a_failed_pre_vote() {
+    for groups in [vec![vec![1, 2, ME]], vec![vec![1], vec![ME], vec![2]]] {
+        let members = |group: &Vec<u16>| group.iter().copied().map(member).collect();
+        let configuration = Configuration::new(groups.iter().map(members).collect());
+        let floor = Floor { configuration, ..floor([1, 2, ME]) };
+        let [usual, spared] = [false, true].map(|repairs_first| {
+            let mut script = Script::new();
+            assert!(promises(&mut script, &floor, 1));
+            script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+            script.hear_report_with(&new_disk(), Forgotten::default());
+            put_repairs_first(&mut script, repairs_first);
+            count_pre_votes(&mut script)
+        });
+        assert!(spared > 0);
+        assert_eq!(spared < usual / 4, groups.len() > 1, "{spared} against {usual}");
+    }
+}
+
+/// The mate's new disk is not sound yet, and may say more later.
+#[test]
+fn a_late_node_asks_for_a_whole_report_less_often() {
+    let [usual, spared] = [false, true].map(|repairs_first| {
+        let mut script = Script::after_boots(1);
+        (0..ME).for_each(|node| script.hear_report(node, Forgotten::default()));
+        script.cluster.on_frame(&new_disk(), &[], Route::Direct);
+        put_repairs_first(&mut script, repairs_first);
+        (0..8).for_each(|_| script.stand_still(ms(500)));
+        let mut count = 0;
+        for _ in 0..100 {
+            if script.take_questions().contains(&(2, 0)) {
+                script.hear_report_with(&new_disk(), Forgotten::default());
+                count += 1;
+            }
+            script.run(ms(100));
+        }
+        count
+    });
+    assert!((2..usual).contains(&spared), "{spared} against {usual}");
+}
