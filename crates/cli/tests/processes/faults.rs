@@ -380,3 +380,38 @@ fn move_folder(cluster: &TestCluster, node: NodeId) {
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
+
+/// Node 0 stands still again and again, and its mates have too few disks for a repair. The leader is in the next zone.
+#[test]
+fn a_node_that_puts_repairs_first_still_serves_a_watch() {
+    let (cluster, [starved, away, wiped]) = (TestCluster::running(2, &[]), [0, 1, 2].map(NodeId));
+    run(&cluster, 0, "edgeward put local/home gold 1 --site z0-s0");
+    run(&cluster, 0, "edgeward put local/ada gold 1 --site z1-s0");
+    let address = &cluster.topology().node(starved).unwrap().client_address;
+    let call = |method: &str| {
+        let curl =
+            "curl -sN -m 8 --cacert $EDGEWARD_CA -H \"Authorization: Bearer $EDGEWARD_TOKEN\"";
+        let url = format!("https://{address}/v1/{method}keyspace=local&partition=ada");
+        let said = shell(&cluster, &format!("{curl} '{url}' | head -1")).stdout;
+        String::from_utf8_lossy(&said).to_lowercase()
+    };
+    assert!(call("get?key=gold&").contains("version"));
+    [away, wiped].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    std::fs::remove_dir_all(cluster.data_folder(wiped)).unwrap();
+    cluster.start(wiped).unwrap();
+
+    let is_refused = || call("get?key=gold&").contains("overloaded");
+    std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            until("a mark between two refusals", || {
+                is_refused() && call("watch?").contains("through") && is_refused()
+            });
+        });
+        while !watcher.is_finished() {
+            cluster.pause(starved).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            cluster.resume(starved).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+}

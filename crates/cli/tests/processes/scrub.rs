@@ -1,8 +1,9 @@
 //! Damage that no request touches is found and repaired. A disk that is set aside may be deleted only then.
 
 use bytes::Bytes;
+use edgeward_local::loopback_addresses;
 use edgeward_storage::{Lsn, Save, Table, folder};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, TopologyFile};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clients::{run, shell};
@@ -30,6 +31,12 @@ pub(crate) fn plant(cluster: &TestCluster, node: NodeId, spoil: impl Fn(&mut Vec
     disk.recovered.reader.scan(Table::Pages, &[], &mut visit).unwrap();
     let covers = Some(Lsn(disk.recovered.last.0 - disk.recovered.records.count()));
     !changes.is_empty() && disk.saver.save(Save { id: 1, changes, covers }).is_ok()
+}
+
+/// A small value is kept in the head. With its checksum mended, only other replicas can tell.
+fn mend(head: &mut Vec<u8>) {
+    let (fields, checksum) = head.split_last_chunk_mut().unwrap();
+    *checksum = xxh3_64(fields).to_le_bytes();
 }
 
 /// Returns the cluster once the victim serves the right value. It must have set so many disks aside.
@@ -92,11 +99,6 @@ async fn a_rotten_page_is_found_one_way_or_another_while_all_scrub() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_replica_that_differs_is_outvoted() {
-    // A small value is kept in the head. With its checksum mended, only other replicas can tell.
-    let mend = |head: &mut Vec<u8>| {
-        let (fields, checksum) = head.split_last_chunk_mut().unwrap();
-        *checksum = xxh3_64(fields).to_le_bytes();
-    };
     let cluster =
         check_is_found([EAGER, &[]], MARK.to_vec(), mend, ("differs from the majority", 1.0)).await;
     let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
@@ -181,6 +183,60 @@ async fn a_disk_that_was_set_aside_is_kept_while_a_partition_may_need_it() {
     cluster.start(NodeId(0)).unwrap();
     until("the refill", || shell(&cluster, prune).status.success());
     assert!(!cluster.data_folder(VICTIM).join("remains-1").exists());
+}
+
+/// The partition may have moved onto that disk, and the directory would not have heard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_disk_that_was_set_aside_is_kept_while_silent_nodes_may_hide_a_partition() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.client_at("z2-s0").await.partition("local", "ada").put("key", MARK).await.unwrap();
+    cluster.kill(VICTIM).unwrap();
+    folder::set_aside(&cluster.data_folder(VICTIM)).unwrap();
+    cluster.start(VICTIM).unwrap();
+    let ask = "edgeward disk prune --id 1 --data $OUT/n1/data";
+    until("the refill", || shell(&cluster, ask).status.success());
+
+    let prune = format!("{ask} --yes");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    until("the reason", || run(&cluster, 1, &prune).contains("local/ada cannot be found"));
+    assert!(cluster.data_folder(VICTIM).join("remains-1").exists());
+    cluster.zone("z2").into_iter().for_each(|node| cluster.start(node).unwrap());
+    until("the zone's return", || shell(&cluster, &prune).status.success());
+}
+
+/// A disk that was set aside first would be replaced by its node's new one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_failing_disks_replicas_move_to_a_spare_node_before_it_is_set_aside() {
+    let file = TopologyFile::grid([1, 4, 1], |_, _| 0, loopback_addresses());
+    let file = TopologyFile { directory_partitions: 4, ..file };
+    let cluster = TestCluster::create(file, &[EAGER, &["--checkpoint-mb", "1"]].concat());
+    cluster.start_and_wait();
+    let client = cluster.client().await;
+    let precious = client.partition("local", "precious");
+    precious.put("key", MARK).await.unwrap();
+    let members = async || {
+        let intents = precious.locate().await.unwrap().live_intents;
+        let groups = intents.into_iter().flat_map(|intent| intent.data_groups);
+        Vec::from_iter(groups.flat_map(|group| group.nodes).map(|node| NodeId(node as u16)))
+    };
+    let mut attempts = 1..=8;
+    let victim = loop {
+        for _ in 0..16 * attempts.next().expect("the value never reached an engine") {
+            client.partition("local", "filler").put("key", vec![0; 256 << 10]).await.unwrap();
+        }
+        let victim = *members().await.iter().max().unwrap();
+        cluster.kill(victim).unwrap();
+        let is_planted = plant(&cluster, victim, mend);
+        cluster.start(victim).unwrap();
+        if is_planted {
+            break victim;
+        }
+        cluster.wait_ready(PATIENCE).unwrap();
+    };
+    cluster.until_logged(victim, "the disk is failing");
+    cluster.until_metric(victim, "disks_set_aside_total", |disks| disks == 1.0);
+    assert!(!members().await.contains(&victim));
+    assert_eq!(precious.get("key").await.unwrap().item.unwrap().value, MARK);
 }
 
 /// It follows the runbook.

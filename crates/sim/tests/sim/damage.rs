@@ -309,6 +309,23 @@ fn a_failing_disk_is_replaced_before_it_is_given_up() -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// The spare node is dead, so the replicas have nowhere to go.
+#[test]
+fn a_failing_disk_is_given_up_once_no_replica_has_left_it_for_45_s() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.inflict(Harm::Kill.on(NodeId(3)));
+    cluster.wait(40_000)?;
+    cluster.condemn(NODES[0]);
+    cluster.wait(45_000)?;
+    assert!(is_founding(&cluster, NODES[0]));
+    cluster.wait(10_000)?;
+    assert!(!is_founding(&cluster, NODES[0]));
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.heal();
+    cluster.finish()
+}
+
 /// The disks are needed for as long as the other nodes are down, so the refusal would last that long.
 #[test]
 fn partitions_are_created_on_failing_disks_if_no_other_is_up() -> Result<(), Violation> {
