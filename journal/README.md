@@ -328,6 +328,7 @@ Calls that did not end, and watches that stopped.
 - [A stopping node's load was taken for a spike](load-of-a-stopping-node.md), and requests that waited for an election held it up.
 - [Nodes flooded each other with messages](floods.md): an inquiry at every sweep.
 - [A request bounced between the ends of a handoff](bouncing-request.md), for as long as that was late.
+- [A node that was slow to answer held up every drain and removal](late-status.md).
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 
@@ -338,6 +339,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Checks that failed when nothing was wrong](checks-that-cried-wolf.md)
 - [The audit passed while half of the promises could be broken](the-stricter-audit.md)
 - [Some promises had no check, and the known issues no scene](checks-that-were-missing.md)
+- [The test of a new node's share needed an idle machine](a-share-that-left-the-site.md)
 - [Go's race detector crashed now and then](race-detector-crash.md)
 - [The check of the promises on `25d2672`](the-check-of-25d2672.md)
 - [The check of the promises on `607112e0`](the-check-of-607112e0.md), and the runs that were repeated on `1b5ab4ac`.

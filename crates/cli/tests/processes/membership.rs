@@ -3,12 +3,15 @@
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use edgeward_client::Client;
 use edgeward_link::{Cut, Rules};
 use edgeward_local::loopback_addresses;
 use edgeward_topology::{NodeId, TopologyFile, ZoneId};
 use futures_util::future::join_all;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::clients::{check, run, shell};
 use crate::players::Players;
@@ -77,6 +80,8 @@ async fn a_new_node_and_a_new_site_take_their_share() {
         (0..300).map(|it| client.partition("local", format!("large{it}"))).collect();
     join_all(large.iter().map(|it| async { it.put("key", vec![0; 16 << 10]).await.unwrap() }))
         .await;
+    // If node 0 were slow for a moment, these would leave the site, and be read too seldom to follow back.
+    join_all(large.iter().map(|it| async { it.pin("z0-s0").await.unwrap() })).await;
     let reader = tokio::spawn(async move {
         for partition in large.iter().cycle() {
             partition.get("key").await.unwrap();
@@ -311,4 +316,34 @@ fn a_node_serves_only_once_a_sound_file_has_added_it() {
     cluster.wait_ready(PATIENCE).unwrap();
     let mut logs = (0..4).map(|node| fs::read_to_string(cluster.log_path(NodeId(node))).unwrap());
     assert!(logs.any(|log| log.contains("apply a topology file")), "admin actions are logged");
+}
+
+/// Passes the connections to `address` on to the same port of `host`, each after a delay.
+async fn relay(address: &str, host: &str, delay: Duration) {
+    let listener = TcpListener::bind(address).await.unwrap();
+    let target = format!("{host}:{}", listener.local_addr().unwrap().port());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let target = target.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                copy_bidirectional(&mut near, &mut TcpStream::connect(target).await?).await
+            });
+        }
+    });
+}
+
+/// A node that is short of CPU takes some of its turns for each handshake.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_node_that_is_up_but_slow_to_answer_holds_up_no_removal() {
+    let (cluster, slow) = (founded([1, 4, 1], |_| true), NodeId(2));
+    check(&cluster, &[("cluster drain n3", 0, "Drained.")]);
+    cluster.kill(slow).unwrap();
+    let (node, elsewhere) = (cluster.topology().node(slow).unwrap(), loopback_addresses()(slow).0);
+    let (host, _) = elsewhere.split_once(':').unwrap();
+    relay(&node.peer_address, host, Duration::ZERO).await;
+    relay(&node.client_address, host, Duration::from_secs(3)).await;
+    cluster.start_with(slow, &["--listen-host", host]).unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    until("the removal", || shell(&cluster, "edgeward cluster remove n3").status.success());
 }

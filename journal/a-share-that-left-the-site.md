@@ -1,0 +1,10 @@
+# The test of a new node's share needed an idle machine
+
+**How it showed.** `a_new_node_and_a_new_site_take_their_share` twice gave up waiting for the new node to lead 150 partitions, on an overloaded machine. Beside 90 busy loops on three cores, it did so in two runs of three.
+
+**Cause.** The test fills node 0's cache with 300 large partitions, since only a busy or crowded node sheds leaders. In the failed runs that we watched, node 0 was found [slow](../docs/guides/placement.md#when-a-node-is-slow) for some seconds, and handed its leaders to other sites.
+The large ones were read too seldom to follow back, and the added nodes took node 0's replicas of them. So it was no longer crowded, and rightly kept what it led.
+The first two failures left only the ends of their logs, which show no slowness. A node that is short of CPU is also given nothing, and on a machine that stays so the test can still fail.
+
+**Fix.** The nodes followed their rules, and the test was wrong. It now pins the large partitions to their site, which brings them back. Its limits are the same, and the other 300 are still free.
+It still fails if a crowded node sheds nothing.
