@@ -4,7 +4,10 @@
 
 **Cause.** The test fills node 0's cache with 300 large partitions, since only a busy or crowded node sheds leaders. In the failed runs that we watched, node 0 was found [slow](../docs/guides/placement.md#when-a-node-is-slow) for some seconds, and handed its leaders to other sites.
 The large ones were read too seldom to follow back, and the added nodes took node 0's replicas of them. So it was no longer crowded, and rightly kept what it led.
-The first two failures left only the ends of their logs, which show no slowness. A node that is short of CPU is also given nothing, and on a machine that stays so the test can still fail.
+The first two failures left only the ends of their logs, which show no slowness.
 
 **Fix.** The nodes followed their rules, and the test was wrong. It now pins the large partitions to their site, which brings them back. Its limits are the same, and the other 300 are still free.
 It still fails if a crowded node sheds nothing.
+
+**What is left.** Beside the 90 loops it then passed five runs of six. In the sixth the new node itself was found slow three times, and such a node is rightly given nothing until 25 s after it has recovered.
+Beside 30 loops, even the old test passed all three runs.

@@ -34,7 +34,7 @@ pub(crate) fn plant(cluster: &TestCluster, node: NodeId, spoil: impl Fn(&mut Vec
 }
 
 /// A small value is kept in the head. With its checksum mended, only other replicas can tell.
-fn mend(head: &mut Vec<u8>) {
+fn mend(head: &mut [u8]) {
     let (fields, checksum) = head.split_last_chunk_mut().unwrap();
     *checksum = xxh3_64(fields).to_le_bytes();
 }
@@ -99,8 +99,13 @@ async fn a_rotten_page_is_found_one_way_or_another_while_all_scrub() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_replica_that_differs_is_outvoted() {
-    let cluster =
-        check_is_found([EAGER, &[]], MARK.to_vec(), mend, ("differs from the majority", 1.0)).await;
+    let cluster = check_is_found(
+        [EAGER, &[]],
+        MARK.to_vec(),
+        |it| mend(it),
+        ("differs from the majority", 1.0),
+    )
+    .await;
     let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
     let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
     assert!(cluster.nodes().iter().any(|it| found(it) && log(it).contains("partition differ")));
@@ -226,7 +231,7 @@ async fn a_failing_disks_replicas_move_to_a_spare_node_before_it_is_set_aside() 
         }
         let victim = *members().await.iter().max().unwrap();
         cluster.kill(victim).unwrap();
-        let is_planted = plant(&cluster, victim, mend);
+        let is_planted = plant(&cluster, victim, |it| mend(it));
         cluster.start(victim).unwrap();
         if is_planted {
             break victim;
