@@ -52,3 +52,12 @@ The scripts that had made the check were not in the project, so `scripts/check-p
 **Another check that was wrong.** `exit-codes` demanded 1 of a write that is rejected, and once got 4 on busy cores (seed 915936157). [A write stays in doubt](../docs/sdk-behaviour.md#fate)
 while any attempt is unanswered, so 4 is right if it was hedged. The check had kept no output, so that cause is not proved. It now allows 4 only with that reason, and then demands 1 of a repeat.
 A second reader found that as strict as P79, which forbids 1 after a change and 0 after a failure: the old check demanded 1 where the documents demand 4. The tighter bound on pauses only takes an excuse away.
+
+## The rows that the check leaves out
+
+Thirteen rows of [the promises](../docs/promises.md) have no scene in the audit. All were tried on a test build of `c892ebaa`, and none was broken.
+
+- P119, P123, P127, P129, P130 and P133 to P137 passed the tests that are named beside them.
+- P127's `disk prune`, P139 and P140 had no test with processes, and now have one each. P139's 45 s is a story, `a_failing_disk_is_given_up_once_no_replica_has_left_it_for_45_s`. Each fails with its rule taken out.
+- For P124, a debugger saved the memory and registers of one node of `edgeward demo`, and put them back 8 s later. The node said that it had been resumed, and exited with 1 within 0.1 s.
+  That was a build from just before, and one run. Its sockets did not go back as a virtual machine's would, so we kept no such test.

@@ -9,5 +9,6 @@ A `remove` that follows a finished drain asks once more, and is refused for one 
 **Fix.** A node that gives no answer, but that others hear, is asked again and has 5 s.
 
 **Test.** `a_node_that_is_up_but_slow_to_answer_holds_up_no_removal`, with processes, delays one node's client connections by 3 s. It fails without the fix.
+With the fix, the lost zone's test passed two runs under a little more load than had held it up.
 
 **Cost.** These commands take up to 5 s longer to refuse while a node is heard but does not answer. One that takes longer than that still holds them up, which is safe.
