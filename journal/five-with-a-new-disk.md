@@ -33,9 +33,30 @@ Each test fails without the fixes. Afterwards 300 such sequences with groups of 
 
 **Cost.** In the second case the lost disk's repair waits for the dead node, so the partition has no member to spare meanwhile.
 
+## Following a partition into its next group
+
+**Fix.** The two that have restarted cannot tell that the new group is younger than their runs, but they can tell that of its use by a partition that they already vote in. Had that partition changed its group earlier, the majority that
+reported to them would have shown it. So in a partition that is a single group of five, a member that votes in all the live configurations [also votes in those that it learns of afterwards](../docs/protocol.md#why-it-is-safe), and the leader replaces the lost disk at once.
+Such a member does not vouch for the new group, since it may have forgotten some other partition there. A new partition therefore still begins with the lost disk, and replaces it next.
+
+**Tests.** In `fives`, the story that was expected to fail, `the_group_can_then_spare_another_member`, and `a_creation_that_finds_a_member_paused_ends_once_that_is_back`. The protocol has two models, one of which catches a member that follows before it can vote.
+`a_new_partition_does_not_take_a_kept_group_that_has_too_few_voters` used to assert that the older partition had no leader, and now asserts that it has one.
+
+We also played 1,000 random variants with and without the fix, most with lost messages, and with a further restart, pause or lost disk during the repair. Of three old partitions and a new one, none served only without the fix, and in 241 variants some served only with it.
+Three earlier versions did worse in a few:
+
+| what stalled | what changed |
+|---|---|
+| A member with no slots learnt of the new group from a report, which we had excluded. | Reports count too. Those that are kept for later are taken while the partition is withheld. |
+| A member could vote in the new group when it learnt of it, and no longer once the new disk had restarted. | It follows whether or not it needs to. |
+| A creation found a member paused, and so was given the new disk. | A member that is held up in a creation reads its entry, which cancels it. A new generation's floor is learnt before its intents. |
+
+**Cost.** None in messages or formats. Such a replica keeps one more configuration in memory after a change of members, until its node restarts. One that cannot vote at the moment when it learns of the new group does not follow, and waits for the dead node.
+
 ## What is left
 
-The lost disk is not replaced until the dead node returns or is replaced. Nothing wrong is answered. The test is in `fives::known_issues`.
+In a partition that spans zones, the lost disk is not replaced until the dead node returns or is replaced. Nothing wrong is answered. The test is in `fives::known_issues`.
+Such a partition can change its members without a majority of this zone's group, so that group's reports do not show that it has not. Reports of the other zones might, but we did not try that.
 
 The two cannot simply vote. For all that they know the group is an old one, they have both gone back, and the silent node alone holds a write. They could if they knew that the new disk was made after they started.
 We looked for a proof of that in what they have heard, and found none. The old disk has reported to their runs, and the new one says that its run made it. But two processes may run as one node, and the new disk may then be the older.

@@ -7,6 +7,7 @@
 //! `EDGEWARD_MODELS=whole` lifts each model's limit on which packets may arrive.
 
 mod copies;
+mod fives;
 mod former;
 mod overlap;
 
