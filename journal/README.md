@@ -198,12 +198,14 @@ Partitions that stopped serving although their disks were there.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Repairs still lose that race](repairs-and-slow-starts.md), since they wait for mates that are slow to start. It is open.
 - [Repairs waited for surveys](repairs-that-waited-for-surveys.md) that a restart had already spoiled.
+- [Starved nodes flooded the one that repairs needed most](floods-during-repairs.md), and abandoned births were finished one at a time.
 - [A repair that could not end kept nodes refusing](repairs-that-cannot-end.md): each lost disk now counts only while its own repair advances.
 - [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
 - [A late node gave up on its registrars](late-registrars.md), and failed a request when the directory was out of reach.
 - [Putting repairs first had no end](repairs-first-for-ever.md), if a repair could not finish.
 - [A repair that waited for a silent node kept a rested cluster refusing](refusing-for-a-stalled-repair.md) for up to 45 s.
 - [Watches stood still while repairs came first](watches-during-repairs.md), and two promises that starved nodes still break.
+- [An idle partition's wait began late on starved nodes](late-idle-elections.md), and a watch did not find a new leader during repairs.
 - [One new partition put a stalled repair first again](stalled-repair-begun-again.md), and the rest of a review of eight fixes for starved nodes.
 - [A node that was late for every turn never found a peer to be down](never-judging.md).
 - [A peer that the catalog lacked crashed the node](unlisted-peers.md).

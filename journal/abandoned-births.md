@@ -42,4 +42,4 @@ the same holds after a registry changes its leader. Like every count in `status`
 **Fix.** They let in a question where an issued name is, unless a player asks. **Test:** `births::an_abandoned_birth_is_repaired_while_repairs_come_first`.
 
 **What stays.** That is not the only cause: `chaos` on one core still leaves such births. The walk asks for one name at a time, which on such nodes takes seconds, and it also asks for the live matches,
-whose repairs are published late. We think that it comes too late, and have not confirmed that.
+whose repairs are published late. [Logs later confirmed that](floods-during-repairs.md), and it now asks for many at once.

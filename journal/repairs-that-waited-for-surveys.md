@@ -68,6 +68,8 @@ Of the eight on `b41a581b`, six missed that target. The one partition that refus
 
 ## What is left
 
+[A later attempt](floods-during-repairs.md) traced the stragglers and the matches.
+
 - **A survey still needs a moment at which every run is alive.** If restarts leave none for a minute, the disk is not replaced. A partition that is changing zones needs four particular nodes to have surveyed at once.
   A node could note on its disk that it had caught up after the loss, and so need no survey after its next start. That changes the rule, and we had no time to prove and check it.
 - **A few dozen replicas of matches lose their quorum in most runs that logged them.** Earlier runs showed such replicas to be [abandoned births](abandoned-births.md#while-repairs-come-first), and we did not look again. They can keep a copied disk from being given up.

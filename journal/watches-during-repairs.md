@@ -27,7 +27,7 @@ A release build on one core was not run with this fix.
 
 ## What is left
 
-Each has a story in `starvation::known_issues`.
+The second and the last of these [have since been fixed](late-idle-elections.md), but for the slowest nodes.
 
 - **While repairs come first, an idle partition elects only once its leader has been silent for 20 s** (P45), and its watches get no marks until then (P60). Those elections [were over half of a starved core's](repairs-first.md#the-second-attempt),
   and every partition of `chaos` is watched. To hold them on time would risk the partitions that have lost a disk, so we did not try.

@@ -49,7 +49,8 @@ pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
 pub use peers::{
-    Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route, is_heard,
+    Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route, detection_time,
+    is_heard,
 };
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,

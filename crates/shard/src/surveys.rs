@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, is_heard, timeouts};
+use edgeward_cluster::{Instant, View, is_heard, puts_repairs_first, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::{Member, PartitionId, Survey};
 use edgeward_schema::creation::is_issued_generation;
@@ -37,17 +37,23 @@ const SLOWEST: Duration = Duration::from_secs(2);
 /// A disk of each node, and its run if one is known.
 type Runs = BTreeMap<NodeId, (Member, Option<u32>)>;
 
+/// A round's number, and what it asks about.
+type Question = (u32, Vec<PartitionId>);
+
 /// The surveys of each kind, so that one which waits for a node does not hold up one that need not.
 pub(crate) struct Surveys {
     rounds: [Rounds; 3],
     silences: Silences,
     omissions: Omissions,
+    /// Each node's last question of each kind, which the next tick answers. A starved node's turn can bring
+    /// several, and the answers to those that are out of date would make its next turn later still.
+    questions: BTreeMap<(NodeId, usize), (Header, Question)>,
 }
 
 impl Default for Surveys {
     fn default() -> Self {
-        let (silences, omissions) = Default::default();
-        Self { rounds: KINDS.map(Rounds::new), silences, omissions }
+        let (silences, omissions, questions) = Default::default();
+        Self { rounds: KINDS.map(Rounds::new), silences, omissions, questions }
     }
 }
 
@@ -70,8 +76,13 @@ impl Surveys {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
+        for (header, question) in std::mem::take(&mut self.questions).into_values() {
+            if !has_ended(partitions, view) {
+                answer(&header, question, partitions, traffic, view);
+            }
+        }
         self.silences.on_tick(self.unanswered(view).collect(), view);
-        let Self { rounds, silences, omissions } = self;
+        let Self { rounds, silences, omissions, .. } = self;
         let advance = |it: &mut Rounds| it.advance(silences, omissions, partitions, traffic, view);
         rounds.each_mut().map(advance).contains(&true)
     }
@@ -110,6 +121,10 @@ impl Surveys {
         for message in messages.extract_if(.., is_mine) {
             match message {
                 _ if has_ended(partitions, view) => {}
+                PeerMessage::SurveyWanted { round, ids } if puts_repairs_first(view) => {
+                    let key = (header.from.node, round as usize % KINDS.len());
+                    self.questions.insert(key, (*header, (round, ids)));
+                }
                 PeerMessage::SurveyWanted { round, ids } => {
                     answer(header, (round, ids), partitions, traffic, view);
                 }
@@ -429,7 +444,7 @@ impl Rounds {
 /// Tells the sender of `header` what this node holds of `ids`, whatever its own state.
 fn answer(
     header: &Header,
-    (round, ids): (u32, Vec<PartitionId>),
+    (round, ids): Question,
     partitions: &Partitions,
     traffic: &mut Traffic,
     view: View,

@@ -224,6 +224,10 @@ impl ShardView for Requests {
         &self.1
     }
 
+    fn endangered(&self) -> u32 {
+        0
+    }
+
     fn has_room_to_load(&self) -> bool {
         true
     }

@@ -236,6 +236,8 @@ impl Sweeper {
             pass.visit_next(partitions, traffic, view);
         }
         self.lost_disks.on_part_of_pass(&pass.unrepaired, view.now());
+        let endangered = pass.stats.at_risk.endangered.max(self.stats.at_risk.endangered);
+        partitions.usage_mut().set_endangered(endangered);
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
         self.lost_disks.on_pass(pass.unrepaired, |it| has_ended(it, partitions), view.now());
@@ -283,6 +285,7 @@ impl Sweeper {
         {
             partitions.usage_mut().set_stats_stale(true);
         }
+        partitions.usage_mut().set_endangered(stats.at_risk.endangered);
         self.stats = stats;
         self.ended_at = view.now();
     }

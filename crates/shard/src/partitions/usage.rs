@@ -33,8 +33,15 @@ pub(crate) struct Usage {
     large_elections: Pacer,
     /// Whether a snapshot has left pages that the next checkpoint would delete.
     has_spare_pages: bool,
+    swept: Swept,
+}
+
+/// What the sweeps have counted.
+struct Swept {
+    /// How many partitions have a disk to replace, by the last sweep or by this one so far.
+    endangered: u32,
     /// Whether some partition has changed its role since the last sweep began.
-    stats_are_stale: bool,
+    is_stale: bool,
 }
 
 impl Usage {
@@ -52,7 +59,7 @@ impl Usage {
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
             large_elections: Pacer::new(LARGE_ELECTION_BURST),
             has_spare_pages: false,
-            stats_are_stale: true,
+            swept: Swept { endangered: 0, is_stale: true },
         }
     }
 
@@ -61,13 +68,13 @@ impl Usage {
     pub(super) fn apply(&mut self, effect: Effect, view: View) -> Option<Effect> {
         match effect {
             Effect::BecameLeader => self.leading += 1,
-            Effect::SteppedDown => (self.leading, self.stats_are_stale) = (self.leading - 1, true),
+            Effect::SteppedDown => (self.leading, self.swept.is_stale) = (self.leading - 1, true),
             // By then the failed node is back, or its replicas are being replaced.
             Effect::FailedOver => {
                 self.settling_until = view.now() + view.settings().placement.repair_after;
                 self.quota = self.quota.for_relief_only(view);
             }
-            Effect::StatsChanged => self.stats_are_stale = true,
+            Effect::StatsChanged => self.swept.is_stale = true,
             Effect::Placed(rule, rate) => self.quota.spend(rule, rate),
             Effect::BackgroundMoveBegan => self.background_moves += 1,
             Effect::BackgroundMoveEnded => self.background_moves -= 1,
@@ -92,6 +99,14 @@ impl Usage {
 
     pub(crate) fn background_moves(&self) -> u32 {
         self.background_moves
+    }
+
+    pub(crate) fn endangered(&self) -> u32 {
+        self.swept.endangered
+    }
+
+    pub(crate) fn set_endangered(&mut self, count: u64) {
+        self.swept.endangered = count as u32;
     }
 
     pub(crate) fn quota(&self) -> &Quota {
@@ -167,10 +182,10 @@ impl Usage {
     }
 
     pub(crate) fn stats_are_stale(&self) -> bool {
-        self.stats_are_stale
+        self.swept.is_stale
     }
 
     pub(crate) fn set_stats_stale(&mut self, is_stale: bool) {
-        self.stats_are_stale = is_stale;
+        self.swept.is_stale = is_stale;
     }
 }

@@ -11,22 +11,26 @@
 //! Until it has done so, the registry counts as short of replicas in their place, so that whoever waits for
 //! a whole cluster between two disks waits for them too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View, is_disk_lost, is_lost, ms};
+use edgeward_cluster::{Instant, TICK, View, is_disk_lost, is_lost, ms};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::creation::{Entry, is_birth};
 use edgeward_schema::issued::registry_zone;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Fate, Health, Operation};
-use edgeward_store::{Finding, Found, Item, Read};
+use edgeward_store::{Finding, Found, Item, Read, Rejection};
 
 use super::directory;
 use crate::requests::DirectoryRequest;
 use crate::traffic::Traffic;
 
 const PAGE_ENTRIES: u32 = 256;
+/// So many names are asked for at once. Each can take seconds, and all must be repaired before the next loss.
+const NAMES_AT_ONCE: u32 = 16;
+/// It remembers so many names that have been led, and then begins again.
+const MOST_LED: usize = 1 << 16;
 /// A registry is read again after this long, and then after four times as long each time.
 const FIRST_PAUSE: Duration = ms(3000);
 /// A birth that chose a disk just before its loss may be listed late. So a walk in which nothing
@@ -39,7 +43,7 @@ const UNCHECKED_PAUSE: Duration = ms(10_000);
 /// A node's latest disk, whether it must be replaced, and whether it is lost already.
 type Loss = (Member, bool, bool);
 
-/// It has one request under way at most, and sends one in a tick at most.
+/// It sends one request for each tick that was due, so a node that is late keeps the same pace.
 #[derive(Default)]
 pub(super) struct Births {
     /// For each node that has lost a disk, or is to.
@@ -47,7 +51,12 @@ pub(super) struct Births {
     /// The registries that this node leads. It is empty while there is no loss.
     registries: BTreeMap<PartitionId, Schedule>,
     walk: Option<Walk>,
-    is_asking: bool,
+    /// How many requests are under way. They are all of one walk.
+    asking: u32,
+    ticked_at: Instant,
+    /// The names for which a leader has answered. Their own replicas see to their repairs, and most names
+    /// are like that, since a new floor is published late.
+    led: BTreeSet<PartitionId>,
 }
 
 struct Schedule {
@@ -99,6 +108,9 @@ impl Births {
             self.walk.iter_mut().for_each(Walk::spoil);
             (self.losses, self.registries) = (losses, BTreeMap::new());
         }
+        if self.losses.is_empty() || self.led.len() >= MOST_LED {
+            self.led.clear();
+        }
         let mut before = std::mem::take(&mut self.registries);
         for registry in led.iter().filter(|_| !self.losses.is_empty()) {
             let (registry, walk_at) = (registry.clone(), Some(view.now()));
@@ -111,7 +123,16 @@ impl Births {
     }
 
     pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
-        if self.is_asking
+        let gap = view.now() - std::mem::replace(&mut self.ticked_at, view.now());
+        let ticks = (gap.div_duration_f32(TICK) as u32).max(1);
+        for _ in 0..ticks.min(NAMES_AT_ONCE - self.asking) {
+            self.take_step(traffic, view);
+        }
+    }
+
+    fn take_step(&mut self, traffic: &mut Traffic, view: View) {
+        // The next page, and the end of the walk, wait for all the answers.
+        if self.asking > 0 && self.walk.as_ref().is_none_or(|it| it.names.is_empty())
             || self.registries.is_empty() && self.walk.is_none()
             || view.health() != Health::Well
             || !traffic.requests().has_room(view.settings().memory.requests())
@@ -139,16 +160,26 @@ impl Births {
                 ((walk.registry.clone(), origin), Operation::Read(scan))
             }
         };
-        directory::send_to(to, DirectoryRequest::Walk, id, operation, traffic, view);
-        (self.walk, self.is_asking) = (Some(walk), true);
+        let asked = to.0.id();
+        directory::send_to(to, DirectoryRequest::Walk, asked, operation, traffic, view);
+        (self.walk, self.asking) = (Some(walk), self.asking + 1);
     }
 
-    pub(super) fn on_answer(&mut self, answer: Result<Answer, Failure>, view: View) {
-        self.is_asking = false;
+    pub(super) fn on_answer(
+        &mut self,
+        id: PartitionId,
+        answer: Result<Answer, Failure>,
+        view: View,
+    ) {
+        self.asking -= 1;
+        if matches!(answer, Ok(Answer::Located(_)) | Err(Failure::Rejected(Rejection::Finished))) {
+            self.led.insert(id);
+        }
         let Some(walk) = &mut self.walk else { return };
         match answer {
             Ok(Answer::Found(Found { finding: Finding::Items { items, next }, .. })) => {
-                walk.names = items.iter().filter_map(|item| needs_repair(item, view)).collect();
+                let needy = items.iter().filter_map(|item| needs_repair(item, view));
+                walk.names = needy.filter(|name| !self.led.contains(&name.id())).collect();
                 walk.next = next;
             }
             Ok(_) | Err(Failure::Finished) => {}

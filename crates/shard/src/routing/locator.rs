@@ -15,7 +15,7 @@ use edgeward_schema::{
 };
 use edgeward_store::Rejection;
 use edgeward_topology::NodeId;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::absent_watches::{self, AbsentWatches, Watched};
 use super::creation::{Creation, plan_creation};
@@ -28,6 +28,8 @@ use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
 use crate::traffic::Traffic;
 
 const HINT_CHECK_SPACING: Duration = ms(5);
+/// The same for the hints that lead nowhere while repairs come first. Most are of partitions that have no leader.
+const DEAD_HINT_CHECK_SPACING: Duration = ms(200);
 /// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
 const ROOT_ASKED: usize = 24;
 
@@ -335,16 +337,36 @@ impl Locator {
         }
     }
 
-    /// Takes a registrar's answer to `check_far_hint`. If the partition has left the zone that
+    /// Asks a member whether it knows better than a hint whose leader is gone. That starts no election.
+    pub(super) fn check_dead_hint(
+        &mut self,
+        id: PartitionId,
+        hint: Hint,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if self.hint_checks.next_turn() > view.now() {
+            return;
+        }
+        let members = hint.configuration.members().iter().map(|it| it.node);
+        let is_up = |it: &NodeId| *it != view.me().node && view.peers().is_node_up(*it);
+        if let Some(to) = members.filter(is_up).choose(traffic.rng()) {
+            self.hint_checks.book(view.now(), DEAD_HINT_CHECK_SPACING);
+            self.hints.insert(id, hint);
+            traffic.send(to, PeerMessage::Where(id), view);
+        }
+    }
+
+    /// Takes the answer to one of those checks. If the partition has left the zone that
     /// requests were sent to, they are sent again without waiting to be turned back.
     fn correct_hint(&mut self, id: PartitionId, hint: Hint, traffic: &mut Traffic, view: View) {
         let is_news = |known: &&Hint| hint.fresh && known.ballot < hint.ballot;
-        let Some(was_at) = self.hints.get(id).filter(is_news).and_then(|it| it.leader) else {
-            return;
-        };
-        let has_left = hint.leader.is_some_and(|it| view.zone_of(it) != view.zone_of(was_at));
+        let Some(was_at) = self.hints.get(id).filter(is_news).map(|it| it.leader) else { return };
+        let has_left =
+            |was_at| hint.leader.is_some_and(|it| view.zone_of(it) != view.zone_of(was_at));
+        let left = was_at.filter(|it| has_left(*it));
         self.hints.insert(id, hint);
-        if has_left {
+        if let Some(was_at) = left {
             let is_astray =
                 |it: &PendingRequest| it.forwarded_to() == Some(was_at) && it.partition() == id;
             for key in traffic.requests().select(is_astray) {

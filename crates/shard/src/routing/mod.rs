@@ -227,6 +227,11 @@ impl Router {
                 self.route(key, partitions, traffic, view);
             } else if let Some((kind, id, response)) = traffic.poll_directory_response() {
                 self.on_directory_response(kind, id, response.result, partitions, traffic, view);
+            } else if let Some(id) = self.inquiries.poll_turn(puts_repairs_first(view)) {
+                if let Some(index) = partitions.table().find(id) {
+                    let (task, inquiries) = (DirectoryTask::Inquire, &mut self.inquiries);
+                    directory_tasks::start(task, index, inquiries, partitions, traffic, view);
+                }
             } else if let Some((task, index)) = partitions.queues_mut().pop_directory_task() {
                 directory_tasks::start(task, index, &mut self.inquiries, partitions, traffic, view);
             } else if let Some(address) = partitions.queues_mut().pop_recall() {
@@ -292,7 +297,7 @@ impl Router {
             && gives_way_to_repairs(pending.request(), view)
             && (own.is_some() || cached.is_some())
         {
-            return pass_to_known_leader(key, elsewhere.or(own), traffic, view);
+            return pass_to_known_leader(key, elsewhere.or(own), &mut self.locator, traffic, view);
         }
         if let Some(index) = index.filter(|_| elsewhere.is_none())
             && partitions
@@ -429,7 +434,7 @@ impl Router {
                 }
             }
             DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
-            DirectoryRequest::Walk => self.births.on_answer(answer, view),
+            DirectoryRequest::Walk => self.births.on_answer(id, answer, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
             | DirectoryRequest::Publish(_)
@@ -469,8 +474,14 @@ fn follow_redirect(key: RequestKey, traffic: &mut Traffic, view: View) {
 }
 
 /// Tries the hint's leader and no other node. An election, or a search at each retry, would take time
-/// from the repairs.
-fn pass_to_known_leader(key: RequestKey, hint: Option<Hint>, traffic: &mut Traffic, view: View) {
+/// from the repairs. But now and then it asks a member whether there is a newer leader.
+fn pass_to_known_leader(
+    key: RequestKey,
+    hint: Option<Hint>,
+    locator: &mut Locator,
+    traffic: &mut Traffic,
+    view: View,
+) {
     let pending = &mut traffic.requests_mut()[key];
     let is_up = |node: NodeId| node != view.me().node && view.peers().is_node_up(node);
     match hint {
@@ -481,7 +492,12 @@ fn pass_to_known_leader(key: RequestKey, hint: Option<Hint>, traffic: &mut Traff
             pending.set_heard_of(pending.heard_of().max(ballot));
             forward(key, to, false, None, traffic, view);
         }
-        _ => traffic.fail(key, Failure::Overloaded, view),
+        _ => {
+            if let Some(hint) = hint.filter(|_| pending.is_from_client()) {
+                locator.check_dead_hint(pending.partition(), hint, traffic, view);
+            }
+            traffic.fail(key, Failure::Overloaded, view);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod admission;
 mod forwarding;
 mod little_room;
+mod repairs_first;
 mod replaying;
 mod reporting;
 mod script;

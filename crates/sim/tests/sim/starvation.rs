@@ -7,7 +7,7 @@ use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
-const PARTITIONS: usize = 30;
+pub(crate) const PARTITIONS: usize = 30;
 
 /// Gives each of `nodes` a second, for half of which it stands still.
 fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
@@ -18,7 +18,7 @@ fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
     Ok(())
 }
 
-fn one_zone(follow: bool) -> Result<(Cluster, [NodeId; 3]), Violation> {
+pub(crate) fn one_zone(follow: bool) -> Result<(Cluster, [NodeId; 3]), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
     plan.settings.placement.follow = follow;
     let mut cluster = Cluster::start(plan)?;
@@ -179,7 +179,7 @@ fn a_zone_that_is_slower_still_gives_its_turns_to_the_repair() -> Result<(), Vio
 }
 
 /// Has `nodes` stand still for a third of the time, for so many seconds.
-fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violation> {
+pub(crate) fn limp(cluster: &mut Cluster, nodes: Nodes, seconds: u64) -> Result<(), Violation> {
     (0..2 * seconds).try_for_each(|_| {
         cluster.inflict_for(Harm::Pause.on(nodes), 170);
         cluster.wait(500)
@@ -564,14 +564,18 @@ fn nodes_that_are_late_for_every_turn_still_find_out_a_dead_leader() -> Result<(
 }
 
 /// Keeps the nodes that run short of CPU while a story waits for an answer, and returns them.
-fn starve_for_good(cluster: &mut Cluster) -> Result<Nodes, Violation> {
+pub(crate) fn starve_for_good(cluster: &mut Cluster) -> Result<Nodes, Violation> {
     let running = Nodes::from_iter(cluster.all().iter().filter(|it| cluster.node(*it).is_some()));
     cluster.inflict(Harm::Starve(150).on(running));
     cluster.wait(500).map(|()| running)
 }
 
 /// Two steps of a watch: the one that begins it, and one that has no changes to give.
-fn await_mark(cluster: &mut Cluster, node: NodeId, partition: usize) -> Result<(), Failure> {
+pub(crate) fn await_mark(
+    cluster: &mut Cluster,
+    node: NodeId,
+    partition: usize,
+) -> Result<(), Failure> {
     let mut after = Operation::FROM_NOW;
     for _ in 0..2 {
         let step = Operation::Changes { after, prefix: Default::default() };
@@ -719,6 +723,17 @@ fn a_leader_that_is_deaf_holds_up_no_election() -> Result<(), Violation> {
     cluster.finish()
 }
 
+#[test]
+fn an_idle_partition_elects_within_ten_seconds_on_nodes_that_are_late_for_every_turn() {
+    let (mut cluster, _) = one_zone(false).unwrap();
+    starve_for_good(&mut cluster).unwrap();
+    cluster.wait(10_000).unwrap();
+    cluster.inflict(Harm::PowerCut.on(cluster.leader(0).expect("it has one")));
+    cluster.wait(10_000).unwrap();
+    let is_led = |partition| cluster.leader(partition).is_some();
+    assert!((0..PARTITIONS).all(is_led), "it has had no leader for 10 s");
+}
+
 mod known_issues {
     use super::*;
 
@@ -743,17 +758,5 @@ mod known_issues {
         starve_for_good(&mut cluster).unwrap();
         let watcher = cluster.holders(idle[0]).iter().next().expect("two are up");
         await_mark(&mut cluster, watcher, idle[0]).expect("it got no mark");
-    }
-
-    #[test]
-    #[should_panic(expected = "it has had no leader for 10 s")]
-    fn an_idle_partition_elects_within_ten_seconds_on_nodes_that_are_late_for_every_turn() {
-        let (mut cluster, _) = one_zone(false).unwrap();
-        starve_for_good(&mut cluster).unwrap();
-        cluster.wait(10_000).unwrap();
-        cluster.inflict(Harm::PowerCut.on(cluster.leader(0).expect("it has one")));
-        cluster.wait(10_000).unwrap();
-        let is_led = |partition| cluster.leader(partition).is_some();
-        assert!((0..PARTITIONS).all(is_led), "it has had no leader for 10 s");
     }
 }

@@ -1,0 +1,70 @@
+//! What a node asks and answers while it puts repairs first, so that no flood of either starves it further.
+
+use edgeward_cluster::{Route, TICK, first_floor, ms};
+use edgeward_paxos::{Configuration, Incarnation, Member};
+use edgeward_schema::{Address, Header, Load, PeerMessage, PreVote};
+
+use crate::script::{ME, Script, header, member};
+
+fn put_repairs_first(script: &mut Script) {
+    script.cluster.header(Load { puts_repairs_first: true, ..Load::default() });
+}
+
+/// So many partitions are on nodes 1 and 2 and this one, and have no leader. Node 2 has lost its disk.
+fn with_endangered(count: usize) -> Script {
+    let mut script = Script::new();
+    put_repairs_first(&mut script);
+    let from = Member { incarnation: Incarnation(9), ..member(2) };
+    let new_disk =
+        Header { from, run_id: 2, incarnation_number: 5, incarnations_checksum: 1, ..header(2) };
+    script.cluster.on_frame(&new_disk, &[], Route::Direct);
+    let configuration = Configuration::new(vec![[1, 2, ME].map(member).into()]);
+    for number in 0..count {
+        let address = Address::new("local".into(), number.to_string().into());
+        let floor = first_floor(&address, configuration.clone());
+        script.hear(0, PeerMessage::Bequest(address.id(), Box::new(floor)));
+    }
+    script
+}
+
+/// How many pre-votes node 1 is asked for in ten seconds, after the first ten.
+fn later_pre_votes(script: &mut Script) -> usize {
+    script.run(ms(10_000));
+    script.sent();
+    script.run(ms(10_000));
+    let is_question = |(to, message): &&(u16, PeerMessage)| match message {
+        PeerMessage::Failover(_, it) => *to == 1 && matches!(**it, PreVote::Question { .. }),
+        _ => false,
+    };
+    script.sent().iter().filter(is_question).count()
+}
+
+#[test]
+fn many_partitions_with_too_few_members_up_seldom_ask_and_do_so_once_those_are_back() {
+    let mut script = with_endangered(300);
+    script.lose(1);
+    assert_eq!(later_pre_votes(&mut script), 0);
+    // No sweep follows, as on a node that has no time for one.
+    script.cluster.on_frame(&Header { sequence: 3, ..header(1) }, &[], Route::Direct);
+    assert!(later_pre_votes(&mut script) >= 300);
+
+    let mut script = with_endangered(1);
+    script.lose(1);
+    assert!(later_pre_votes(&mut script) > 0, "it may have been replaced");
+}
+
+#[test]
+fn of_the_rounds_of_a_survey_that_come_in_one_turn_only_the_last_is_answered() {
+    let mut script = Script::new();
+    put_repairs_first(&mut script);
+    // The fourth is of another kind.
+    for (from, round) in [(1, 2), (1, 5), (1, 8), (1, 3), (3, 2)] {
+        script.hear(from, PeerMessage::SurveyWanted { round, ids: Vec::new() });
+    }
+    script.run(TICK * 2);
+    let answers = script.sent().into_iter().filter_map(|(to, message)| match message {
+        PeerMessage::Survey(answer) => Some((to, answer.round)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answers), [(1, 3), (1, 8), (3, 2)]);
+}
