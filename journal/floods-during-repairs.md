@@ -18,7 +18,7 @@ after a restart. Such moments last a few seconds, and an attempt that had failed
 
 | cause | fix, while repairs come first | test |
 |---|---|---|
-| In the simulator, the last partitions were those whose campaign a restart had cut short. Afterwards the first successor gave that candidate time, and it waited for the first successor. | The last candidate begins at once. | `starvation::a_zone_that_is_slower_still_gives_its_turns_to_the_repair`, which lost one partition with all the fixes but this |
+| In the simulator, the last partitions were those whose campaign a restart had cut short. Afterwards the first successor gave that candidate time, and it waited for the first successor. | The last candidate begins at once. | `a_candidate_that_was_cut_short_begins_again_as_soon_as_its_voters_are_back` |
 | Thousands of replicas asked for pre-votes although too few members were up. | Those wait 100 ms for each replica that the node has left to repair, and at most 30 s, or until the members are back. | `many_partitions_with_too_few_members_up_seldom_ask_and_do_so_once_those_are_back` |
 | The busiest node's backlog was long for 55 s. Meanwhile it began one election in a turn, and answered pre-votes in order, however old. | Pre-votes wait in a line of their own, where a new round replaces the old. | `while_repairs_come_first_only_the_last_round_of_a_pre_vote_waits`, in the backlog |
 | It answered every round of a survey that a turn brought. | It answers each node's last of each kind. | `of_the_rounds_of_a_survey_that_come_in_one_turn_only_the_last_is_answered` |
@@ -50,6 +50,6 @@ All had the logging, a loop that took a sixth of the core, and a machine with a 
 - **A node that holds much more than its share of the core can serve is still the limit.** The fixes take some of its work away, and give it no more time.
 - **Surveys and reports still need a moment at which their runs are all alive**, as [before](repairs-that-waited-for-surveys.md#what-is-left). One node abstained for a minute in 340 partitions, while members in two other zones
   restarted every 5 to 20 s. A note on disk that it had caught up would spare it the survey, but an old disk would then be believed where it now has to ask.
-- **The story with one turn a second still fails**, with about 50 of 1,500 partitions lost, much as before. With turns up to 880 ms apart it loses none. It charges 10 ms for each step, so a node begins 30 elections in a turn, and has some 15 turns for 730.
+- **The story with one turn a second still fails**, with about 50 of 1,500 partitions lost, much as before. It charges 10 ms for each step, so a node begins 30 elections in a turn, and has some 15 turns for 730.
   We tried 32 combinations of these: first successors ahead in the queue, no step for a turn that is out of date, campaigns twice as long, slower retries, larger shares for the sweep and the timers,
   and up to a second for each class of work. They lost 13 to 104, in no clear order, so we kept none. Counting 16 elections as one step would change only what the simulator charges, so we did not.

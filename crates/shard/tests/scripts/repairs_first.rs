@@ -1,8 +1,9 @@
 //! What a node asks and answers while it puts repairs first, so that no flood of either starves it further.
 
-use edgeward_cluster::{Route, TICK, first_floor, ms};
-use edgeward_paxos::{Configuration, Incarnation, Member};
-use edgeward_schema::{Address, Header, Load, PeerMessage, PreVote};
+use edgeward_cluster::{PeerChange, Route, TICK, first_floor, ms};
+use edgeward_paxos::{Configuration, Incarnation, Member, PartitionId};
+use edgeward_schema::{Address, Header, Load, PeerMessage, PreVote, PreVoteReply};
+use edgeward_topology::NodeId;
 
 use crate::script::{ME, Script, header, member};
 
@@ -32,11 +33,38 @@ fn later_pre_votes(script: &mut Script) -> usize {
     script.run(ms(10_000));
     script.sent();
     script.run(ms(10_000));
-    let is_question = |(to, message): &&(u16, PeerMessage)| match message {
-        PeerMessage::Failover(_, it) => *to == 1 && matches!(**it, PreVote::Question { .. }),
-        _ => false,
-    };
-    script.sent().iter().filter(is_question).count()
+    take_pre_votes(script).len()
+}
+
+/// The partitions that have asked node 1, with the numbers of their rounds.
+fn take_pre_votes(script: &mut Script) -> Vec<(PartitionId, u32)> {
+    let asked = script.sent().into_iter().filter_map(|(to, message)| match message {
+        PeerMessage::Failover(id, it) if to == 1 => match *it {
+            PreVote::Question { number, .. } => Some((id, number)),
+            _ => None,
+        },
+        _ => None,
+    });
+    asked.collect()
+}
+
+/// Node 1 is the first successor of half of them, but would give the candidate time if it had promised.
+#[test]
+fn a_candidate_that_was_cut_short_begins_again_as_soon_as_its_voters_are_back() {
+    let mut script = with_endangered(20);
+    script.run(ms(1000));
+    for (id, number) in take_pre_votes(&mut script) {
+        let reply = PreVote::Answer(PreVoteReply { number, ..PreVoteReply::default() });
+        script.hear(1, PeerMessage::Failover(id, Box::new(reply)));
+    }
+    assert!(script.shard.replicas().all(|it| it.is_candidate()));
+    script.lose(1);
+    script.run(ms(20_000));
+    script.sent();
+    script.cluster.on_frame(&Header { sequence: 3, ..header(1) }, &[], Route::Direct);
+    script.shard.on_peer_changed(PeerChange { node: NodeId(1), up: true }, script.cluster.view());
+    script.run(ms(100));
+    assert_eq!(take_pre_votes(&mut script).len(), 20);
 }
 
 #[test]
