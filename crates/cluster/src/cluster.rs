@@ -19,7 +19,7 @@ use crate::lifecycle::Room;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal, stalls_often};
-use crate::placement::{SATURATED_US, partners};
+use crate::placement::{SATURATED_US, is_busy, partners};
 use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
@@ -341,11 +341,14 @@ impl Cluster {
     }
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
-    /// While the node `is_busy_with_outage` of another zone, it finds no further neighbour slow.
-    pub fn on_tick(&mut self, is_busy_with_outage: bool) {
-        let now = self.clock.instant;
+    /// While the node `is_busy_with_outage` of another zone, it finds no further neighbour slow. If it
+    /// `has_taken_over` leaders, and is only busy with them, it does not step aside as slow itself.
+    pub fn on_tick(&mut self, is_busy_with_outage: bool, has_taken_over: bool) {
+        let (now, view) = (self.clock.instant, self.view());
+        let me = view.me().node;
+        let is_only_busy = has_taken_over && is_busy(view.load(me)) && !view.is_short_of_cpu(me);
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
-        self.known.peers_mut().on_tick(now, judges_slowness, is_busy_with_outage);
+        self.known.peers_mut().on_tick(now, judges_slowness, is_busy_with_outage, is_only_busy);
         for node in self.known.poll_clocks(self.clock) {
             self.outputs.send(node, PeerMessage::TimeRequest(now.0));
         }
@@ -377,8 +380,9 @@ impl Cluster {
     /// Takes one second's measurement of [`Load::busy_us`].
     pub fn on_busy(&mut self, busy_us: u16) {
         let mean = &mut self.known.load_mut().busy_us;
-        // One second, such as that of a failover, can raise the mean only so far.
-        let most = mean.saturating_mul(2).max(SATURATED_US / 4);
+        // One second, such as that of a failover, can only double the mean. It must not rise
+        // more slowly, since a saturated node has to shed load before its calls run out of time.
+        let most = mean.saturating_mul(4).max(SATURATED_US / 4);
         *mean = *mean - mean.div_ceil(3) + busy_us.min(most) / 3;
     }
 

@@ -87,7 +87,7 @@ pub enum Effect {
 
     /// This node has begun to lead the partition.
     BecameLeader,
-    /// It has done so by an election, because its last leader failed.
+    /// It has done so because its last leader has failed, or is slow.
     FailedOver,
     /// This node has stopped leading it.
     SteppedDown,

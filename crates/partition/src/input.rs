@@ -70,6 +70,8 @@ pub enum Input<'a> {
     ElectionTurn(Option<Configuration>),
     /// It may start a handoff, if it should be placed differently. It has waited with this priority.
     PlacementTurn(Priority),
+    /// Its node is saturated, and would like another to lead it.
+    SheddingTurn,
     /// It may record its election, and tell the directory of it. No request waits for either.
     NewsTurn,
     /// It may send this node an offer, or one piece of a snapshot.

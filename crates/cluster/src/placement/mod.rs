@@ -28,5 +28,6 @@ pub use place::{Profile, Target, Wish, place};
 pub use quota::Quota;
 pub use registrars::registrars;
 pub use room::SATURATED_US;
+pub(crate) use room::is_busy;
 pub use rule::Rule;
 pub use voters::with_enough_voters;

@@ -16,7 +16,8 @@ use crate::report::Phase;
 use crate::time::ms;
 use crate::view::View;
 
-/// No leader is moved for balance until it has led for this long.
+/// No leader is moved for balance until it has led for this long. A saturated node waits half as
+/// long, and not at all for the leaders that it has only by another's failure.
 const DWELL: Duration = ms(10_000);
 
 /// What a leader tells [`place`] about its partition.
@@ -34,6 +35,8 @@ pub struct Profile<'a> {
     pub pinned: Option<SiteId>,
     /// How long this node has led it.
     pub led_for: Duration,
+    /// Whether it does so only because the last leader failed or was slow.
+    pub is_inherited: bool,
     /// Its recent requests a second.
     pub rate: f32,
     /// Whether every member is up, and none lacks what the leader inherited.
@@ -115,7 +118,13 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         (target.configuration != *present || partition.has_abandoned_hop).then_some(target)
     };
     let shed = || {
-        let (leader, rule) = quota.shed_to(partition.rate).filter(|_| partition.led_for > DWELL)?;
+        let dwell = match (quota.is_for_saturation(), partition.is_inherited) {
+            (false, _) => DWELL,
+            (true, false) => DWELL / 2,
+            (true, true) => Duration::ZERO,
+        };
+        let may_leave = partition.led_for > dwell;
+        let (leader, rule) = quota.shed_to(partition.rate).filter(|_| may_leave)?;
         let keeps_pin = partition.pinned.is_some() && partition.pinned == view.site_of(leader);
         let is_worth_it = rule == Rule::Shed || partition.is_small;
         ((is_free || keeps_pin) && is_worth_it).then(|| led_by(leader, rule))?

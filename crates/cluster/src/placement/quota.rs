@@ -34,6 +34,8 @@ struct Shed {
     to: NodeId,
     leaders: u32,
     rate: f32,
+    /// Whether the node is saturated, so that its clients wait for this.
+    is_pressing: bool,
 }
 
 impl Quota {
@@ -47,10 +49,11 @@ impl Quota {
         let share =
             excess.map(|it| (Rule::Shed, it)).or_else(|| Some((Rule::Pack, pack(own, view)?)));
         let shed = share.map(|(rule, (to, share))| {
+            let is_pressing = rule == Rule::Shed && own.busy_us > SATURATED_US;
             let part = share / PARTS_OF_A_GAP as f32;
             let leaders = ((part * own.partitions as f32).ceil() as u32).min(MOVES_PER_SECOND);
             // A partition's rate fades but never reaches zero, which an idle node must allow for.
-            Shed { rule, to, leaders, rate: part * rate + 1.0 }
+            Shed { rule, to, leaders, rate: part * rate + 1.0, is_pressing }
         });
         Self { shed, newcomer: choose_newcomer(view), new_followers }
     }
@@ -80,6 +83,11 @@ impl Quota {
     /// Whether the node has more leaders than is good for it.
     pub fn is_shedding(&self) -> bool {
         self.shed_to(0.0).is_some_and(|(_, rule)| rule == Rule::Shed)
+    }
+
+    /// Whether it has so many that its clients wait, and another node can take some.
+    pub fn is_for_saturation(&self) -> bool {
+        self.is_shedding() && self.shed.is_some_and(|it| it.is_pressing)
     }
 
     /// Who may be given a leader that serves `rate` requests a second, and why.

@@ -21,6 +21,11 @@ pub(super) fn has_room(load: Load) -> bool {
         && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
 }
 
+/// Whether its thread has more to do than batching absorbs.
+pub(crate) fn is_busy(load: Load) -> bool {
+    load.busy_us > BUSY_US
+}
+
 /// Whether the node holds so much that the other nodes of its site should share that, busy or not.
 pub(super) fn is_crowded(load: Load) -> bool {
     load.partitions > MOST_LEADERS || load.cache_percent > FULL_CACHE_PERCENT

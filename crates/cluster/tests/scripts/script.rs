@@ -170,7 +170,7 @@ impl Script {
         cluster.begin_turn();
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
-        cluster.on_tick(self.is_busy_with_outage);
+        cluster.on_tick(self.is_busy_with_outage, false);
         self.changes.extend(cluster.take_peer_changes().iter().map(|it| (it.node.0, it.up)));
         while let Some(output) = cluster.poll_output() {
             match output {

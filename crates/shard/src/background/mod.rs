@@ -228,8 +228,9 @@ impl Background {
         let is_calm = is_calm && (!puts_repairs_first(view) || *view.phase() == Phase::Leaving);
         let (is_urgent, has_lost_disks) =
             (self.sweeper.has_urgent_repairs(), self.sweeper.has_found_lost_disks());
-        self.placements.step((is_calm, is_urgent), partitions, traffic, view)
-            | self.placements.spread_news(has_lost_disks, partitions, traffic, view)
+        let has_placed = self.placements.step((is_calm, is_urgent), partitions, traffic, view)
+            || is_calm && self.placements.relieve(partitions, traffic, view);
+        has_placed | self.placements.spread_news(has_lost_disks, partitions, traffic, view)
     }
 
     pub(crate) fn sweep(

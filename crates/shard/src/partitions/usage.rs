@@ -113,8 +113,13 @@ impl Usage {
         &self.quota
     }
 
+    /// Whether it has lately taken over from a leader that had failed or was slow.
+    pub(crate) fn is_settling(&self, now: Instant) -> bool {
+        now < self.settling_until
+    }
+
     pub(crate) fn set_quota(&mut self, quota: Quota, view: View) {
-        let is_settling = view.now() < self.settling_until;
+        let is_settling = self.is_settling(view.now());
         self.quota = if is_settling { quota.for_relief_only(view) } else { quota };
     }
 
