@@ -19,6 +19,8 @@ const LONGEST_FOR_REPAIRS: Duration = ms(300);
 /// The most for work that gives way to clients. The messages that it sends cost this node and its peers
 /// several times as much again.
 const LONGEST_FOR_UNAWAITED: Duration = ms(8);
+/// The most for such work while clients are being held back, if nothing is due by any time.
+const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
 /// clock is read once for all of them.
@@ -59,6 +61,8 @@ impl Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Left {
     Nothing,
+    /// Only work that must give way to clients, and that nothing depends on for now.
+    Deferrable,
     /// Only work that must give way to clients.
     Unawaited,
     Work,
@@ -109,6 +113,7 @@ impl Scheduler {
                 let longest = match step(class) {
                     Left::Nothing => break,
                     _ if is_pressing => LONGEST_FOR_REPAIRS,
+                    Left::Deferrable => LONGEST_FOR_DEFERRABLE,
                     Left::Unawaited => LONGEST_FOR_UNAWAITED,
                     Left::Work => *QUANTUM.end(),
                 };

@@ -115,7 +115,10 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
     let pin = || led_by(placer.transferee_at(pinned?).ok()?, Rule::Pin);
     let repair = || {
         let target = partition.needs_repair(&placer).then(|| led_by(me, Rule::Repair))??;
-        (target.configuration != *present || partition.has_abandoned_hop).then_some(target)
+        let configuration =
+            placer.mend_before(&target.configuration).unwrap_or(target.configuration);
+        (configuration != *present || partition.has_abandoned_hop)
+            .then_some(Target { configuration, ..target })
     };
     let shed = || {
         let dwell = match (quota.is_for_saturation(), partition.is_inherited) {

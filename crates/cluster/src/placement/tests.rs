@@ -86,6 +86,7 @@ impl Placed {
             is_fully_replicated: true,
             is_small: true,
             awaits_copyset: self.awaits_copyset,
+            is_inherited: false,
             has_abandoned_hop: false,
         };
         let is_away = |site| self.leader.0 / 3 != site;

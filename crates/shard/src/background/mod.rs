@@ -29,7 +29,7 @@ use sweep::Sweeper;
 
 use crate::partitions::{Index, Partitions};
 use crate::routing::Router;
-use crate::scheduler::Class;
+use crate::scheduler::{Class, Left};
 use crate::traffic::Traffic;
 
 /// A stopping neighbour's clients go on arriving for about this long after it has gone.
@@ -104,9 +104,34 @@ impl Background {
         self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
     }
 
+    /// How far the rest of a class's work must give way to clients.
+    pub(crate) fn left_in(
+        &self,
+        class: Class,
+        is_busy_with_outage: bool,
+        partitions: &Partitions,
+        view: View,
+    ) -> Left {
+        let is_deferrable = match class {
+            Class::Sweep => self.sweeper.is_deferrable(),
+            Class::Placement => {
+                !self.sweeper.has_urgent_repairs()
+                    && !partitions.usage().quota().is_for_saturation()
+            }
+            _ => false,
+        };
+        if is_deferrable && is_busy_with_outage && self.must_give_way() {
+            Left::Deferrable
+        } else if self.can_wait(class, is_busy_with_outage, partitions, view) {
+            Left::Unawaited
+        } else {
+            Left::Work
+        }
+    }
+
     /// Whether the rest of a class's work must give way to clients. These classes are a storm's sources.
     /// The backlog is not: it has been sent already, and a node that took it slowly would only fall behind.
-    pub(crate) fn can_wait(
+    fn can_wait(
         &self,
         class: Class,
         is_busy_with_outage: bool,

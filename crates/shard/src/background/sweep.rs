@@ -56,6 +56,8 @@ pub(crate) struct Sweeper {
     lost_disks: LostDisks,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
+    /// The checksum of all nodes' disks at the last change of a peer.
+    disks: u32,
     /// By the last pass.
     findings: Findings,
 }
@@ -95,6 +97,8 @@ struct Purpose {
     tidy: bool,
     /// Whether a peer has gone down. Requests may then wait for leaders that must change their members.
     is_for_failure: bool,
+    /// Whether it is for more than a peer's return with the same disk, or the passing of time.
+    is_pressing: bool,
     /// Whether the names that may have finished ask their registry again.
     inquire: bool,
     /// Whether state leaves memory even if it was used since the last tidying.
@@ -141,6 +145,11 @@ impl Sweeper {
         self.stats.at_risk.exposed > 0 || now < self.change_lasts_until
     }
 
+    /// Whether this pass and the next only count, tidy, or look for work that would give way to clients.
+    pub(super) fn is_deferrable(&self) -> bool {
+        !self.pass.iter().map(|pass| &pass.purpose).chain(&self.next).any(|it| it.is_pressing)
+    }
+
     /// Whether this pass or the next is the first since a peer went down.
     pub(super) fn is_for_failure(&self) -> bool {
         self.pass.iter().map(|pass| &pass.purpose).chain(&self.next).any(|it| it.is_for_failure)
@@ -179,14 +188,20 @@ impl Sweeper {
     }
 
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
-        self.next().is_for_failure |= !change.up;
+        let (peers, disks) = (view.peers(), view.peers().incarnations().checksum());
+        let may_have_lost_disk = (std::mem::replace(&mut self.disks, disks) != disks)
+            || peers.is_in_doubt(change.node)
+            || view.load(change.node).has_failing_disk;
+        let next = self.next.get_or_insert_default();
+        next.is_for_failure |= !change.up;
+        next.is_pressing |= !change.up || may_have_lost_disk || view.is_slow(change.node);
         self.change_lasts_until = view.now() + CHANGE_LASTS;
         if change.up
             && view.is_near(change.node)
             && !view.is_slow(change.node)
-            && !self.next().register_with.contains(&change.node)
+            && !next.register_with.contains(&change.node)
         {
-            self.next().register_with.push(change.node);
+            next.register_with.push(change.node);
         }
         // A repair begins after the first of these waits, and becomes urgent after the second.
         let repair_after = view.settings().placement.repair_after;
@@ -211,7 +226,7 @@ impl Sweeper {
     ) -> bool {
         if self.reviews.first().is_some_and(|at| *at <= view.now()) {
             self.reviews.pop_first();
-            self.next();
+            self.next.get_or_insert_default();
         }
         let words =
             (view.peers().incarnations().words(), view.load(view.me().node).unreported_disks);
@@ -247,8 +262,11 @@ impl Sweeper {
         self.next.is_some()
     }
 
+    /// Asks for a pass that is pressing.
     fn next(&mut self) -> &mut Purpose {
-        self.next.get_or_insert_default()
+        let next = self.next.get_or_insert_default();
+        next.is_pressing = true;
+        next
     }
 
     fn begin(&mut self, gap: Duration, partitions: &mut Partitions, view: View) {
@@ -266,7 +284,7 @@ impl Sweeper {
             self.tidy_at = now + TIDY_EVERY;
             let start = if (self.check_from as usize) < count { self.check_from } else { 0 };
             self.check_from = start + CHECKS_PER_TIDY;
-            self.next().to_check = start..self.check_from;
+            self.next.get_or_insert_default().to_check = start..self.check_from;
         }
         usage.set_stats_stale(false);
         let inquire = now >= self.inquire_at;

@@ -339,8 +339,15 @@ impl Partitions {
 
     /// Lets one partition begin its election, and says whether any was waiting.
     pub(crate) fn give_election_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let Some((index, won)) = self.elections.pop() else { return false };
-        self.handle(index, Input::ElectionTurn(won), traffic, view);
+        for _ in 0..STEP {
+            let Some((index, won)) = self.elections.pop() else { return false };
+            // Most places in a long queue are left over from elections that another node has won.
+            let is_over = !self.table.is_vacant(index) && self.table[index].is_following();
+            if !is_over {
+                self.handle(index, Input::ElectionTurn(won), traffic, view);
+                break;
+            }
+        }
         true
     }
 
