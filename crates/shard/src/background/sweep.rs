@@ -97,7 +97,7 @@ struct Purpose {
     tidy: bool,
     /// Whether a peer has gone down. Requests may then wait for leaders that must change their members.
     is_for_failure: bool,
-    /// Whether it is for more than a peer's return with the same disk, or the passing of time.
+    /// Whether it is for more than a peer's return with the same disk, or a wait that has made no repair urgent.
     is_pressing: bool,
     /// Whether the names that may have finished ask their registry again.
     inquire: bool,
@@ -226,7 +226,10 @@ impl Sweeper {
     ) -> bool {
         if self.reviews.first().is_some_and(|at| *at <= view.now()) {
             self.reviews.pop_first();
-            self.next.get_or_insert_default();
+            let nodes = view.topology().nodes().filter(|it| !view.topology().is_removed(it.id));
+            let mut members = nodes.map(|node| view.peers().member(node.id));
+            self.next.get_or_insert_default().is_pressing |=
+                members.any(|it| is_repair_urgent(it, view));
         }
         let words =
             (view.peers().incarnations().words(), view.load(view.me().node).unreported_disks);

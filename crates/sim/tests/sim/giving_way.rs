@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const PARTITIONS: usize = 400;
 const WAIT: Duration = Duration::from_secs(3);
@@ -22,7 +22,8 @@ fn led_by_one(adjust: impl FnOnce(&mut Plan)) -> Result<(Cluster, NodeId), Viola
     }
     cluster.settle()?;
     let held = |node: &NodeId| held_by(&cluster, *node);
-    let follower = (cluster.all() - LEADER).iter().max_by_key(held).expect("there are three");
+    let follower =
+        (cluster.zone(ZoneId(0)) - LEADER).iter().max_by_key(held).expect("there are three");
     cluster.start_load();
     Ok((cluster, follower))
 }
@@ -79,6 +80,36 @@ fn the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent() -> Resul
     let [early, late] = [most_at_once(&mut cluster)?, most_at_once(&mut cluster)?];
     assert!((8..128).contains(&early) && late > 128, "{early}, and then {late}, were under way");
     Ok(())
+}
+
+/// The nearest zone has just come back when the repair of a dead follower becomes urgent.
+#[test]
+fn an_urgent_repair_takes_no_move_back_with_it() -> Result<(), Violation> {
+    let (mut cluster, follower) = led_by_one(|plan| {
+        plan.shape = [3, 4, 1];
+        plan.partitions.iter_mut().for_each(|it| it.tolerance = Tolerance::REGIONAL);
+        plan.settings.placement.repair_after = WAIT;
+    })?;
+    let near = cluster.zone(ZoneId(1));
+    let with_data_near = |cluster: &Cluster| {
+        let leaders = (0..PARTITIONS).filter_map(|it| cluster.replica(LEADER, it)?.leader());
+        leaders
+            .filter(|it| it.configuration().data_members().iter().any(|it| near.contains(it.node)))
+            .count()
+    };
+    close_the_window(&mut cluster)?;
+    let before = with_data_near(&cluster);
+    assert!(before > PARTITIONS / 2 && held_by(&cluster, follower) > PARTITIONS / 2);
+    cluster.inflict_for(Harm::Cut(cluster.all() - near, Way::Both).on(near), 2500);
+    cluster.inflict(Harm::Kill.on(follower));
+    cluster.wait(2 * WAIT.as_millis() as u64)?;
+    cluster.wait_until(|cluster| held_by(cluster, follower) == 0)?;
+    let moved = with_data_near(&cluster);
+    println!("{before} {moved}");
+    assert!(moved < before / 2, "{moved} of {before} partitions had moved back with their repair");
+    cluster.stop_load();
+    cluster.heal();
+    cluster.wait_until(|cluster| with_data_near(cluster) > before / 2)
 }
 
 /// How many partitions have `node` as a member.

@@ -269,6 +269,39 @@ fn the_load_that_a_zones_return_brings_waits_on_nodes_that_have_little_else_to_d
     }
 }
 
+/// The leader's followers take its partitions over, and are then all but saturated, while most
+/// other nodes idle.
+#[test]
+fn a_starved_leader_fails_no_request_although_its_followers_have_little_to_spare() {
+    let run = |seed, busy_loops| {
+        let story = Overload::new(Trouble::Starved(first(1), busy_loops), 16_000);
+        let story = Overload { seed, partitions_per_site: 1000, requests_per_s: 22_000, ..story };
+        Story(story, USUAL).run().failed()
+    };
+    assert_eq!(run(0, 0), 0);
+    for seed in 0..8 {
+        let failed = run(seed, 24);
+        assert!(failed == 0, "{failed} requests failed beside a starved node");
+    }
+}
+
+/// The zone serves the same load and the same surge in full if its neighbour stays up. It only
+/// just does, so that one seed in six fails a few requests even then.
+#[test]
+fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
+    let run = |seed, outage_ms| {
+        let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
+        Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
+    };
+    // The return is to blame only for what a seed does not fail without the outage too.
+    let without = Vec::from_iter((0..6).map(|seed| run(seed, 0).failed()));
+    assert!(without.iter().filter(|it| **it == 0).count() >= 3, "the load alone is too much");
+    for (seed, anyway) in (0..).zip(without) {
+        let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
+        assert!(refused <= anyway, "{refused} requests were refused after the return");
+    }
+}
+
 /// The load is light, but each disk stands still for up to 2.5 s every few seconds.
 fn busy_host(busy_loops: u64, trouble_ms: u64) -> Overload {
     let story = Overload::new(Trouble::BusyHost(first(9), busy_loops), trouble_ms);
@@ -303,41 +336,5 @@ mod known_issues {
         let late_ms =
             Story(Overload { partitions_per_site: 1000, ..story }, USUAL).run().latest_answer_ms;
         assert!(late_ms <= 1000, "an answer left {late_ms} ms after its timeout");
-    }
-
-    /// The leader's followers take its partitions over, and are then all but saturated, while most
-    /// other nodes idle. Not every seed fails.
-    #[test]
-    #[should_panic(expected = "failed beside a starved node")]
-    fn a_starved_leader_fails_no_request_although_its_followers_have_little_to_spare() {
-        let run = |seed, busy_loops| {
-            let story = Overload::new(Trouble::Starved(first(1), busy_loops), 16_000);
-            let story =
-                Overload { seed, partitions_per_site: 1000, requests_per_s: 22_000, ..story };
-            Story(story, USUAL).run().failed()
-        };
-        assert_eq!(run(0, 0), 0);
-        for seed in 0..8 {
-            let failed = run(seed, 24);
-            assert!(failed == 0, "{failed} requests failed beside a starved node");
-        }
-    }
-
-    /// The zone serves the same load and the same surge in full if its neighbour stays up. It only
-    /// just does, so that one seed in six fails a few requests even then.
-    #[test]
-    #[should_panic(expected = "were refused after the return")]
-    fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
-        let run = |seed, outage_ms| {
-            let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
-            Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
-        };
-        // The return is to blame only for what a seed does not fail without the outage too.
-        let without = Vec::from_iter((0..6).map(|seed| run(seed, 0).failed()));
-        assert!(without.iter().filter(|it| **it == 0).count() >= 3, "the load alone is too much");
-        for (seed, anyway) in (0..).zip(without) {
-            let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
-            assert!(refused <= anyway, "{refused} requests were refused after the return");
-        }
     }
 }
