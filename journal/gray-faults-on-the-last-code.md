@@ -19,4 +19,4 @@ nor on five at 20,000. At 22,000, two seeds of four failed 5,197 and 24,120. One
 We traced one such run, with nine busy loops and 20,000 requests a second. Two followers took the partitions over, and were then saturated, while six nodes had little to do. One of the two shed a seventh of its leaders, and the other none.
 After 12 s the other was taken for slow, and handed most of its leaders to the first. That the four real failures had this cause is an inference.
 
-We tried no fix. It would have to spread leaders from saturated nodes sooner, and handoffs are more work for those very nodes. `overload::known_issues` shows the bug.
+It was [fixed later](starved-leaders-successors.md), in the simulator.

@@ -141,3 +141,38 @@ That zone has no time for its clients, its elections and its repairs together, a
 
 The test's control, the same load with no outage, was first run on one seed, and then allowed to be clean on any one of six. A review found that too loose. Then a seed counted only if its own control was clean, and at least three had to be.
 A further review found that this let the other seeds refuse any number. So all six count again, and none may refuse more after the return than its own control fails.
+
+## The fourth attempt
+
+At `b41a581b` the city failed 35,989 to 316,386 requests after the return. We read what had changed on that path since `98a802c3`, and found no regression. The zone in that scenario is cut off and not restarted, so it makes no survey.
+The scheduler's new shares apply only while repairs come first, which takes a lost disk. `d9b77cb` had also done worse on that day's host.
+
+**Causes in the city.** A `zone-loss` of 24 nodes, 13,000 partitions and 7,500 writes a second on three cores failed 1,233 requests during the outage and 28,402 after it. We counted each node's handoffs and messages in each second.
+
+- The scenario kills a node of each other zone at its start. In a run of 45 s the zone returns 41 s after that, with the warm-up. So the dead nodes' repair becomes urgent a second before the return.
+  Two leaders then went from a few handoffs under way to 256 each, until the load ended.
+- A repair chose the best configuration, and so also moved the data back to the zone that had returned. Those moves, with three more snapshots each, gave way to nothing.
+- The returned replicas that had not been sent their floors asked with pre-votes: up to 15,000 messages a second in another run. We left that as it is.
+
+A profile of those seconds was flat, and the cores were full.
+
+**Causes in the simulator.** The story ends before any repair is urgent. Its two busiest nodes lacked only a few percent of their time, and gave more than that to work that could wait:
+turns for placement, which never gave way, the sweeps after the return, and places in the queue of elections that another node had won already.
+
+**Fix.** An urgent repair changes only the lost members, if the zones that it has are sound. The move follows as routine work. While a node that is busy with an outage holds its clients back,
+placement and the sweeps that can find no lost disk get [a twentieth of their time](../docs/flow-control.md#background-work-gives-way). One step passes over up to 16 elections that are over.
+
+**Attempts that failed.** Deferring only placement, or only the sweeps that count as well, left failures on some seeds. So did fewer repairs of silent members at once, which would also leave more of them to become urgent.
+Deferring timers helped, but clients wait for some of those, so we did not keep it.
+
+**Tests.** `overload::a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns`, which was the known issue, and `giving_way::an_urgent_repair_takes_no_move_back_with_it`.
+
+**Cost.** Such a partition needs two handoffs and not one, and its writes go to a further zone for longer. On a node that holds its clients back during an outage, moves back and the repairs that are not yet urgent can begin some seconds later.
+
+**It did not end the failures of the smaller `zone-loss`.** At 7,000 writes a second, two runs with the first of those fixes failed 19,803 and 3,691 requests after the return, and two without it 18,118 and 20,763.
+All four had an early form of the other fixes. The machine was crowded: the first two were slower before any fault, and failed 5,704 and 83,021 during the outage, where the others failed under 1,000. So these runs show no gain, and the city was not run.
+
+## What is left
+
+An urgent repair gives way to nothing, since a node that has been silent for 40 s may well have lost its disk. If the nodes have no time for both, clients fail. To slow that repair would risk data for the sake of requests that can be retried, so we did not.
+`overload::known_issues` shows it with 7,500 partitions and no return at all: no request fails until the repairs become urgent, and then hundreds do each second.

@@ -248,7 +248,7 @@ impl Script {
 
     /// A peer says that the cluster has agreed on this time.
     pub(crate) fn agree_on_time(&mut self, unix_ms: u64) {
-        self.cluster.on_tick(false);
+        self.cluster.on_tick(false, false);
         let reply = TimeReply {
             reached_ms: None,
             since_jump_ms: None,

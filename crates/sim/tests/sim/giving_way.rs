@@ -105,7 +105,6 @@ fn an_urgent_repair_takes_no_move_back_with_it() -> Result<(), Violation> {
     cluster.wait(2 * WAIT.as_millis() as u64)?;
     cluster.wait_until(|cluster| held_by(cluster, follower) == 0)?;
     let moved = with_data_near(&cluster);
-    println!("{before} {moved}");
     assert!(moved < before / 2, "{moved} of {before} partitions had moved back with their repair");
     cluster.stop_load();
     cluster.heal();
