@@ -24,6 +24,7 @@ use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
+use crate::strain::Strain;
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::NOTABLE_DISK_WAIT;
 use crate::view::{Knowledge, View};
@@ -341,9 +342,7 @@ impl Cluster {
     }
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
-    /// While the node `is_busy_with_outage` of another zone, it finds no further neighbour slow. If it
-    /// `has_taken_over` leaders, and is only busy with them, it does not step aside as slow itself.
-    pub fn on_tick(&mut self, is_busy_with_outage: bool, has_taken_over: bool) {
+    pub fn on_tick(&mut self, Strain { is_busy_with_outage, has_taken_over }: Strain) {
         let (now, view) = (self.clock.instant, self.view());
         let me = view.me().node;
         let is_only_busy = has_taken_over && is_busy(view.load(me)) && !view.is_short_of_cpu(me);

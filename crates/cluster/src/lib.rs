@@ -36,6 +36,7 @@ mod rollback;
 mod runs;
 mod scarcity;
 mod settings;
+mod strain;
 mod time;
 pub mod timeouts;
 mod view;
@@ -64,5 +65,6 @@ pub use report::{
 };
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
+pub use strain::Strain;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{View, puts_repairs_first};

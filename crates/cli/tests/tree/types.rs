@@ -41,6 +41,7 @@ const PLAIN: &[&str] = &[
     "Shortfall",
     "Stats",
     "Status",
+    "Strain",
     "Target",
     "Totals",
     "Visit",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Cluster, Event, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, TICK, ms,
+    Cluster, Event, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, Strain, TICK, ms,
 };
 use edgeward_paxos::{Member, Reach};
 use edgeward_schema::{Header, LinkReport, LogRecord, Pace, PeerMessage, Position};
@@ -170,7 +170,10 @@ impl Script {
         cluster.begin_turn();
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
-        cluster.on_tick(self.is_busy_with_outage, false);
+        cluster.on_tick(Strain {
+            is_busy_with_outage: self.is_busy_with_outage,
+            has_taken_over: false,
+        });
         self.changes.extend(cluster.take_peer_changes().iter().map(|it| (it.node.0, it.up)));
         while let Some(output) = cluster.poll_output() {
             match output {

@@ -56,8 +56,6 @@ pub(crate) struct Sweeper {
     lost_disks: LostDisks,
     /// Until then a peer's failure or return is recent.
     change_lasts_until: Instant,
-    /// The checksum of all nodes' disks at the last change of a peer.
-    disks: u32,
     /// By the last pass.
     findings: Findings,
 }
@@ -75,6 +73,8 @@ struct Findings {
     registries: Vec<Address>,
     /// What peers and this node had said of new disks when it began. A repair may have waited for that.
     words_on_disks: (u32, Option<(u32, NodeMask)>),
+    /// The checksum of all nodes' disks then.
+    disks: u32,
 }
 
 #[derive(Default)]
@@ -188,8 +188,8 @@ impl Sweeper {
     }
 
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
-        let (peers, disks) = (view.peers(), view.peers().incarnations().checksum());
-        let may_have_lost_disk = (std::mem::replace(&mut self.disks, disks) != disks)
+        let peers = view.peers();
+        let may_have_lost_disk = peers.incarnations().checksum() != self.findings.disks
             || peers.is_in_doubt(change.node)
             || view.load(change.node).has_failing_disk;
         let next = self.next.get_or_insert_default();
@@ -296,7 +296,9 @@ impl Sweeper {
         }
         let purpose = Purpose { tidy, inquire, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        self.pass = Some(Pass { purpose, lazy_since, stats, ..Pass::default() });
+        let findings =
+            Findings { disks: view.peers().incarnations().checksum(), ..Findings::default() };
+        self.pass = Some(Pass { purpose, lazy_since, stats, findings, ..Pass::default() });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
