@@ -33,30 +33,26 @@ Each test fails without the fixes. Afterwards 300 such sequences with groups of 
 
 **Cost.** In the second case the lost disk's repair waits for the dead node, so the partition has no member to spare meanwhile.
 
-## Following a partition into its next group
+## An attempt that was undone
 
-**Fix.** The two that have restarted cannot tell that the new group is younger than their runs, but they can tell that of its use by a partition that they already vote in. Had that partition changed its group earlier, the majority that
-reported to them would have shown it. So in a partition that is a single group of five, a member that votes in all the live configurations [also votes in those that it learns of afterwards](../docs/protocol.md#why-it-is-safe), and the leader replaces the lost disk at once.
-Such a member does not vouch for the new group, since it may have forgotten some other partition there. A new partition therefore still begins with the lost disk, and replaces it next.
+We let a member that votes in all the live configurations of a single group of five also vote in those that it learns of afterwards, with no further reports. Had the partition changed its group before the member's run,
+its reporters would have shown that, so it can have forgotten no write there. The lost disk was then replaced at once. Two models passed, and 1,000 random variants in the simulator showed nothing wrong.
 
-**Tests.** In `fives`, the story that was expected to fail, `the_group_can_then_spare_another_member`, and `a_creation_that_finds_a_member_paused_ends_once_that_is_back`. The protocol has two models, one of which catches a member that follows before it can vote.
-`a_new_partition_does_not_take_a_kept_group_that_has_too_few_voters` used to assert that the older partition had no leader, and now asserts that it has one.
+**It could lose a confirmed write, with one old disk.** Reports do two things. They tell a member what it has forgotten, and they make sure that any quorum with a vote of its earlier run has another voter that brings the news
+of its restart. The argument covered only the first. A member can have promised in a group that has never led, and three reporters of the old group need not meet every quorum of the new one:
 
-We also played 1,000 random variants with and without the fix, most with lost messages, and with a further restart, pause or lost disk during the repair. Of three old partitions and a new one, none served only without the fix, and in 241 variants some served only with it.
-Three earlier versions did worse in a few:
+1. n4 campaigns for a group in which n6 replaces n5. Only n2 promises.
+2. n2 goes back, and hears n1, n3 and n5.
+3. The leader n1 moves the partition to that same group, and commits a write there with n2 and n3.
+4. n4 learns the new floor, and so needs no quorum of the old group. It is elected by itself, n6 and n2's old promise, and none of those has the write. News of a run travels only with votes and reports, so neither n4 nor n6 has had it.
 
-| what stalled | what changed |
-|---|---|
-| A member with no slots learnt of the new group from a report, which we had excluded. | Reports count too. Those that are kept for later are taken while the partition is withheld. |
-| A member could vote in the new group when it learnt of it, and no longer once the new disk had restarted. | It follows whether or not it needs to. |
-| A creation found a member paused, and so was given the new disk. | A member that is held up in a creation reads its entry, which cancels it. A new generation's floor is learnt before its intents. |
-
-**Cost.** None in messages or formats. Such a replica keeps one more configuration in memory after a change of members, until its node restarts. One that cannot vote at the moment when it learns of the new group does not follow, and waits for the dead node.
+Neither model had a promise that was still open when its voter went back. A review found this before any release, and the change was taken out whole.
+The story [`old_promise_in_a_new_group`](../crates/paxos/tests/stories/old_promise_in_a_new_group) loses the write with that rule, and stays as a test.
+Sending the news with floors and intents too might close this case. But the argument would have to show that it outlasts restarts of those that carry it, and we have no such proof.
 
 ## What is left
 
-In a partition that spans zones, the lost disk is not replaced until the dead node returns or is replaced. Nothing wrong is answered. The test is in `fives::known_issues`.
-Such a partition can change its members without a majority of this zone's group, so that group's reports do not show that it has not. Reports of the other zones might, but we did not try that.
+The lost disk is not replaced until the dead node returns or is replaced. Nothing wrong is answered. The test is in `fives::known_issues`.
 
 The two cannot simply vote. For all that they know the group is an old one, they have both gone back, and the silent node alone holds a write. They could if they knew that the new disk was made after they started.
 We looked for a proof of that in what they have heard, and found none. The old disk has reported to their runs, and the new one says that its run made it. But two processes may run as one node, and the new disk may then be the older.

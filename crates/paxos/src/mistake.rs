@@ -43,8 +43,6 @@ pub enum Mistake {
     WithdrawingOnFloorAlone,
     /// A node that has started votes before its group has reported.
     VotingUnreported,
-    /// Takes a configuration for younger than its run, although it cannot yet vote in the one before.
-    FollowingUnreported,
     /// A candidate counts a promise although the voter may have forgotten slots that nobody showed.
     IgnoringDebts,
     /// A vote goes on counting after its voter has restarted.

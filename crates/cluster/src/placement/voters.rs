@@ -2,8 +2,7 @@
 //!
 //! **The rule: most of a new group must be able to vote in it at once.** A member that has restarted beside
 //! a silent one votes only where a majority has caught up before it. That holds for the group that it has,
-//! and it would abstain from the whole partition as soon as another was declared. Only in a partition of one
-//! zone can it tell that the new group is younger than its run, and go on voting.
+//! and it would abstain from the whole partition as soon as another was declared.
 
 use edgeward_paxos::{Configuration, Member, Reach, is_majority};
 
@@ -33,14 +32,7 @@ pub fn with_enough_voters(
             None => with_kept_disk(group, waits, view),
         };
         let has_voters = |old: &Vec<Member>| is_majority(old, |it| view.votes_in(it, old));
-        // Within one zone, whoever votes in a partition follows it into its next group.
-        let keeps_voters = |old: &Vec<Member>| {
-            (current.is_some() && next.tolerance().f_z == 0)
-                && old.iter().all(|it| group.contains(it) || view.reach(*it) == Reach::Gone)
-        };
-        present
-            .filter(|it| is_held_up && has_voters(it) && !keeps_voters(it))
-            .unwrap_or_else(|| group.to_vec())
+        present.filter(|it| is_held_up && has_voters(it)).unwrap_or_else(|| group.to_vec())
     };
     Configuration::new(next.groups().map(choose).collect())
 }

@@ -410,16 +410,13 @@ impl Neighbours {
 
     /// Whether enough have reported, in each of these that it is a member of.
     pub fn may_vote(&self, intents: &Intents) -> bool {
-        intents.live().all(|it| self.may_vote_in(it))
-    }
-
-    /// The same for one configuration.
-    pub fn may_vote_in(&self, of: &Configuration) -> bool {
-        !self.may_be_old
-            || of.mates_of(self.me).is_none_or(|own| {
-                self.has_heard_mates(own, of)
-                    && (self.is_vouched_for(own, of) || self.has_heard_other_groups(of, None))
+        let has_heard = |it: &Configuration| {
+            it.mates_of(self.me).is_none_or(|own| {
+                self.has_heard_mates(own, it)
+                    && (self.is_vouched_for(own, it) || self.has_heard_other_groups(it, None))
             })
+        };
+        !self.may_be_old || intents.live().all(has_heard)
     }
 
     /// Those of its groups of over three where too few mates can stand in for one that is awaited.

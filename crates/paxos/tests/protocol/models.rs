@@ -7,7 +7,6 @@
 //! `EDGEWARD_MODELS=whole` lifts each model's limit on which packets may arrive.
 
 mod copies;
-mod fives;
 mod former;
 mod overlap;
 

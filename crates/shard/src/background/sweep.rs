@@ -11,7 +11,7 @@ use edgeward_cluster::{
     AtRisk, Instant, PeerChange, SETTLE, Stats, View, is_disk_lost, is_repair_urgent, ms,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, Visit, is_endangered};
-use edgeward_paxos::{Acceptor, Configuration, Intents, Member, Neighbours, Reach};
+use edgeward_paxos::{Configuration, Intents, Member, Neighbours, Reach};
 use edgeward_schema::creation::is_creation;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{Address, Descriptor, GroupMask, NodeMask, is_directory_tombstone};
@@ -334,8 +334,7 @@ impl Pass {
             .creditors
             .extend(acceptor.creditors(partitions.neighbours()).map(|it| it.node));
         if self.findings.kept_disk.is_none() {
-            self.findings.kept_disk = kept_disk(acceptor.intents(), partitions.neighbours())
-                .or_else(|| replaced_disk(acceptor, partitions.neighbours(), view));
+            self.findings.kept_disk = kept_disk(acceptor.intents(), partitions.neighbours());
         }
         if acceptor.intents().span_zones() {
             let held_up = partitions.neighbours().groups_held_up(acceptor.intents());
@@ -419,18 +418,6 @@ fn kept_disk(intents: &Intents, neighbours: &Neighbours) -> Option<Member> {
     (group.iter().any(is_awaited) && neighbours.may_vote(intents)).then_some(disk)
 }
 
-/// The same, once the partition has begun to replace that disk. A new partition must still begin with it.
-fn replaced_disk(acceptor: &Acceptor, neighbours: &Neighbours, view: View) -> Option<Member> {
-    let mut large = acceptor.intents().live().filter(|it| it.tolerance().f_d > 1);
-    let present =
-        large.find(|it| !neighbours.may_vote_in(it) && acceptor.may_vote_in(it, neighbours))?;
-    view.peers().incarnations().replaced().find(|lost| {
-        let former =
-            present.members().iter().map(|it| if it.node == lost.node { *lost } else { *it });
-        neighbours.may_vote_in(&Configuration::new(vec![former.collect()]))
-    })
-}
-
 /// Counts a replica that has yet to catch up since the node started, and asks those that it waits for.
 fn count_if_behind(
     index: Index,
@@ -458,11 +445,9 @@ fn count_if_behind(
         stale.insert(node);
     }
     let to_survey = survey_due(acceptor, neighbours).map(|kind| (kind, replica.id()));
-    // The survey may wait for a silent node, and so may a group of five. The directory cancels a creation that is
-    // overdue, and the name then starts again on disks that can vote.
-    let is_held_up = || neighbours.groups_held_up(acceptor.intents()).next().is_some();
-    let may_be_cancelled =
-        is_creation(acceptor.intents().floor()) && (to_survey.is_some() || is_held_up());
+    // The survey may wait for a silent node. The directory cancels a creation that is overdue, and the name
+    // then starts again on disks that are there.
+    let may_be_cancelled = to_survey.is_some() && is_creation(acceptor.intents().floor());
     // A report sets off a sweep, but nothing says when a debt is paid or the registry is back.
     if may_be_cancelled || neighbours.may_vote(acceptor.intents()) {
         partitions.usage_mut().set_stats_stale(true);
