@@ -38,7 +38,7 @@ A write that only the two disks had would be missing, though the one that was se
 if the late answer had been lost, except that it asks questions whose answers it does not take up. Nothing else rests on the check either. Ballots, handoffs and frames name a run, whose ID is random. The catalog and the records of disks come from peers at every start.
 A boot's number only tells peers sooner of a restart, and so makes them forget a leader.
 
-Beyond the tolerance a watermark can do two things. If every holder of a write went back, it makes the partition refuse. Once the disks have voted, the write is lost already, and to set them aside would lose every later one too.
+Beyond the tolerance a watermark can do two things. If every holder of a write went back, it makes the partition refuse. Once the disks have voted in it, the write is lost already. If they have voted anywhere, to set them aside would lose later writes too.
 If a former group was revived, it can end that, and so stop further losses. That is kept, but only on evidence of the other group, since a zone that restarts while it is cut off always does without silent nodes.
 
 **Tests.** `late_watermarks` in the simulator. Without the fix, its first story leaves a group without a majority, and so does the one with a restart. That one also fails without the logged watermark, or without the clock.
@@ -48,11 +48,35 @@ The new record and the longer numbers shift the seeds. With those two left out, 
 **Cost.** No format changes. A start beside a silent peer logs one more record. A boot's number takes up to 4 bytes more in each frame and each saved row. A survey that did without a node keeps a copy of each replica's intents for the rest of the run.
 A partition whose disks all went back unnoticed now goes on serving without the writes that they forgot, where a late watermark used to make it refuse. A revived group ends 5 s later than it did, and not by a watermark if its members have restarted in between.
 
-**Limits.** A disk that has forgotten a restart, and whose clock has gone back since, may number its boot no higher than the forgotten one. A watermark that comes before its first vote of a later run then looks exactly like one of a new rollback, and the disk is set aside.
-So it is if the node crashes between its first vote and that record, which follows at the tick after its next sweep, or within a second of that if every peer has answered. In both cases the node has just started, and counts as failed anyway.
-
 **What we did not take.**
 
 - *Ignoring every watermark after the check has passed.* That was the first attempt. It keeps disks that have yet to vote, and a revived group for ever.
 - *Keeping only a disk that has caught up everywhere, and whose surveys heard every node.* One dead node anywhere would bring the bug back.
 - *Keeping the disk only while a group needs it.* In both seeds, the other disk was lost afterwards.
+
+## What a review found
+
+Each has a story in `late_watermarks`, which fails without its fix.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Two disks of three went back, and the third node was down for 2 s or more. They served without the last write, although the third could show that they were old. | A peer that was passed over is asked for its watermark every 2 s, but for its report as soon as it is heard. The report let them vote, which made the watermark late. Before disks were kept, they served so until it came. | A disk that has yet to vote drops such a report, and asks for the watermark. |
+| A disk was kept, and was set aside at its next start. | Its clock had once been a day ahead, so its boots were counted on from there, and those that it forgot had the higher numbers. Peers keep such a watermark for good. | A run that has voted takes a number above the watermark's. |
+| A kept disk was set aside for reviving a group, and had not. | It had missed a move. Its mates and the new leader were down, so it heard no news in 5 s. | An answer counts only while most of the replica's members are up. |
+| A disk lost power just after it was elected, and was set aside at its next start. | That it had voted was logged only at the tick after a sweep. | It is logged in the turn of the vote, if a peer has yet to give its watermark. |
+
+**Cost.** A returning peer's report is asked for twice, if the node could vote nowhere without it. Two old disks beside a third that has every write are now set aside if that node is late, as they are if it is on time.
+A run that takes a new number makes its followers elect once.
+
+## What is left
+
+`late_watermarks::known_issues` shows these. The first two are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
+
+- **A disk that has voted in one partition is kept in all.** If both data zones of a `regional` partition go back while the third is silent, a zone whose `local` partitions have served is kept, and the partition goes on without the writes that it forgot.
+  A watermark used to make it refuse if it came before the reports, which it did in four stories of seven. Holding the reports back until the watermark does not help, since the disk is kept anyway. To set it aside would lose what its `local` partitions
+  have taken since. To refuse in that partition alone, a disk would have to say for good, in its reports, where it is known to be old. We did not build that.
+- **A revived group does not end if its members have restarted since, or if the real partition has retired.** A watermark used to end those too, with every other partition of those disks, if their logs had not outgrown it.
+  A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. A retired partition has no member to say that it is one.
+  Weaker evidence would also fit a partition that an operator has restored while its old group was silent, and a mistake there costs a whole zone's disks.
+- **A disk that has voted is still set aside if it has forgotten a restart, its clock has gone back at some time, and it restarts again before the watermark comes.** The forgotten boot may have a number no lower than the one that voted, and
+  the watermark then looks exactly like one of a new rollback. The node has just started, so it counts as failed anyway, but it stays so until the repair. Telling the two apart would take a watermark that names its run, and a log of the runs that a disk has had.

@@ -146,7 +146,8 @@ impl Cluster {
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///
     /// Returns whether the frame's messages may be read. They may not if it is from a disk that its
-    /// node no longer has, or from a node that is not in the cluster.
+    /// node no longer has, or from a node that is not in the cluster, or if it brings a report that must
+    /// wait for its sender's watermark.
     pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> bool {
         let (from, clock) = (header.from.node, self.clock);
         let (news, must_tell) =
@@ -187,7 +188,11 @@ impl Cluster {
         if self.catalog_sync.on_header(theirs, own, view.peers().round_trip(from), clock.instant) {
             self.outputs.send(from, PeerMessage::CatalogWanted);
         }
-        true
+        let is_early = self.rollback.is_report_early(from, messages);
+        if is_early {
+            self.outputs.send(from, PeerMessage::WatermarkWanted);
+        }
+        !is_early
     }
 
     /// Takes a message for which [`PeerMessage::is_for_node`] holds.
@@ -204,6 +209,13 @@ impl Cluster {
                 let told = (position, unbroken_since);
                 if let Err(why) = self.rollback.on_watermark(from, told, view, &mut self.outputs) {
                     self.distrust(why);
+                } else if !view.is_stopped() && self.rollback.outnumber(position, &mut self.outputs)
+                {
+                    let own = Position { boot: self.rollback.boot(), ..self.known.position() };
+                    let me = view.me();
+                    let watermarks = self.known.watermarks_mut();
+                    watermarks.note_voting(me, self.run_id, own);
+                    self.outputs.log(LogRecord::Watermarks(watermarks.take_unsaved()));
                 }
             }
             PeerMessage::Runs { version, runs } => {

@@ -4,12 +4,13 @@
 //! partition had moved, the disk has revived a former group, and every write that it takes there is lost. So it is
 //! set aside after all if such a node is a member of a newer floor than the replica had then, in a configuration that
 //! it did not know then and does not now. A move that is under way looks the same, so the node must say so twice.
+//! So does one that the replica has missed, so most members must be up both times, and able to tell it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, timeouts};
-use edgeward_paxos::{Floor, Intents, Member, PartitionId};
+use edgeward_paxos::{Floor, Intents, Member, PartitionId, is_majority};
 use edgeward_schema::{Header, PeerMessage, SurveyAnswer};
 use edgeward_topology::NodeId;
 
@@ -99,13 +100,15 @@ impl Omissions {
                     && is_elsewhere(header.from, report.intents().floor(), [then, now])
             })
         });
-        let ids = BTreeSet::from_iter(elsewhere.map(|(id, _)| *id));
+        let (ids, unconfirmed): (BTreeSet<_>, _) = elsewhere
+            .map(|(id, _)| *id)
+            .partition(|id| intents(*id, partitions).is_some_and(|it| would_hear_news(it, view)));
         if let Some(id) = ids.intersection(&doubt.ids).next() {
             partitions.disk_mut().distrust(format!(
                 "this disk is an old copy, and has revived a former group of partition {id}, \
                  which {node} has in another"
             ));
-        } else if ids.is_empty() {
+        } else if ids.is_empty() && unconfirmed.is_empty() {
             nodes.remove(&node);
         } else {
             *doubt = Doubt { ids, until: view.now() + NEWS_ARRIVES + view.margin(&[header.from]) };
@@ -115,6 +118,12 @@ impl Omissions {
 
 fn intents(id: PartitionId, partitions: &Partitions) -> Option<&Intents> {
     Some(partitions.table().get(id)?.replica().acceptor().intents())
+}
+
+/// Any move was known to a majority. Without one, a former group can do no harm either.
+fn would_hear_news(own: &Intents, view: View) -> bool {
+    let is_up = |it: Member| it == view.me() || view.peers().is_node_up(it.node);
+    own.live().any(|it| is_majority(it.members(), is_up))
 }
 
 /// An intent above the peer's floor may have been withdrawn, and a node that is no member need hear no news.

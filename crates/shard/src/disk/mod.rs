@@ -40,7 +40,7 @@ pub struct Disk {
     failure: Option<Error>,
     /// Why the disk is to be given up, as soon as no group needs it.
     condemnation: Option<String>,
-    /// Whether a sweep of this run has found a replica that votes because its group has reported.
+    /// Whether this run has found a replica that votes because its group has reported.
     has_voted: bool,
     /// Whether a late watermark has shown that it had gone back.
     was_old: bool,
@@ -128,7 +128,7 @@ impl Disk {
         self.condemnation.as_deref()
     }
 
-    /// Whether a sweep of this run has found a replica that votes because its group has reported.
+    /// Whether this run has found a replica that votes because its group has reported.
     pub fn has_voted(&self) -> bool {
         self.has_voted
     }

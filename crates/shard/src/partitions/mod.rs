@@ -13,7 +13,7 @@ mod usage;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::{Instant, Phase, View};
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
     Accept, Acceptor, Configuration, Floor, Intents, Member, Neighbours, Outbox, PartitionId,
@@ -179,7 +179,7 @@ impl Partitions {
         view: View,
         call: impl FnOnce(&mut Partition, &mut Env) -> T,
     ) -> T {
-        let backlog = self.write_backlog(view);
+        let (backlog, last) = (self.write_backlog(view), self.disk.last());
         let (partition, _) = self.table.entry_mut(index);
         let memory =
             |partition: &Partition| [partition.cached_bytes(), partition.unapplied_bytes()];
@@ -195,6 +195,10 @@ impl Partitions {
             self.disk.engine_mut().page_reads_mut().wake_later(id);
         }
         self.usage.on_resized(memory_before, memory(partition));
+        // The record may be its first vote, and the log must say so in the same turn.
+        if !self.disk.has_voted() && self.disk.last() != last && *view.phase() == Phase::Serving {
+            note_if_voting(self, index);
+        }
         if !self.effects.is_empty() {
             self.apply_effects(index, traffic, view);
         }

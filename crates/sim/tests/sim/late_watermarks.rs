@@ -1,7 +1,7 @@
 //! An old disk that has voted is as good as any, and a watermark that comes afterwards must not take it away.
 
 use edgeward_node::Phase;
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
+use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -206,4 +206,195 @@ fn old_disks_that_have_revived_a_former_group_are_set_aside() -> Result<(), Viol
     assert!(was_revived);
     assert_eq!(disks_found_old(&cluster), (3, 3));
     Ok(())
+}
+
+/// It takes the new group for another history, and nobody is up who would tell it of the move.
+#[test]
+fn a_disk_that_was_kept_is_not_given_up_for_a_move_that_it_has_missed() -> Result<(), Violation> {
+    let (mut cluster, home) = nine()?;
+    go_back(&mut cluster, A.into(), 0, 3_600_000)?;
+    cluster.wait(8000)?;
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    cluster.heal();
+    cluster.isolate(A);
+    cluster.wait(3000)?;
+    cluster.move_to(LOCAL, NodeId(8))?;
+    cluster.wait(20_000)?;
+    cluster.heal();
+    cluster.inflict(Harm::Kill.on((home - A) | NodeId(8)));
+    cluster.wait(30_000)?;
+    cluster.heal();
+    cluster.wait(15_000)?;
+    assert_eq!(disks_found_old(&cluster), (0, 1));
+    cluster.finish()
+}
+
+/// Its boots are then counted on from that time, and those that it forgets have the higher numbers.
+#[test]
+fn a_clock_that_was_once_ahead_does_not_cost_a_kept_disk_at_its_next_start() -> Result<(), Violation>
+{
+    let (mut cluster, home) = nine()?;
+    cluster.inflict(Harm::ClockJump(86_400_000).on(B));
+    cluster.inflict_for(Harm::Kill.on(B), 100);
+    cluster.wait(3000)?;
+    cluster.heal();
+    cluster.wait(3000)?;
+    go_back(&mut cluster, home, 2, 8000)?;
+    cluster.wait(20_000)?;
+    cluster.put(LOCAL)?;
+    cluster.inflict_for(Harm::PowerCut.on(home), 500);
+    cluster.wait(10_000)?;
+    assert_eq!(disks_found_old(&cluster), (0, 3));
+    cluster.back_up(B);
+    cluster.put(LOCAL)?;
+    cluster.wait(2000)?;
+    cluster.put_back(Restore::BlockRollback);
+    cluster.wait(5000)?;
+    assert_eq!(disks_found_old(&cluster), (1, 3));
+    cluster.finish()
+}
+
+/// Both disks that had the last write go back. The third can show that, but its report would let them vote.
+#[test]
+fn a_peer_that_returns_is_asked_for_its_watermark_before_its_report_counts() -> Result<(), Violation>
+{
+    for away_ms in [2000, 2500, 3000, 3500, 9000] {
+        let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+        plan.settings.placement.follow = false;
+        let mut cluster = Cluster::start(plan)?;
+        cluster.put(LOCAL)?;
+        cluster.move_to(LOCAL, A)?;
+        cluster.settle()?;
+        let backups = [A, B].map(|node| cluster.take_backup(node));
+        (0..30).try_for_each(|_| cluster.put(LOCAL))?;
+        cluster.wait(2000)?;
+        cluster.inflict(Harm::Kill.on(C));
+        assert!(cluster.try_put(A, LOCAL)?.is_ok());
+        cluster.inflict(Harm::Kill.on(cluster.all()));
+        cluster.wait(200)?;
+        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+        cluster.heal();
+        cluster.inflict_for(Harm::Kill.on(C), away_ms);
+        cluster.wait(away_ms + 10_000)?;
+        assert!(cluster.try_put(C, LOCAL)?.is_err());
+        assert_eq!(disks_found_old(&cluster), (2, 0));
+    }
+    Ok(())
+}
+
+/// It has been elected, and no sweep and tick need have followed.
+#[test]
+fn a_power_cut_just_after_its_first_vote_does_not_cost_a_disk() -> Result<(), Violation> {
+    for turn_ms in 2..8 {
+        let (mut cluster, home) = nine()?;
+        go_back(&mut cluster, home, 0, 3_600_000)?;
+        cluster.inflict(Harm::Starve(turn_ms).on(home));
+        cluster.wait(4000)?;
+        let blow = Blow::Strike(End::Sender, Harm::PowerCut, 1000);
+        cluster.lay(Ambush { step: Step::Introduce, blow });
+        while cluster.is_ambush_waiting() {
+            assert!(cluster.now_ms() < 60_000, "nobody was elected");
+            if cluster.now_ms() % 100 < 10 {
+                cluster.start_putting(A, LOCAL);
+            }
+            cluster.wait(10)?;
+        }
+        cluster.wait(500)?;
+        cluster.heal();
+        cluster.wait(10_000)?;
+        assert_eq!(disks_found_old(&cluster), (0, 3));
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The first zone is kept, since its local partition has voted. The regional one has yet to.
+    #[test]
+    #[should_panic(expected = "NotDurable")]
+    fn a_partition_whose_data_zones_have_both_gone_back_refuses_once_that_is_known() {
+        let story = || {
+            let (mut cluster, _) = nine()?;
+            let old = cluster.holders(REGIONAL);
+            let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+            (0..30).try_for_each(|_| cluster.put(REGIONAL))?;
+            cluster.wait(2000)?;
+            cluster.inflict(Harm::Kill.on(old));
+            cluster.wait(200)?;
+            backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+            cluster.heal();
+            cluster.inflict_for(Harm::Cut(old, Way::Both).on(cluster.all() - old), 9000);
+            cluster.wait(20_000)?;
+            cluster.try_put(A, REGIONAL)
+        };
+        assert!(story().unwrap().is_err());
+    }
+
+    /// Whether the former group still takes writes, long after the nodes that know better have returned.
+    fn stays_revived(is_deleted: bool, restarts: bool) -> Result<bool, Violation> {
+        let (mut cluster, home) = nine()?;
+        let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+        cluster.move_to(LOCAL, NodeId(8))?;
+        (0..100).try_for_each(|_| cluster.put(REGIONAL))?;
+        if is_deleted {
+            cluster.delete(LOCAL)?;
+            cluster.wait(400_000)?;
+        }
+        cluster.wait(3000)?;
+        cluster.inflict(Harm::Kill.on(home));
+        cluster.wait(200)?;
+        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+        cluster.heal();
+        cluster.inflict_for(Harm::Cut(cluster.all() - home, Way::Both).on(home), 30_000);
+        for second in 0..60 {
+            if second < 10 {
+                cluster.start_putting(A, LOCAL);
+            } else if second == 12 && restarts {
+                cluster.inflict_for(Harm::PowerCut.on(home), 300);
+            }
+            // The checks report the revival, and the story goes on.
+            let end_ms = cluster.now_ms() + 1000;
+            while cluster.now_ms() < end_ms {
+                _ = cluster.wait(end_ms - cluster.now_ms());
+            }
+        }
+        Ok(disks_found_old(&cluster) == (0, 3) && cluster.try_put(A, LOCAL)?.is_ok())
+    }
+
+    #[test]
+    #[should_panic(expected = "it still takes writes")]
+    fn a_revived_group_ends_although_its_members_have_restarted() {
+        assert!(!stays_revived(false, true).unwrap(), "it still takes writes");
+    }
+
+    #[test]
+    #[should_panic(expected = "it still takes writes")]
+    fn a_revived_group_ends_although_its_partition_has_retired() {
+        assert!(!stays_revived(true, false).unwrap(), "it still takes writes");
+    }
+
+    /// The watermark is from a forgotten boot whose number is higher than that of the boot which voted.
+    #[test]
+    #[should_panic(expected = "a disk that had voted was set aside")]
+    fn a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early() {
+        let story = || {
+            let (mut cluster, home) = nine()?;
+            cluster.inflict(Harm::ClockJump(86_400_000).on(B));
+            cluster.inflict_for(Harm::Kill.on(B), 100);
+            cluster.wait(3000)?;
+            cluster.heal();
+            cluster.wait(3000)?;
+            go_back(&mut cluster, home, 2, 3_600_000)?;
+            cluster.wait(8000)?;
+            assert!(cluster.try_put(A, LOCAL)?.is_ok());
+            cluster.inflict(Harm::PowerCut.on(home));
+            cluster.wait(500)?;
+            cluster.heal();
+            cluster.wait(10_000)?;
+            Ok::<_, Violation>(disks_found_old(&cluster).0)
+        };
+        assert_eq!(story().unwrap(), 0, "a disk that had voted was set aside");
+    }
 }
