@@ -39,8 +39,12 @@ All had the logging, a loop that took a sixth of the core, and a machine with a 
 |---|---|
 | before the fixes | 0, and the run that collapsed |
 | with all but the first fix, a walk of 64 names at once, and the first attempt below | **193**, and a run that we stopped at 230 s |
+| before the fixes, side by side with the next | **1,413, 3** |
+| like the second, with both attempts below | **1**, and a run that we stopped while it was still reading back |
 
-**The code as it is now has had no such run.** We took two attempts out again, since the runs showed no gain, and each has a price.
+The counts vary too widely to compare. The violations that we looked at were of partitions that could not be read back, and of a transfer that could not be finished.
+
+**The code as it is now has had no such run.** We took two attempts out again, since the logs showed no gain, and each has a price.
 
 - **Quicker retries for the last `regional` partitions**, 100 ms apart for each replica that the node had left. The cluster then sent no fewer pre-votes than without any of the fixes.
 - **Pages of 4,096 reports** instead of 512, since one report had taken over 10 s. A long frame makes its receiver take the link for congested, and all of it is sent again if it is lost.
