@@ -40,7 +40,7 @@ All had the logging, a loop that took a sixth of the core, and a machine with a 
 | before the fixes | 0, and the run that collapsed |
 | with all but the first fix, a walk of 64 names at once, and the first attempt below | **193**, and a run that we stopped at 230 s |
 | before the fixes, side by side with the next | **1,413, 3** |
-| like the second, with both attempts below | **1**, and a run that we stopped while it was still reading back |
+| like the second, with both attempts below | **1**, and a run that we stopped before its verdict |
 
 The counts vary too widely to compare. The violations that we looked at were of partitions that could not be read back, and of a transfer that could not be finished.
 
