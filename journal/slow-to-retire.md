@@ -45,10 +45,21 @@ That run broke "Answered by its timeout" 17 times, with ten nodes on three cores
 **Cost.** Wire format 12, since a node must test for the markers that others write. Each creation has one more condition. One that meets its own marker takes three round trips to the directory in place of two, unless the watch was at the same node.
 A node makes up to 128 more writes to the directory in a minute. After a jump or a restart of the whole cluster, markers and the epitaphs of matches stay up to 370 s longer, and each further one meanwhile begins that again.
 
+## What a review of that fix found
+
+**A watcher that came back could be told `changes_gone` two minutes later.** Only a watch's first step waited for the renewal. A later one was answered at once, and the renewal was lost
+if the leader was lost just then, or was not free to propose. That mattered little while a new partition kept its changes for 370 s, but it now keeps them only until its marker's end.
+Any step now waits while changes would not be kept for five more minutes. A watcher that stays does not wait, since its renewal is proposed 5 to 10 s before that.
+Test: `a_watcher_that_comes_back_may_leave_again_although_its_leader_is_lost_at_once`. It costs a returning watcher one commit, and a leader that cannot commit gives no more progress marks once its renewal is that overdue.
+
+**Markers piled up without bound while the time kept jumping.** Their number was bounded by a rate and by their lifetime, and none ends while each jump comes within 370 s of the last.
+A name's own marker is now written only while its partition of the directory holds fewer than 4,096. A node that is refused one uses the shared markers for a minute.
+Test: `watches_cannot_fill_the_directory_while_the_time_keeps_jumping`. It costs a count for each marker. Epitaphs stay likewise, but have always had a test of room.
+
 ## What is left
 
 A partition that *was* watched keeps its changes for 370 s after each restart of the whole cluster. Test: `absent_watches::known_issues`.
 The nodes cannot tell time that they were down from a jump of their clocks, and to drop the changes could break P58, while to keep them costs only room.
 Disks that recorded each jump could shorten the wait to the length of the gap in their times. That needs a new record, and a limit on the wait in each command. It was not attempted.
 
-Beyond 128 names a minute at one node, names that nobody watches can again share a marker with one that is watched. No summary of bounded size can avoid that, and [a read-only token could fill the directory](absent-watches.md) with an unbounded one.
+Beyond 128 names a minute at one node, or 4,096 in one partition of the directory, names that nobody watches can again share a marker with one that is watched. No summary of bounded size can avoid that, and [a read-only token could fill the directory](absent-watches.md) with an unbounded one.

@@ -123,9 +123,18 @@ fn answer(
     }
     let now_ms = env.view().agreed_ms();
     let changes = core.with_state(env, |state, pages| {
-        if after == Operation::FROM_NOW && state.stage() == Stage::Open && !state.is_finished() {
-            let is_kept = !needs_renewal(state.changes_kept_until_ms(), state.now_ms().max(now_ms));
-            return Ok(is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() })));
+        if state.stage() == Stage::Open && !state.is_finished() {
+            let (until_ms, now_ms) = (state.changes_kept_until_ms(), state.now_ms().max(now_ms));
+            if after == Operation::FROM_NOW {
+                let mark = || Ok(Changes { changes: vec![], through: state.version() });
+                return Ok((!needs_renewal(until_ms, now_ms)).then(mark));
+            }
+            // One that has been away waits for the renewal, since it may leave again at once. For one
+            // that stays, that was proposed a step or two ago.
+            let is_gone = until_ms == 0 && after < state.version();
+            if until_ms < now_ms + MAX_HISTORY_AGE_MS && !is_gone {
+                return Ok(None);
+            }
         }
         let changes = state.changes(after, prefix, pages)?;
         // A long run of changes without a match is progress too: it is not searched again.

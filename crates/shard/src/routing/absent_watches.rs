@@ -6,8 +6,8 @@
 //! before it reports the name as absent. A creation tests for the marker in its conditional put.
 //!
 //! Markers expire, though not just after a jump of the time. A name has a marker of its own, unless the
-//! node is asked for too many names. The others then share a small, fixed set. So watching any number
-//! of names costs a bounded amount of state, and none of it stays.
+//! node is asked for too many names, or the directory holds too many. The others then share a small, fixed
+//! set. So watching any number of names costs a bounded amount of state, and none of it stays.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use edgeward_partition::{
     KEEP_CHANGES_MS, RENEW_CHANGES_MS, RequestKey, WATCH_WAIT, keep_after_jump_ms,
 };
 use edgeward_paxos::PartitionId;
+use edgeward_schema::creation::took_effect;
 use edgeward_schema::{Address, Answer, Failure, Operation, Response};
 use edgeward_store::{
     Action, Body, Compare, Condition, Finding, Found, Read, Test, Transaction, Version, Write,
@@ -33,6 +34,9 @@ const LOOK_AGAIN_AFTER: Duration = ms(500);
 const RENEW_AFTER: Duration = ms(RENEW_CHANGES_MS);
 /// A node writes at most this many names' own markers in each [`RENEW_AFTER`].
 const MAX_OWN_MARKERS: usize = 128;
+/// A partition of the directory holds at most this many, however long it is since any could expire.
+const MAX_OWN_MARKERS_HELD: u64 = 4096;
+const OWN_PREFIX: &[u8] = b"await/";
 /// With more shared markers, fewer partitions would keep changes in vain, but nodes would renew more.
 const MARKERS_PER_DIRECTORY_PARTITION: u64 = 16;
 
@@ -42,6 +46,8 @@ pub(super) struct AbsentWatches {
     own: BTreeMap<PartitionId, Marker>,
     /// By directory partition and number.
     shared: BTreeMap<(u16, u8), Marker>,
+    /// The directory has refused a name's own marker, and is asked for no more of them until then.
+    crowded_until: Instant,
 }
 
 struct Marker {
@@ -144,7 +150,7 @@ impl AbsentWatches {
     pub(super) fn on_marker_written(
         &mut self,
         (id, is_shared): (PartitionId, bool),
-        is_ok: bool,
+        answer: Option<&Answer>,
         traffic: &mut Traffic,
         view: View,
     ) {
@@ -154,11 +160,15 @@ impl AbsentWatches {
         };
         let marker = marker.expect("a marker is kept while it is being written");
         let waiting = marker.waiting.take().expect("only one write of it is under way at a time");
-        if !is_ok {
+        let is_written = answer.is_some_and(took_effect);
+        if !is_written {
             marker.renew_at = view.now();
         }
+        if !is_written && answer.is_some() {
+            self.crowded_until = view.now() + RENEW_AFTER;
+        }
         for key in waiting {
-            match is_ok {
+            match answer.is_some() {
                 true => look_again(key, traffic, view),
                 false => {
                     traffic.fail(key, Failure::Unavailable(directory::UNREACHABLE.into()), view);
@@ -181,7 +191,8 @@ impl AbsentWatches {
             return look_again(key, traffic, view);
         }
         self.own.retain(|_, it| it.waiting.is_some() || it.counts(view));
-        let is_shared = self.own.len() >= MAX_OWN_MARKERS && !self.own.contains_key(&id);
+        let are_many = self.own.len() >= MAX_OWN_MARKERS || view.now() < self.crowded_until;
+        let is_shared = are_many && !self.own.contains_key(&id);
         let unwritten = Marker { renew_at: view.now(), waiting: None };
         let (marker, marker_key) = match is_shared {
             true => (self.shared.entry(place(id, view)).or_insert(unwritten), shared_key(id)),
@@ -194,7 +205,9 @@ impl AbsentWatches {
         let ends_ms = view.is_time_agreed().then(|| view.agreed_ms() + KEEP_CHANGES_MS);
         let value = ends_ms.iter().flat_map(|it| it.to_be_bytes()).collect();
         let actions = vec![Action::Put { key: marker_key, value, ttl_ms: Some(KEEP_CHANGES_MS) }];
-        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let few = Condition { key: OWN_PREFIX.into(), test: Test::FewerKeys(MAX_OWN_MARKERS_HELD) };
+        let conditions = (!is_shared).then_some(few).into_iter().collect();
+        let write = Write::Transaction(Transaction { conditions, actions });
         let body = Body::encode(&write).expect("a marker is within the limits");
         let kind = DirectoryRequest::MarkWatched { is_shared };
         directory::write(kind, &address, body, traffic, view);
@@ -228,5 +241,5 @@ fn shared_key(id: PartitionId) -> Bytes {
 }
 
 fn own_key(id: PartitionId) -> Bytes {
-    [&b"await/"[..], &id.0.to_be_bytes()].concat().into()
+    [OWN_PREFIX, &id.0.to_be_bytes()].concat().into()
 }

@@ -312,11 +312,11 @@ impl Locator {
     pub(super) fn on_marker_written(
         &mut self,
         marker: (PartitionId, bool),
-        is_ok: bool,
+        answer: Option<&Answer>,
         traffic: &mut Traffic,
         view: View,
     ) {
-        self.absent_watches.on_marker_written(marker, is_ok, traffic, view);
+        self.absent_watches.on_marker_written(marker, answer, traffic, view);
     }
 
     /// Asks this zone's registrar about a hint that leads to another zone, while the request is on

@@ -420,7 +420,12 @@ impl Router {
             }
             DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
             DirectoryRequest::MarkWatched { is_shared } => {
-                self.locator.on_marker_written((id, is_shared), answer.is_ok(), traffic, view);
+                self.locator.on_marker_written(
+                    (id, is_shared),
+                    answer.as_ref().ok(),
+                    traffic,
+                    view,
+                );
             }
             DirectoryRequest::LookAtMarker => {
                 self.locator.on_marker_read(id, answer.ok(), traffic, view);

@@ -1,7 +1,7 @@
 //! Watches on a name that has no partition.
 
 use edgeward_node::{Address, Answer, Failure, Operation};
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
 use edgeward_store::{Changes, Rejection, Version, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -352,6 +352,54 @@ fn a_watch_that_races_a_creations_look_at_its_marker_misses_nothing() -> Result<
         assert_eq!(step(&mut cluster, partition, after)?.changes[0].version.0, after.0 + 1);
     }
     cluster.finish()
+}
+
+/// The partition keeps its changes only until the marker's end, unless the watcher's return renews that.
+#[test]
+fn a_watcher_that_comes_back_may_leave_again_although_its_leader_is_lost_at_once()
+-> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.wait(280_000)?;
+    cluster.try_put(NodeId(0), 0)?.expect("nothing is amiss");
+    cluster.wait(5000)?;
+    let leader = cluster.leader(0).expect("it has just been written");
+    cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(leader), 100);
+    let Ok(Answer::Changes(first)) = cluster.ask(leader, 0, watch(after))? else {
+        panic!("it is back in time");
+    };
+    cluster.inflict_for(Harm::PowerCut.on(leader), 500);
+    cluster.wait(120_000)?;
+    write_and_follow(&mut cluster, first.through)?;
+    cluster.finish()
+}
+
+/// No marker expires, since each jump comes before the last is 370 s old.
+#[test]
+fn watches_cannot_fill_the_directory_while_the_time_keeps_jumping() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.directory_partitions = 1;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle()?;
+    let (keyspace, mut sizes) = (cluster.address(0).keyspace().clone(), Vec::new());
+    for round in 0..16 {
+        cluster.inflict(Harm::ClockJump(5000).on(cluster.all()));
+        cluster.wait(60_000)?;
+        for number in 0..3 * 128 {
+            let address = Address::new(keyspace.clone(), format!("{round}-{number}").into());
+            let first_step = watch(Operation::FROM_NOW);
+            cluster.ask_as(None, NodeId(number % 3), &address, first_step)?.expect("it is absent");
+        }
+        sizes.push(directory_bytes(&mut cluster)?);
+    }
+    assert!(sizes[9] > sizes[8] && sizes[15] == sizes[13], "the directory held {sizes:?}");
+    cluster.wait(60_000)?;
+    let first_step = cluster.ask(NodeId(1), 0, watch(Operation::FROM_NOW))?;
+    assert!(first_step.is_ok(), "{first_step:?}");
+    cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
+    let second_step = cluster.ask(NodeId(1), 0, watch(Version(0)))?;
+    assert!(matches!(&second_step, Ok(Answer::Changes(it)) if it.changes.len() == 1));
+    Ok(())
 }
 
 mod known_issues {
