@@ -10,7 +10,7 @@ The input that a node read in a second therefore fell with the length of its tur
 After half a megabyte it also waits up to 4 ms for a client to refill its window. Strangers earn no time. A node with `--io-threads` needs none of this.
 
 **Tests.** `websocket::calls_that_wait_in_a_socket_are_answered_on_time_although_the_turns_are_long` and `silence::a_call_behind_a_flood_is_answered_on_time_although_the_turns_are_long`, of the frontend. Both fail without the intermission.
-A unit test has its bounds.
+A unit test has its bounds. Those two play the driver's part, so `hostile::a_thawed_node_needs_few_turns_for_the_calls_that_wait_in_a_socket` freezes a real node, and counts its turns.
 
 The second replaces the expected failure, with the same flood, turns and limit. That one played the driver's loop itself, so no change to the driver could reach it. With the intermission added to that loop it passed, three times of three.
 But it then needed the machine to move 24 MB in a second, so its replacement stops the clock between turns.
@@ -25,6 +25,8 @@ We also ran the audit's `freeze` for 90 s on each of two seeds, with all ten nod
 | the most | 1.47 s | 0.68 s |
 
 **Cost.** A node whose turns are late, and whose clients flood it, gives them up to a fifth of its thread that elections and repairs had before. Its peers hear it up to 100 ms later. A node that is on time pays one counter for each read.
+A review put four nodes and twelve busy processes on one core, flooded three of the nodes through 36 WebSockets, and killed the fourth. With `--repair-after-s 5`, 3,000 partitions were whole after 13 and 14 s, against 11 and 12 s without the intermission.
+No other write failed, at most one node was suspected in a run either way, and none needed 60 MB.
 
 ## What is left
 

@@ -13,7 +13,7 @@ So the bystander's disk had kept it waiting for over a second, as [disks on such
 Holding the request until the disk moves would break P40, and keep a client from a node that could serve it. Passing it on would need a way of routing that touches none of the node's own replicas, not even the directory's,
 since they may not vote. We did not try that.
 
-**Tests.** `rolling::known_issues` has a story for each.
+**Tests.** `rolling::known_issues` has a story for each, which first runs with no stall and must then fail nothing.
 
 ## Over a minute to be whole
 
@@ -28,4 +28,4 @@ That came within one partition of passing, so it is not the test.
 
 **Why it stays.** A node cannot tell such a stall from a loss, and waiting longer than the operator has asked would leave data with too few copies. On a host like this, keep the default. We changed nothing.
 
-**Test.** `health::known_issues` has one wave on starved nodes, which report trouble for 110 s after it.
+**Test.** `health::known_issues` has one wave on starved nodes, which report trouble for 110 s after it. They must be whole after four minutes, so a repair that is stuck does not pass for this bug.

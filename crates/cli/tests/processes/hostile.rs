@@ -8,13 +8,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use edgeward_client::Client;
-use edgeward_client::api::{Call, CallBatch, GetRequest, call};
+use edgeward_client::api::{Call, CallBatch, GetRequest, ReplyBatch, call};
 use edgeward_topology::NodeId;
 use prost::Message;
 use tempfile::TempDir;
 
 use crate::clients::shell;
-use crate::support::{BINARY, PATIENCE, TestCluster, grid};
+use crate::support::{BINARY, PATIENCE, TestCluster, grid, until};
 
 const BUDGET_MB: usize = 768;
 const TARGET: NodeId = NodeId(0);
@@ -72,22 +72,10 @@ impl Siege {
 
     /// A WebSocket that has made one call, and has read the reply.
     fn call(&self, token: &str, request: call::Request) -> Option<TcpStream> {
-        let calls = vec![Call { request: Some(request), ..Call::default() }];
-        let batch = CallBatch { calls, ..CallBatch::default() }.encode_to_vec();
         let mut parts = websocket(token, 0);
-        parts[2] = [&[0x82, 0x80 | batch.len() as u8, 0, 0, 0, 0], &batch[..]].concat();
+        parts[2] = message(request);
         let mut socket = self.send(&parts)?;
-        let mut read = |count: usize| {
-            let mut bytes = vec![0; count];
-            socket.read_exact(&mut bytes).ok().map(|()| bytes)
-        };
-        let number = |bytes: Vec<u8>| bytes.iter().fold(0, |sum, it| sum << 8 | usize::from(*it));
-        let size = match read(2)?[1] {
-            126 => number(read(2)?),
-            127 => number(read(8)?),
-            size => size.into(),
-        };
-        read(size).map(|_| socket)
+        read_message(&mut socket).map(|_| socket)
     }
 
     /// One dial has only a few seconds, which a busy machine may not give it.
@@ -177,6 +165,27 @@ fn websocket(token: &str, sent: usize) -> Vec<Vec<u8>> {
     vec![upgrade.into(), hello, large]
 }
 
+/// A WebSocket's message with one small call.
+fn message(request: call::Request) -> Vec<u8> {
+    let calls = vec![Call { request: Some(request), ..Call::default() }];
+    let batch = CallBatch { calls, ..CallBatch::default() }.encode_to_vec();
+    [&[0x82, 0x80 | batch.len() as u8, 0, 0, 0, 0], &batch[..]].concat()
+}
+
+fn read_message(socket: &mut TcpStream) -> Option<Vec<u8>> {
+    let mut read = |count: usize| {
+        let mut bytes = vec![0; count];
+        socket.read_exact(&mut bytes).ok().map(|()| bytes)
+    };
+    let number = |bytes: Vec<u8>| bytes.iter().fold(0, |sum, it| sum << 8 | usize::from(*it));
+    let size = match read(2)?[1] {
+        126 => number(read(2)?),
+        127 => number(read(8)?),
+        size => size.into(),
+    };
+    read(size)
+}
+
 fn times(count: usize, input: Vec<Vec<u8>>) -> impl Iterator<Item = Vec<Vec<u8>>> {
     std::iter::repeat_n(input, count)
 }
@@ -242,4 +251,28 @@ async fn a_few_players_stop_no_node() {
     }
     let unfinished = tokens.iter().flat_map(|token| times(8, websocket(token, LARGE - 1)));
     siege.survives("unfinished messages", unfinished).await;
+}
+
+/// With no intermission a turn takes five of them. It counts turns and not time, and since a busy
+/// machine can cut an intermission short, one thaw of many will do.
+#[test]
+fn a_thawed_node_needs_few_turns_for_the_calls_that_wait_in_a_socket() {
+    const CALLS: usize = 250;
+    let siege = Siege::start();
+    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    let get = call::Request::Get(get);
+    let mut socket = siege.call(&siege.cluster.token().unwrap(), get.clone()).unwrap();
+    let turns = || siege.cluster.metric(TARGET, "edgeward_turn_seconds_count").unwrap();
+    until("a thaw after which the calls take few turns", || {
+        let (before, mut replies) = (turns(), 0);
+        siege.cluster.pause(TARGET).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        socket.write_all(&message(get.clone()).repeat(CALLS)).unwrap();
+        siege.cluster.resume(TARGET).unwrap();
+        while replies < CALLS {
+            let batch = ReplyBatch::decode(&read_message(&mut socket).unwrap()[..]).unwrap();
+            replies += batch.replies.len();
+        }
+        turns() - before < (CALLS / 8) as f64
+    });
 }

@@ -216,7 +216,8 @@ mod known_issues {
     use super::*;
 
     /// The node is away for long enough to be replaced, as one is on an overloaded host when
-    /// `--repair-after-s` is 2. Nothing else goes wrong afterwards.
+    /// `--repair-after-s` is 2. Nothing else goes wrong afterwards. The repairs are only slow,
+    /// so they must end while the nodes are still short of CPU.
     fn troubles_a_minute_after_a_stall() -> Result<u64, Violation> {
         const PARTITIONS: usize = 6000;
         let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
@@ -229,7 +230,10 @@ mod known_issues {
         cluster.wait(10_000)?;
         cluster.inflict_for(Harm::Pause.on(NodeId(0)), 30_000);
         cluster.wait(30_000 + 60_000)?;
-        Ok(troubles(&cluster))
+        let after_a_minute = troubles(&cluster);
+        cluster.wait(180_000)?;
+        assert_eq!(troubles(&cluster), 0, "the repairs are stuck");
+        Ok(after_a_minute)
     }
 
     #[test]

@@ -88,15 +88,22 @@ mod known_issues {
     use super::*;
 
     /// As on an overloaded host, a node of the last zone waits for its disk for a second and a half.
-    /// Its client asks no other node.
-    fn write_while_a_bystander_stalls(cluster: &mut Cluster) -> Result<(), Violation> {
+    /// Its client asks no other node. The story is first run with no stall, and must then fail nothing.
+    fn write_while_a_bystander_stalls(
+        story: fn() -> Result<Cluster, Violation>,
+    ) -> Result<(), Violation> {
         let bystander = NodeId(7);
-        cluster.inflict_for(Harm::StalledDisk.on(bystander), 1500);
-        for _ in 0..20 {
-            cluster.start_putting(bystander, 0);
-            cluster.wait(100)?;
-            let answer = cluster.try_put(bystander, 0)?;
-            assert!(answer.is_ok(), "a bystander refused: {answer:?}");
+        for (does_stall, who) in [(false, "a sound node"), (true, "a bystander")] {
+            let mut cluster = story()?;
+            if does_stall {
+                cluster.inflict_for(Harm::StalledDisk.on(bystander), 1500);
+            }
+            for _ in 0..20 {
+                cluster.start_putting(bystander, 0);
+                cluster.wait(100)?;
+                let answer = cluster.try_put(bystander, 0)?;
+                assert!(answer.is_ok(), "{who} refused: {answer:?}");
+            }
         }
         Ok(())
     }
@@ -111,19 +118,25 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "a bystander refused: Err(NotServing)")]
     fn a_rolling_restart_fails_no_request_although_a_disk_elsewhere_stalls() {
-        let mut cluster = three_zones().unwrap();
-        cluster.inflict_for(Harm::Leave.on(NodeId(2)), 5000);
-        write_while_a_bystander_stalls(&mut cluster).unwrap();
+        let story = || {
+            let mut cluster = three_zones()?;
+            cluster.inflict_for(Harm::Leave.on(NodeId(2)), 5000);
+            Ok(cluster)
+        };
+        write_while_a_bystander_stalls(story).unwrap();
     }
 
     #[test]
     #[should_panic(expected = "a bystander refused: Err(NotServing)")]
     fn a_zones_return_fails_no_request_although_a_disk_elsewhere_stalls() {
-        let mut cluster = three_zones().unwrap();
-        let zone: edgeward_sim::Nodes = (0..3).map(NodeId).collect();
-        cluster.inflict(Harm::PowerCut.on(zone));
-        cluster.wait(25_000).unwrap();
-        cluster.heal();
-        write_while_a_bystander_stalls(&mut cluster).unwrap();
+        let story = || {
+            let mut cluster = three_zones()?;
+            let zone: edgeward_sim::Nodes = (0..3).map(NodeId).collect();
+            cluster.inflict(Harm::PowerCut.on(zone));
+            cluster.wait(25_000)?;
+            cluster.heal();
+            Ok(cluster)
+        };
+        write_while_a_bystander_stalls(story).unwrap();
     }
 }
