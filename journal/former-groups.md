@@ -112,7 +112,9 @@ The script `an_answer_that_did_not_count_does_not_shorten_the_wait_in_a_later_ro
 | A round ended 3 s after an answer that showed a newer catalog, if that catalog was late. Its added nodes were never asked. | The second review's fix took that for the node's reply to the round. | It is no reply. | `an_answer_that_shows_a_newer_catalog_does_not_shorten_the_wait` |
 | A node that was back from a cut of 40 s got only a round trip. | A full survey had asked it all that time, and the kinds share their count of silence. | Only time in which its heartbeats came counts towards the 30 s. | `a_node_that_is_back_after_a_long_silence_is_waited_for_like_any_whose_heartbeats_come` |
 
-The cost is the usual 30 s in those two cases. Nothing was lost in 240 stories of old disks, with a disk wiped elsewhere during the survey so that answers could not count, and the other zones late, lossy, starved or flapping.
+A fourth review found that a node's earlier answer, which could not count, still stood as its reply after it had shown a newer catalog. That now takes it back. `an_answer_that_shows_a_newer_catalog_takes_back_an_earlier_reply` fails without that.
+
+The cost is the usual 30 s in those cases. Nothing was lost in 240 stories of old disks, with a disk wiped elsewhere during the survey so that answers could not count, and the other zones late, lossy, starved or flapping.
 
 We found no survey that never ends. In `a_zone_that_restarts_behind_bad_links_serves_while_they_are_bad`, the other zones flap, are cut off one way, lose or delay frames, or starve. The longest wait was 12.6 s, with 80% of frames lost.
 

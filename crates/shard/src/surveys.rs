@@ -208,7 +208,7 @@ struct Rounds {
     /// What it asks about. There is no round while this is empty.
     ids: BTreeSet<PartitionId>,
     answered: Runs,
-    /// All that have answered it, also in a way that could not count, unless they had a newer catalog.
+    /// All that have answered it, also in a way that could not count, unless their last answer showed a newer catalog.
     replied: BTreeSet<NodeId>,
     /// Those that were known when it began.
     expected: Runs,
@@ -359,6 +359,8 @@ impl Rounds {
         // A newer catalog may have nodes that are yet to be asked, so the wait for that is as long as for an answer.
         if header.catalog_version <= view.catalog().version {
             self.replied.insert(header.from.node);
+        } else {
+            self.replied.remove(&header.from.node);
         }
         if view.catalog().has_fenced_since(header.catalog_version, header.from.node) {
             return;

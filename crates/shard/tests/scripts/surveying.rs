@@ -509,6 +509,21 @@ fn an_answer_that_shows_a_newer_catalog_does_not_shorten_the_wait() {
     assert!(promises(&mut script, &birth, 2));
 }
 
+/// Its first answer could not count, and it had the old catalog then.
+#[test]
+fn an_answer_that_shows_a_newer_catalog_takes_back_an_earlier_reply() {
+    let (mut script, birth) = restarted_together(990_000);
+    assert!(!promises(&mut script, &birth, 2));
+    script.run(ms(500));
+    let round = last_round(&mut script);
+    answer(&mut script, 5..6, round, |header, _| header.incarnations_checksum += 1);
+    answer(&mut script, 5..6, round, |header, _| header.catalog_version += 1);
+    run_with_heartbeats(&mut script, 0..29);
+    assert!(!promises(&mut script, &birth, 2));
+    run_with_heartbeats(&mut script, 29..32);
+    assert!(promises(&mut script, &birth, 2));
+}
+
 /// A full survey has long been asking node 5, which was cut off. It is back before the brief one begins.
 #[test]
 fn a_node_that_is_back_after_a_long_silence_is_waited_for_like_any_whose_heartbeats_come() {
