@@ -6,8 +6,9 @@
 The large ones were read too seldom to follow back, and the added nodes took node 0's replicas of them. So it was no longer crowded, and rightly kept what it led.
 The first two failures left only the ends of their logs, which show no slowness.
 
-**Fix.** The nodes followed their rules, and the test was wrong. It now pins the large partitions to their site, which brings them back. Its limits are the same, and the other 300 are still free.
-It still fails if a crowded node sheds nothing.
+**Fix.** The nodes followed their rules, and the test was wrong. It now pins a large partition to its site once it finds that it has left, which brings it back. Its limits are the same, and all the others are still free.
 
-**What is left.** Beside the 90 loops it then passed five runs of six. In the sixth the new node itself was found slow three times, and such a node is rightly given nothing until 25 s after it has recovered.
+**Review.** The first replacement pinned all 300 from the start, and was less strict than the old test: it passed with a planted bug by which a node sheds only pinned leaders. The present one fails with that bug.
+
+**What is left.** Beside the 90 loops the first replacement passed five runs of six. In the sixth the new node itself was found slow three times, and such a node is rightly given nothing until 25 s after it has recovered.
 Beside 30 loops, even the old test passed all three runs.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use edgeward_client::Client;
+use edgeward_client::{Client, Partition};
 use edgeward_link::{Cut, Rules};
 use edgeward_local::loopback_addresses;
 use edgeward_topology::{NodeId, TopologyFile, ZoneId};
@@ -69,6 +69,20 @@ async fn client_of(cluster: &TestCluster, node: u16) -> Client {
     builder.token(cluster.token().unwrap()).connect().await.unwrap()
 }
 
+/// Pins only those that have left `site`, as they do if its node is slow for a moment. They are read too seldom
+/// to follow back. The others stay free, so that it is not pinned partitions alone that the node must shed.
+async fn bring_back(partitions: Vec<Partition>, site: &'static str) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        join_all(partitions.iter().map(|it| async move {
+            if it.locate().await.is_ok_and(|it| it.site != site && it.pinned.is_none()) {
+                _ = it.pin(site).await;
+            }
+        }))
+        .await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_new_node_and_a_new_site_take_their_share() {
     // Node 1 joins node 0 at its site, and node 6 is alone at a new one.
@@ -80,8 +94,7 @@ async fn a_new_node_and_a_new_site_take_their_share() {
         (0..300).map(|it| client.partition("local", format!("large{it}"))).collect();
     join_all(large.iter().map(|it| async { it.put("key", vec![0; 16 << 10]).await.unwrap() }))
         .await;
-    // If node 0 were slow for a moment, these would leave the site, and be read too seldom to follow back.
-    join_all(large.iter().map(|it| async { it.pin("z0-s0").await.unwrap() })).await;
+    let keeper = tokio::spawn(bring_back(large.clone(), "z0-s0"));
     let reader = tokio::spawn(async move {
         for partition in large.iter().cycle() {
             partition.get("key").await.unwrap();
@@ -91,6 +104,7 @@ async fn a_new_node_and_a_new_site_take_their_share() {
     cluster.until_metric(NodeId(1), "partitions_leading", |leading| leading >= 150.0);
     cluster.until_metric(NodeId(6), "partitions_held", |held| held >= 240.0);
     reader.abort();
+    keeper.abort();
 
     // A dead node is drained and removed like any other.
     destroy(&cluster, [2]);
