@@ -33,5 +33,18 @@ It had long been sound, but a node asks again only while it lacks some first rep
 
 *Doing without the silent node.* It may be the one transferee to which a lost and an old disk had handed the partition on.
 
-So a node still [counts as failed in a group until it has caught up there](../docs/guarantees.md#what-is-not-promised), even one of which it has yet to hear. One that restarts alone asks no other zone, and learns of such a move from the next candidate.
+## What is left
+
+A node still [counts as failed in a group until it has caught up there](../docs/guarantees.md#what-is-not-promised), even one of which it has yet to hear. One that restarts alone asks no other zone, and learns of such a move from the next candidate.
 If some node falls silent before that, a `local` partition waits for it, as it would have if that node had been silent at the restart.
+That breaks P34: every node counted as caught up, and each zone was within f_d. It ends when the silent node answers, has a new disk or is removed.
+`former_groups::known_issues::a_mate_that_hears_of_a_move_after_it_has_caught_up_needs_no_unrelated_node` shows it, with a dead node in a third zone.
+
+We tried no fix. A node beside a lost disk could ask every other before it counts as caught up. But the partition would wait just the same for one that fell silent meanwhile, and beside any dead node no such restart would end.
+
+## Review
+
+In 153 stories a move's leader was killed at its declaration or handoff, and stayed down while the partition was written, deleted or moved elsewhere. It came back with its stale intent as the zone of the move restarted, with or without a lost disk.
+No node was left with a record that named it a member, and no deleted partition came back.
+
+After a power cut of twelve nodes, one of which stayed dead, as many reports were sent with the second fix as without, also with two lost disks. An older rule already asks at that pace, which falls to one in 30 s for each pair. That story had only eight partitions.

@@ -675,9 +675,49 @@ fn the_mates_of_a_lost_transferee_need_no_other_node_once_they_have_caught_up()
     cluster.finish()
 }
 
-/// Whoever knows of the move is silent. The others see a power cut, after which they must serve.
+const MATE: NodeId = NodeId(16);
+
+/// The transferee's disk is lost before the handoff comes. One of its mates restarts, and catches up while no
+/// old member can tell it of the move.
+fn with_a_mate_unaware_of_the_move() -> Result<Cluster, Violation> {
+    let (leader, transferee) = (NodeId(12), NodeId(15));
+    let mut cluster = led_by(leader, 6, 3, Tolerance::LOCAL)?;
+    cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
+    cluster.start_move(0, transferee);
+    cluster.wait_until(|it| !it.is_ambush_waiting())?;
+    cluster.isolate(cluster.zone(cluster.zone_of(leader)));
+    cluster.inflict_for(Harm::Kill.on(Nodes::from(transferee) | MATE), 200);
+    cluster.wipe(transferee);
+    cluster.wait(1000)?;
+    cluster.await_catching_up()?;
+    cluster.heal();
+    Ok(cluster)
+}
+
+#[test]
+fn a_mate_that_hears_of_a_move_after_it_has_caught_up_serves_once_all_nodes_answer()
+-> Result<(), Violation> {
+    let mut cluster = with_a_mate_unaware_of_the_move()?;
+    cluster.inflict(Harm::Kill.on(NodeId(8)));
+    cluster.wait(30_000)?;
+    cluster.heal();
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
+
+    /// The dead node is in a third zone, and is no member.
+    #[test]
+    #[should_panic(expected = "it waits for [n8]")]
+    fn a_mate_that_hears_of_a_move_after_it_has_caught_up_needs_no_unrelated_node() {
+        let mut cluster = with_a_mate_unaware_of_the_move().unwrap();
+        cluster.inflict(Harm::Kill.on(NodeId(8)));
+        cluster.wait(40_000).unwrap();
+        assert!(cluster.put(0).is_ok(), "it waits for {:?}", awaited(&cluster, MATE));
+    }
+
+    // In the rest, whoever knows of the move is silent. The others see a power cut, after which they must serve.
 
     /// Three zones have two old disks each, and the one node that knows of the move is silent.
     #[test]
