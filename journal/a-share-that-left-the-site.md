@@ -12,3 +12,4 @@ The first two failures left only the ends of their logs, which show no slowness.
 
 **What is left.** Beside the 90 loops the first replacement passed five runs of six. In the sixth the new node itself was found slow three times, and such a node is rightly given nothing until 25 s after it has recovered.
 Beside 30 loops, even the old test passed all three runs.
+The present test passed all five runs beside the 90 loops.
