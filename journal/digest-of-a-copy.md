@@ -16,3 +16,7 @@ If no voter has a value, or only one that was overwritten, the digests differ. T
 The walks with disks in doubt reach the rule too. In the seed, n4 wins its first campaign, n6 is refilled, and the history passes.
 
 **Cost.** One more small message for each campaign that asks such a copy. No format changed.
+
+**Review.** A second reader found no fault in the rule: a value that is committed is safe to adopt whoever says so, and the digest takes in every slot that is marked.
+But the models and walks with disks in doubt missed a planted mistake, a candidate that also took the reports *above* the digest for committed. That loses a write if the copy is old.
+`the_digest_of_an_old_disk_in_doubt_proves_no_slot_beyond_those_that_it_has_applied` now catches it.

@@ -144,6 +144,9 @@ With three zones, one that came back on empty disks stood in for a dead data zon
 
 **Cost.** If a data zone fails between the witness zone's return and the record, the partition takes no write until the root has that. In the test it is under 5 s.
 
+**Review.** A second reader looked for a partition that never serves again. With 40 partitions in three or four zones, one zone was given up while cut off or paused, a second died, and the first came back.
+In all 24 runs the root took the record and every partition served, at most 3 s later than with no fence. While the root has no quorum the rescue does wait, but the root survives as many zones as any keyspace, if the topology allows.
+
 ## What is left
 
 Every node that knows of the move is silent for the 3 s of the survey. `former_groups::known_issues` shows each form, and in each a committed value is replaced.
