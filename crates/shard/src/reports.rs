@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, puts_repairs_first, timeouts};
-use edgeward_paxos::{Acceptor, Era, Gaps, Intents, Member, Moment, Testimony};
+use edgeward_paxos::{Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Testimony};
 use edgeward_schema::{Descriptor, Header, NodeMask, PeerMessage, ReportPage};
 use edgeward_topology::{NodeId, NodeState};
 
@@ -154,11 +154,16 @@ impl Reports {
             || neighbours.unheard().next().is_none();
         let stale =
             if is_settled { neighbours.due_again(may_do_without()) } else { Default::default() };
+        let for_repairs = match is_settled && self.holds_up_new_disk(neighbours) {
+            true => neighbours.due_to_need_no_mates(),
+            false => BTreeSet::new(),
+        };
         let era = neighbours.era();
         for (node, progress) in &mut self.neighbours {
-            let is_stale = stale.contains(node);
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
+            let is_stale = stale.contains(node)
+                || for_repairs.contains(node) && (is_due || !puts_repairs_first(view));
             let may_say_more = |disk| {
                 has_silent && is_held_up && may_do_without()
                     || progress.is_unsound_successor && neighbours.needs_sound_mates()
@@ -289,9 +294,7 @@ impl Reports {
             return;
         }
         let neighbours = partitions.outbox_mut().neighbours_mut();
-        // Repairs wait for such a disk, which may stay in debt for as long as some partition has no leader.
-        let has_unsound_mate = self.neighbours.values().any(|it| it.is_unsound_successor);
-        if neighbours.must_ask_everybody() || has_unsound_mate && neighbours.needs_sound_mates() {
+        if neighbours.must_ask_everybody() || self.holds_up_new_disk(neighbours) {
             // In a cold start, strangers that heard of each other before they served would all connect.
             // Its partitions ask those that they need meanwhile.
             self.has_news = view.now() - self.start.at < timeouts::START
@@ -301,6 +304,11 @@ impl Reports {
             }
         }
         neighbours.take_stock();
+    }
+
+    /// Repairs wait for such a disk, which may stay in debt for as long as some partition has no leader.
+    fn holds_up_new_disk(&self, neighbours: &Neighbours) -> bool {
+        neighbours.needs_sound_mates() && self.neighbours.values().any(|it| it.is_unsound_successor)
     }
 
     /// Notes which disks are gone. That cannot wait for a tick, since it may decide the very next vote.

@@ -403,6 +403,12 @@ impl Neighbours {
         self.freshness().due_again(may_be_large)
     }
 
+    /// The nodes that must report again before it can do without [sound mates](Self::needs_sound_mates).
+    /// There are none while some node has yet to report at all.
+    pub fn due_to_need_no_mates(&self) -> BTreeSet<NodeId> {
+        self.freshness().due_to_need_no_mates()
+    }
+
     /// The nodes whose requests for votes have gone unanswered since the last call.
     pub fn take_ignored(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.ignored)

@@ -64,6 +64,16 @@ impl Freshness<'_> {
         due
     }
 
+    pub(super) fn due_to_need_no_mates(self) -> BTreeSet<NodeId> {
+        let heard = self.heard;
+        if !heard.asks_everybody || heard.unheard().chain(heard.changed()).next().is_some() {
+            return BTreeSet::new();
+        }
+        let present = heard.reporters.keys().filter(|it| !heard.is_lost(**it));
+        let ended = present.filter(|it| heard.is_outdated(**it) && heard.has_ended(**it));
+        self.stale(&BTreeSet::new()).into_iter().chain(ended.map(|it| it.node)).collect()
+    }
+
     /// If the reports of these members show them in one era, not before `earliest`, they do in one of these.
     pub(super) fn candidates(self, members: &[Member], earliest: Era) -> impl Iterator<Item = Era> {
         let ends = members
@@ -194,4 +204,33 @@ fn was_sound(mate: &Statement, own: &[Member], of: &Configuration) -> bool {
 
 fn is_sound_without(mate: &Statement, ignored: &BTreeSet<NodeId>) -> bool {
     !mate.testimony.is_behind && mate.testimony.gaps.are_within(|node| ignored.contains(&node))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Gaps, Testimony};
+
+    #[test]
+    fn a_reporter_that_restarts_before_it_is_confirmed_is_asked_again() {
+        let [me, first, second] =
+            [0, 1, 2].map(|it| Member { node: NodeId(it), incarnation: Incarnation(0) });
+        let mut heard = Neighbours::new(me);
+        let report = |heard: &mut Neighbours, from: Member| {
+            let testimony =
+                Testimony { gaps: Gaps::none(), era: heard.era(), ..Default::default() };
+            heard.on_reported(from, testimony);
+        };
+        heard.start(1);
+        heard.ask_everybody([first.node, second.node].into_iter());
+        [first, second].into_iter().for_each(|it| heard.on_run(it.node, 1));
+        [first, second].into_iter().for_each(|it| report(&mut heard, it));
+        heard.on_run(first.node, 2);
+        while let Some(node) = heard.due_to_need_no_mates().pop_first() {
+            report(&mut heard, Member { node, ..me });
+        }
+        [first, second].into_iter().for_each(|it| heard.on_alive(it, heard.moment()));
+        heard.take_stock();
+        assert!(!heard.needs_sound_mates());
+    }
 }

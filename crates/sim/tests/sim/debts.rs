@@ -3,7 +3,7 @@
 use edgeward_node::{Member, Phase};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 /// Only the leader has the last slot. After a power cut its disk is a copy, which reports and does not vote.
 fn in_debt_to_a_copy() -> Result<Cluster, Violation> {
@@ -267,13 +267,19 @@ fn a_new_partition_does_not_name_a_disk_that_died_before_it_reported() -> Result
 }
 
 /// The new disk joins partition 0 while a mate is paused, and restarts in debt. That partition is then lost.
-#[test]
-fn a_new_disk_that_stays_in_debt_in_a_lost_partition_is_named_in_others() -> Result<(), Violation> {
+fn stay_in_debt_in_a_lost_partition(seed: u64) -> Result<(), Violation> {
     let mut plan = Plan::calm([6, 3, 1], &[Tolerance::REGIONAL; 9]);
+    plan.seed = seed;
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.settle()?;
+    // Between two zones that are equally near, its data would simply go to the other.
+    let ends = cluster.zone(ZoneId(0)) | cluster.zone(ZoneId(5));
+    if !cluster.leader(0).is_some_and(|it| ends.contains(it)) {
+        cluster.move_to(0, NodeId(0))?;
+        cluster.settle()?;
+    }
     let leader = cluster.leader(0).expect("it has settled");
     let (home, holders) = (cluster.zone(cluster.zone_of(leader)), cluster.holders(0));
     let witnesses = cluster.members(0) - holders;
@@ -306,6 +312,12 @@ fn a_new_disk_that_stays_in_debt_in_a_lost_partition_is_named_in_others() -> Res
     }
     assert!(created > 0);
     Ok(())
+}
+
+/// The mate asks every node, and some answer before it has heard of the other new disks.
+#[test]
+fn a_new_disk_that_stays_in_debt_in_a_lost_partition_is_named_in_others() -> Result<(), Violation> {
+    (0..8).try_for_each(stay_in_debt_in_a_lost_partition)
 }
 
 /// Only the leader has the last slot, and has not synced it. Its followers restart, and are in debt for it.
