@@ -28,8 +28,18 @@ after a restart. Such moments last a few seconds, and an attempt that had failed
 
 Those with no other place given are the shard's `repairs_first` scripts. What makes a report or a survey count has not changed, and nor has any rule for voting.
 
-**Cost.** While repairs come first, a replica that was replaced unawares can take 30 s longer to find out, and a copy in doubt longer to learn that nobody needs it. An inquiry can wait behind those for a registry
-that is down. A node that leads registries remembers up to 65,536 names, which is about 2 MB.
+**Cost.** While repairs come first, a replica that was replaced unawares can take 30 s longer to find out, and a copy in doubt longer to learn that nobody needs it.
+A node that leads registries remembers up to 65,536 names, which is about 2 MB.
+
+## Two faults in these fixes
+
+A review found both by reading. Neither is known to have shown in a run.
+
+- **Inquiries waited in one line.** Each one for a registry that is down keeps its place for up to 3 s, so 2,000 of them could hold up every other for a minute and a half. A replica may abstain until it has its answer.
+  Now each registry and each partition of the directory has its own line, and a free place goes to the one with the fewest under way. The test, of those lines alone, is
+  `inquiries_for_a_registry_that_is_down_hold_up_the_others_only_until_one_times_out`.
+- **A question about an earlier survey counted as a later round of the present one.** A node whose disk was old asks again those that its surveys did without. If both questions came in one turn, only one was answered.
+  They are now kept apart. The test is `a_question_about_an_earlier_survey_does_not_replace_the_present_one`.
 
 ## Runs
 

@@ -47,7 +47,7 @@ pub(crate) struct Surveys {
     omissions: Omissions,
     /// Each node's last question of each kind, which the next tick answers. A starved node's turn can bring
     /// several, and the answers to those that are out of date would make its next turn later still.
-    questions: BTreeMap<(NodeId, usize), (Header, Question)>,
+    questions: BTreeMap<(NodeId, Option<usize>), (Header, Question)>,
 }
 
 impl Default for Surveys {
@@ -122,8 +122,9 @@ impl Surveys {
             match message {
                 _ if has_ended(partitions, view) => {}
                 PeerMessage::SurveyWanted { round, ids } if puts_repairs_first(view) => {
-                    let key = (header.from.node, round as usize % KINDS.len());
-                    self.questions.insert(key, (*header, (round, ids)));
+                    // A question about an omission is no later round of any survey.
+                    let kind = (!Omissions::has_round(round)).then(|| round as usize % KINDS.len());
+                    self.questions.insert((header.from.node, kind), (*header, (round, ids)));
                 }
                 PeerMessage::SurveyWanted { round, ids } => {
                     answer(header, (round, ids), partitions, traffic, view);

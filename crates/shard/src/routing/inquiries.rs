@@ -5,7 +5,8 @@
 //! would be passed from member to member for seconds, and be repeated whenever a frame is lost.
 //!
 //! A starved node can also have thousands of such replicas. Their inquiries would all time out together, and
-//! take the time of the repairs, so while those come first they take turns.
+//! take the time of the repairs, so while those come first they take turns. Those for a registry that is down
+//! each last until they time out, and must not hold up the rest: a replica may abstain until it has its answer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,38 +17,66 @@ const MOST_DURING_REPAIRS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Inquiries {
-    /// Each with whether another is wanted after it.
-    under_way: BTreeMap<PartitionId, bool>,
-    /// Those that wait for their turn. No partition is in the line twice.
-    line: VecDeque<PartitionId>,
+    /// Each with its home, which is the partition that it asks, and whether another is wanted after it.
+    under_way: BTreeMap<PartitionId, (PartitionId, bool)>,
+    /// How many of those ask each home.
+    asking: BTreeMap<PartitionId, usize>,
+    /// Those that wait for their turn, by home. No line is empty, and no partition waits twice.
+    lines: BTreeMap<PartitionId, VecDeque<PartitionId>>,
     in_line: BTreeSet<PartitionId>,
+    /// The homes that have a line. The one whose turn was last is at the back.
+    homes: VecDeque<PartitionId>,
 }
 
 impl Inquiries {
     /// Returns whether it may be sent now. If not, it follows the one that is under way, whose answer
     /// may be older than the reason for this one, or it waits for its turn.
-    pub(super) fn begin(&mut self, id: PartitionId, repairs_first: bool) -> bool {
-        if let Some(is_wanted) = self.under_way.get_mut(&id) {
+    pub(super) fn begin(
+        &mut self,
+        id: PartitionId,
+        home: PartitionId,
+        repairs_first: bool,
+    ) -> bool {
+        if let Some((_, is_wanted)) = self.under_way.get_mut(&id) {
             *is_wanted = true;
             return false;
         }
         let may_begin = self.has_room(repairs_first);
         if may_begin {
-            self.under_way.insert(id, false);
+            self.under_way.insert(id, (home, false));
+            *self.asking.entry(home).or_default() += 1;
         } else if self.in_line.insert(id) {
-            self.line.push_back(id);
+            let line = self.lines.entry(home).or_default();
+            self.homes.extend(line.is_empty().then_some(home));
+            line.push_back(id);
         }
         may_begin
     }
 
     /// It has been answered, or has failed. Returns whether the next is due.
     pub(super) fn end(&mut self, id: PartitionId) -> bool {
-        self.under_way.remove(&id) == Some(true)
+        let Some((home, is_wanted)) = self.under_way.remove(&id) else { return false };
+        if let Some(count @ 2..) = self.asking.remove(&home) {
+            self.asking.insert(home, count - 1);
+        }
+        is_wanted
     }
 
-    /// A partition whose turn it is to begin one.
+    /// A partition whose turn it is to begin one. Its home is one of those with the fewest under way.
     pub(super) fn poll_turn(&mut self, repairs_first: bool) -> Option<PartitionId> {
-        let id = self.has_room(repairs_first).then(|| self.line.pop_front())??;
+        if !self.has_room(repairs_first) {
+            return None;
+        }
+        // While they take turns, one of so many has none.
+        let first = self.homes.iter().take(MOST_DURING_REPAIRS).enumerate();
+        let (at, _) = first.min_by_key(|(_, home)| self.asking.get(home))?;
+        let home = self.homes.remove(at)?;
+        let mut line = self.lines.remove(&home)?;
+        let id = line.pop_front()?;
+        if !line.is_empty() {
+            self.lines.insert(home, line);
+            self.homes.push_back(home);
+        }
         self.in_line.take(&id)
     }
 
@@ -60,18 +89,50 @@ impl Inquiries {
 mod tests {
     use super::*;
 
+    const UP: PartitionId = PartitionId(0, 1);
+    const DOWN: PartitionId = PartitionId(0, 2);
+
     #[test]
     fn inquiries_take_turns_while_repairs_come_first_and_none_is_left_out() {
         let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
         for sent in [MOST_DURING_REPAIRS, 0] {
-            assert_eq!((0..1000).filter(|it| inquiries.begin(id(*it), true)).count(), sent);
+            assert_eq!((0..1000).filter(|it| inquiries.begin(id(*it), UP, true)).count(), sent);
         }
         assert_eq!(inquiries.poll_turn(true), None);
         assert!(inquiries.end(id(0)));
         assert_eq!(inquiries.poll_turn(true), Some(id(64)));
-        assert!(inquiries.begin(id(64), true));
-        assert!(!inquiries.begin(id(0), true));
+        assert!(inquiries.begin(id(64), UP, true));
+        assert!(!inquiries.begin(id(0), UP, true));
         let rest = Vec::from_iter(std::iter::from_fn(|| inquiries.poll_turn(false)));
         assert_eq!(rest, Vec::from_iter((65..1000).chain([0]).map(id)));
+    }
+
+    #[test]
+    fn inquiries_for_a_registry_that_is_down_hold_up_the_others_only_until_one_times_out() {
+        let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
+        for number in 0..2000 {
+            inquiries.begin(id(number), if number < 1000 { DOWN } else { UP }, true);
+        }
+        inquiries.end(id(0));
+        for number in 1000..2000 {
+            assert_eq!(inquiries.poll_turn(true), Some(id(number)));
+            assert!(inquiries.begin(id(number), UP, true));
+            assert_eq!(inquiries.poll_turn(true), None);
+            inquiries.end(id(number));
+        }
+        assert_eq!(inquiries.poll_turn(true), Some(id(64)));
+    }
+
+    #[test]
+    fn more_homes_than_inquiries_under_way_all_have_their_turns() {
+        let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
+        for number in 0..1000 {
+            inquiries.begin(id(number), PartitionId(number % 200, 1), true);
+        }
+        for number in 64..1000 {
+            inquiries.end(id(number - 64));
+            assert_eq!(inquiries.poll_turn(true), Some(id(number)));
+            assert!(inquiries.begin(id(number), PartitionId(number % 200, 1), true));
+        }
     }
 }

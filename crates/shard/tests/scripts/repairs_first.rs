@@ -96,3 +96,16 @@ fn of_the_rounds_of_a_survey_that_come_in_one_turn_only_the_last_is_answered() {
     });
     assert_eq!(Vec::from_iter(answers), [(1, 3), (1, 8), (3, 2)]);
 }
+
+/// A node asks again those that its earlier surveys did without, while another survey may be under way.
+#[test]
+fn a_question_about_an_earlier_survey_does_not_replace_the_present_one() {
+    let mut script = Script::new();
+    put_repairs_first(&mut script);
+    for round in [0, 1, 2, 1 << 31] {
+        script.hear(1, PeerMessage::SurveyWanted { round, ids: Vec::new() });
+    }
+    script.run(TICK * 2);
+    let is_answer = |(_, it): &(u16, PeerMessage)| matches!(it, PeerMessage::Survey(_));
+    assert_eq!(script.sent().into_iter().filter(is_answer).count(), 4);
+}
