@@ -325,6 +325,7 @@ Calls that did not end, and watches that stopped.
 - [Calls that waited unread behind long turns](calls-that-waited-unread.md): a thawed node read a few messages in each turn, and five tries at the starved one.
 - [Refusals and slow recovery on an overloaded host](refusals-on-an-overloaded-host.md): a bystander's stalled disk, and waves of needless repairs.
 - [A starved leader's successors](starved-leaders-successors.md): they shed its load too late and too slowly, and were then taken for slow themselves.
+- [Shedding delayed repairs](shedding-delayed-repairs.md): a handoff that left an empty member behind, or changed members beside a silent one, and a repair that kept a slow one.
 - [A zone's return failed requests](returning-zone.md): handoffs that kept their urgency, work that took no notice of the clients' window, shifted load that was taken for a spike, and a busy node that was taken for slow.
 - [A move failed across a cut link](move-on-a-false-alarm.md): it did not wait out a false alarm, as writes do.
 - [A detour was never agreed](probes-out-of-phase.md): each end gave the path up before its next probe could name it.

@@ -10,7 +10,7 @@
 - No leader was shed in its first 10 s, which ruled out all that had been taken over.
 - The idle nodes then found a busy one slow. It handed all that it led to its follower, which was the other busy one, and its clients' requests came to it by way of other nodes.
 
-**Fix.** The measure may double each second. A saturated node has up to 64 handoffs under way that only shed, and they wait for new members and a quorum. It may shed at once what it has taken over, and other leaders after 5 s.
+**Fix.** The measure may double each second. A saturated node has up to 64 handoffs under way that only shed, and they wait for new members and a quorum. It may shed at once what it has taken over, and other leaders after 5 s. [A review](shedding-delayed-repairs.md) narrowed both.
 For 20 s after a node has taken over, being busy does not make it step aside as slow, unless it is also short of CPU.
 
 **Attempts that failed.** Each of these still failed requests on some of three to six seeds: more handoffs alone, not stepping aside alone, and all of the fix but the quicker measure, or but the shorter wait, or but the not stepping aside.

@@ -9,7 +9,7 @@ use edgeward_paxos::{Configuration, PartitionId};
 use edgeward_schema::{Failure, SYSTEM_KEYSPACE};
 use edgeward_topology::{NodeId, SiteId};
 
-use super::groups::Placer;
+use super::groups::{Placer, is_lost};
 use super::quota::Quota;
 use super::rule::Rule;
 use crate::report::Phase;
@@ -130,10 +130,19 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         let (leader, rule) = quota.shed_to(partition.rate).filter(|_| may_leave)?;
         let keeps_pin = partition.pinned.is_some() && partition.pinned == view.site_of(leader);
         let is_worth_it = rule == Rule::Shed || partition.is_small;
-        ((is_free || keeps_pin) && is_worth_it).then(|| led_by(leader, rule))?
+        let target = ((is_free || keeps_pin) && is_worth_it).then(|| led_by(leader, rule))?;
+        target.filter(|it| !could_delay_repair(present, &it.configuration, view))
     };
     let followers = || improve_followers(partition, &placer, quota, view);
     Ok(pin().or_else(repair).or_else(shed).or_else(followers))
+}
+
+/// A change of members needs quorums of both the old and the new ones until it is collected. On a node
+/// that is short of CPU that takes long, and a member that is silent may have lost its disk.
+fn could_delay_repair(present: &Configuration, next: &Configuration, view: View) -> bool {
+    view.is_short_of_cpu(view.me().node)
+        && next.members().iter().any(|it| !present.members().contains(it))
+        && present.members().iter().any(|it| !view.is_up(*it) && !is_lost(*it, view))
 }
 
 /// The copyset is offered once for each move, and before any added node is. So it cannot take away

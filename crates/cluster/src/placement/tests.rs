@@ -45,6 +45,12 @@ enum Given {
     Moved(u64),
     Unfilled,
     AbandonedHop,
+    /// The leader has it only because the last one failed, a second ago.
+    Inherited,
+    /// The leader's node has stood still again and again.
+    ShortOfCpu,
+    /// There are two more such zones, with nodes from 12 and from 24. The first is the nearer.
+    OtherZones,
 }
 
 /// A `local` partition.
@@ -101,6 +107,9 @@ impl Placed {
                 Given::Pinned(site) => profile.pinned = Some(SiteId(site)),
                 Given::Rate(rate) => profile.rate = rate,
                 Given::Moved(seconds) => profile.led_for = Duration::from_secs(seconds),
+                Given::Inherited => {
+                    (profile.is_inherited, profile.led_for) = (true, Duration::from_secs(1));
+                }
                 Given::Large => profile.is_small = false,
                 Given::Unfilled => profile.is_fully_replicated = false,
                 Given::AbandonedHop => profile.has_abandoned_hop = !self.has_handed_off,
@@ -147,7 +156,9 @@ fn load(node: NodeId, givens: &[Given]) -> Load {
 /// What `me` knows at the time [`LONG`].
 fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
-    let mut file = TopologyFile::grid([1, 4, 3], |_, _| 0, addresses);
+    let zones: u16 = if givens.iter().any(|it| matches!(it, Given::OtherZones)) { 3 } else { 1 };
+    let round_trip_ms = |from: usize, to| 20 * from.abs_diff(to) as u32;
+    let mut file = TopologyFile::grid([zones.into(), 4, 3], round_trip_ms, addresses);
     for node in file.zones[0].sites.iter_mut().flat_map(|site| &mut site.nodes) {
         for given in givens {
             match *given {
@@ -172,7 +183,12 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     if givens.iter().any(|it| matches!(it, Given::Stopping(node) if *node == me.0)) {
         known.lifecycle_mut().leave(now.instant);
     }
-    for node in (0..NODES).map(NodeId).filter(|node| *node != me) {
+    if givens.iter().any(|it| matches!(it, Given::ShortOfCpu)) {
+        for second in 0..=LONG.as_secs() {
+            known.peers_mut().on_turn(Instant(0) + Duration::from_secs(second));
+        }
+    }
+    for node in (0..zones * NODES).map(NodeId).filter(|node| *node != me) {
         let (mut header, mut at) = (Header::default(), Instant(0));
         (header.from, header.load) = (Member::founding(node), load(node, givens));
         header.sequence = 1;
@@ -339,6 +355,44 @@ fn a_handoff_gives_way_to_a_lost_disk_and_ends_when_it_is_needless() {
             at(NodeId(0), after, |_, view| place(&begun, &Quota::default(), view).unwrap());
         assert_eq!(revised.map(|it| it.rule), expected, "{before:?} and then {after:?}");
     }
+}
+
+/// The silent member may have lost its disk, and a slow change of members would hold up its repair.
+#[test]
+fn a_node_that_is_short_of_cpu_sheds_to_no_new_member_while_one_is_silent() {
+    use Given::*;
+    let rule = |more: &[Given]| {
+        let givens = [&[Serves(0, 110_000), Inherited], more].concat();
+        let partition = Placed::given(&givens);
+        at(NodeId(0), &givens, |it, view| place(&partition.profile(&givens), it, view))
+            .unwrap()
+            .map(|it| (it.rule, it.leader.0))
+    };
+    assert_eq!(rule(&[Down(3, 2)]), Some((Rule::Shed, 1)));
+    assert_eq!(rule(&[ShortOfCpu]), Some((Rule::Shed, 1)));
+    assert_eq!(rule(&[ShortOfCpu, Down(3, 2)]), None);
+    let site_is_full = [ShortOfCpu, Down(6, 2), Serves(1, 90_000), Serves(2, 90_000)];
+    assert_eq!(rule(&site_is_full), Some((Rule::Shed, 3)));
+}
+
+/// A repair waits for all its data members, so one that is starved could hold it up for ever.
+#[test]
+fn an_urgent_repair_keeps_no_slow_member_to_spare_a_move() {
+    use Given::*;
+    let data_after = |more: &[Given]| {
+        let givens = [&[OtherZones, Down(3, 45)], more].concat();
+        let groups = [[0, 3, 6], [24, 27, 30], [12, 15, 18]];
+        let groups = groups.map(|it| it.map(|node| Member::founding(NodeId(node))).into());
+        let partition =
+            Placed { configuration: Configuration::new(groups.into()), ..Placed::given(&[]) };
+        let profile = Profile { keyspace: "regional", ..partition.profile(&givens) };
+        let target = at(NodeId(0), &givens, |it, view| place(&profile, it, view)).unwrap().unwrap();
+        Vec::from_iter(target.configuration.data_members().iter().map(|it| it.node.0))
+    };
+    assert_eq!(data_after(&[]), [0, 6, 9, 24, 27, 30]);
+    assert_eq!(data_after(&[Slow(27, 25)]), [0, 6, 9, 12, 15, 18]);
+    // The move would keep this one too.
+    assert_eq!(data_after(&[Slow(6, 5)]), [0, 6, 9, 24, 27, 30]);
 }
 
 #[test]

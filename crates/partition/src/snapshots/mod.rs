@@ -50,6 +50,11 @@ impl Snapshots {
         self.incoming().is_some_and(|incoming| incoming.is_arriving(ballot, now))
     }
 
+    /// Whether `member` is owed a snapshot that has yet to arrive.
+    pub(crate) fn is_filling(&self, member: Member, replica: &Replica) -> bool {
+        self.0.as_ref().is_some_and(|active| active.sender.is_filling(member, replica))
+    }
+
     /// Whether `member` is a candidate that waits for a snapshot from this node.
     pub(crate) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
         self.0.as_ref().is_some_and(|active| active.sender.is_fetched_by(member, promised))

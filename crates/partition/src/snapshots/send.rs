@@ -154,6 +154,10 @@ impl Sender {
         self.outgoing.iter().flat_map(|it| &it.offer).any(|offer| offer.pages.contains(&page))
     }
 
+    pub(super) fn is_filling(&self, member: Member, replica: &Replica) -> bool {
+        self.outgoing.iter().any(|it| it.to == member && !it.has_arrived(replica))
+    }
+
     pub(super) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
         self.outgoing.iter().any(|it| it.to == member && it.is_fetch(promised))
     }

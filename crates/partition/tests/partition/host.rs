@@ -3,10 +3,15 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use edgeward_cluster::{Cluster, Instant, Now, Past, Phase, Quota, Settings, first_floor, ms};
+use edgeward_cluster::{
+    Cluster, Instant, Now, Past, Phase, Quota, Route, Settings, first_floor, ms,
+};
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, RequestKey, ShardView};
 use edgeward_paxos::{Ballot, Configuration, Member, Message, Outbox, Replica};
-use edgeward_schema::{Address, Answer, Failure, Lane, Operation, PeerMessage, Position, Request};
+use edgeward_schema::{
+    Address, Answer, Failure, Header, Health, Lane, Load, Operation, Pace, PeerMessage, Position,
+    Request,
+};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use rand::SeedableRng;
@@ -168,6 +173,19 @@ impl Host {
     /// Its node is stopping, so a partition that it leads is misplaced.
     pub(crate) fn begin_to_leave(&mut self) {
         self.cluster.leave();
+    }
+
+    /// Its node is saturated, and has just heard that the other members have nothing to do.
+    pub(crate) fn saturate(&mut self) {
+        for node in 1..3 {
+            let header = serving(member(node)).header(Load::default());
+            let header = Header { sequence: 1, health: Health::Well, ..header };
+            self.cluster.monitor(header.from.node, Pace::Fast);
+            self.cluster.on_frame(&header, &[], Route::Direct);
+        }
+        self.cluster.header(Load { partitions: 1, ..Load::default() });
+        (0..10).for_each(|_| self.cluster.on_busy(u16::MAX));
+        self.requests.1 = Quota::new(1e6, self.cluster.view());
     }
 
     /// Saves the state, and drops it and the applied slots from memory.

@@ -114,6 +114,23 @@ fn a_small_state_is_offered_with_its_pages_once_they_have_been_read() {
     assert_eq!(group.commit(2), group.commit(0));
 }
 
+/// The next leader would have to begin the snapshot again, and may soon shed the partition in its turn.
+#[test]
+fn a_saturated_leader_fills_a_member_that_is_well_before_it_hands_off() {
+    let mut group = behind(0, 3);
+    let is_leading = |host: &Host| host.partition.replica().leader().is_some();
+    group.hosts[0].wait(11_000);
+    group.hosts[0].saturate();
+    group.hosts[0].handle(Input::SheddingTurn);
+    assert!(group.hosts[0].effects.iter().any(|it| matches!(it, Effect::BackgroundMoveBegan)));
+    group.settle(&ALL);
+    assert!(is_leading(&group.hosts[0]), "it left a member without the state");
+    let offer = turn(&mut group);
+    give_offer(&mut group, offer);
+    group.settle(&ALL);
+    assert!(is_leading(&group.hosts[1]));
+}
+
 #[test]
 fn only_one_piece_is_read_at_a_time_and_each_byte_is_charged_once() {
     let mut group = behind(0, 20);
