@@ -68,6 +68,25 @@ Each has a story in `late_watermarks`, which fails without its fix.
 **Cost.** A returning peer's report is asked for twice, if the node could vote nowhere without it. Two old disks beside a third that has every write are now set aside if that node is late, as they are if it is on time.
 A run that takes a new number makes its followers elect once.
 
+## A forgotten boot with a higher number
+
+**How it showed.** In a story, within the tolerance. A disk went back over two restarts, voted, and restarted before the watermark came. Its clock had once been a day ahead. It was set aside.
+
+**Cause.** Boots were counted on from that day, so a forgotten one had a higher number than the one that voted. By its number alone, the watermark looked like one of a new rollback.
+
+**Fix.** Each frame, and so each watermark, has the disk's [lineage](../docs/protocol.md#late-watermarks). A watermark whose lineage lacks the last run that voted beside a silent peer is late.
+The run then takes a number above it, even before it votes, so that the peer does not keep that watermark for good. Until then, a peer that has seen both histories answers with the one that shows a new rollback.
+
+**Why it is safe.** A lineage only grows, and grows in memory before it does on disk. So every frame that was sent after a disk was copied continues the copy's lineage, and the new rule never calls such a watermark late.
+Where the marks cannot tell, the boot numbers decide as before. No rule of voting has changed.
+
+**Tests.** `a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early` was an expected failure, and is unchanged. Three scripts in the cluster's `rollback` hold the rest: a forgotten branch is late and is outnumbered,
+a new rollback is found however many runs it forgets, and a peer does not hide one behind the other.
+
+**Cost.** Each frame and each logged watermark takes 2 bytes more, and about 11 once the disk has made four starts beside a silent peer. That is part of wire format 12 and disk format 9.
+
+**What we did not take.** Doubting every watermark of a peer that was silent when the disk last voted. That needs no new field, but hides a new rollback to a copy that was made during the silence.
+
 ## What is left
 
 `late_watermarks::known_issues` shows these. The first two are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
@@ -78,5 +97,6 @@ A run that takes a new number makes its followers elect once.
 - **A revived group does not end if its members have restarted since, or if the real partition has retired.** A watermark used to end those too, with every other partition of those disks, if their logs had not outgrown it.
   A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. A retired partition has no member to say that it is one.
   Weaker evidence would also fit a partition that an operator has restored while its old group was silent, and a mistake there costs a whole zone's disks.
-- **A disk that has voted is still set aside if it has forgotten a restart, its clock has gone back at some time, and it restarts again before the watermark comes.** The forgotten boot may have a number no lower than the one that voted, and
-  the watermark then looks exactly like one of a new rollback. The node has just started, so it counts as failed anyway, but it stays so until the repair. Telling the two apart would take a watermark that names its run, and a log of the runs that a disk has had.
+- **A disk that has voted is still set aside if it has forgotten five starts beside a silent peer, its clock has gone back at some time, and it restarts again before the watermark comes.** This is within the tolerance.
+  The watermark's lineage then no longer reaches back to where the histories parted, and it looks like one of a new rollback. So it does, once in 65,536 times, if two runs' marks are equal.
+  More marks would only move the line. To keep a disk whenever the lineage cannot tell would end it, but would hide a new rollback that forgets as many starts.

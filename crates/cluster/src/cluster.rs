@@ -69,7 +69,7 @@ impl Cluster {
             (past.incarnations().to_vec(), past.stopped_cleanly());
         let reached_ms = past.reached_ms();
         let watermarks = past.into_watermarks();
-        let voted_in = watermarks.voted_in(me);
+        let last_vote = watermarks.last_vote(me);
         let mut known = Knowledge::new(settings, (me, run_id), found, catalog, watermarks, now);
         known.time_mut().on_restart(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
@@ -77,7 +77,7 @@ impl Cluster {
             known,
             clock: now,
             run_id,
-            rollback: RollbackCheck::new(found, stopped_cleanly, voted_in, now.instant),
+            rollback: RollbackCheck::new(found, stopped_cleanly, last_vote, now.instant),
             catalog_sync: CatalogSync::new(me != Member::founding(me.node), now.instant),
             founding: Founding::Unproven,
             failing_disk: FailingDisk::default(),
@@ -200,22 +200,22 @@ impl Cluster {
         let (from, clock, view) = (header.from, self.clock, self.known.view(self.clock.instant));
         match message {
             PeerMessage::WatermarkWanted => {
-                let answer = self.known.watermarks_mut().answer(from, header.run_id);
+                let answer = self.known.watermarks_mut().answer(header);
                 self.outputs.send(from.node, answer);
             }
-            PeerMessage::Watermark { run_id, position, unbroken_since }
+            PeerMessage::Watermark { run_id, position, lineage, unbroken_since }
                 if run_id == self.run_id =>
             {
-                let told = (position, unbroken_since);
+                let told = (position, lineage, unbroken_since);
                 if let Err(why) = self.rollback.on_watermark(from, told, view, &mut self.outputs) {
                     self.distrust(why);
                 } else if !view.is_stopped() && self.rollback.outnumber(position, &mut self.outputs)
                 {
                     let own = Position { boot: self.rollback.boot(), ..self.known.position() };
-                    let me = view.me();
-                    let watermarks = self.known.watermarks_mut();
-                    watermarks.note_voting(me, self.run_id, own);
-                    self.outputs.log(LogRecord::Watermarks(watermarks.take_unsaved()));
+                    let (me, lineage) = (view.me(), self.rollback.lineage());
+                    self.known.watermarks_mut().note_voting((me, self.run_id), own, lineage);
+                    self.outputs
+                        .log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
                 }
             }
             PeerMessage::Runs { version, runs } => {
@@ -276,13 +276,12 @@ impl Cluster {
     pub fn on_voting(&mut self) {
         let view = self.view();
         let (me, votes) = (view.me(), matches!(view.phase(), Phase::Serving | Phase::Leaving));
-        if votes && !view.is_stopped() && self.rollback.on_voting() {
-            let position = self.known.position();
-            let watermarks = self.known.watermarks_mut();
-            watermarks.note_voting(me, self.run_id, position);
+        if votes && !view.is_stopped() && self.rollback.on_voting(self.run_id) {
+            let (position, lineage) = (self.known.position(), self.rollback.lineage());
+            self.known.watermarks_mut().note_voting((me, self.run_id), position, lineage);
             // Otherwise it can wait for the peers' watermarks, and needs no sync of its own.
             if self.rollback.has_silent_peers() {
-                self.outputs.log(LogRecord::Watermarks(watermarks.take_unsaved()));
+                self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
             }
         }
     }
@@ -428,6 +427,7 @@ impl Cluster {
             from: view.me(),
             run_id: self.run_id,
             position: self.known.position(),
+            lineage: self.rollback.lineage(),
             sequence: 0,
             health: view.health(),
             in_doubt: self.rollback.is_in_doubt(),

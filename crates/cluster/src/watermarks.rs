@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use edgeward_paxos::Member;
-use edgeward_schema::{Header, PeerMessage, PeerWatermark, Position};
+use edgeward_schema::{Header, Lineage, PeerMessage, PeerWatermark, Position};
 use edgeward_topology::NodeId;
 
 /// For each member, the watermarks of its two furthest runs, furthest first. Two, because a node
@@ -38,18 +38,24 @@ impl Watermarks {
 
     /// Returns whether it shows a new boot, which should be logged at once.
     pub(crate) fn see(&mut self, header: &Header) -> bool {
-        let Header { from: member, run_id, position, .. } = *header;
-        self.insert(PeerWatermark { member, run_id, position }, Saved::No)
+        let Header { from: member, run_id, position, lineage, .. } = *header;
+        self.insert(PeerWatermark { member, run_id, position, lineage }, Saved::No)
     }
 
     /// This node's disk, which is at `position`, has begun to vote in the run `run_id`.
-    pub(crate) fn note_voting(&mut self, member: Member, run_id: u32, position: Position) {
-        self.insert(PeerWatermark { member, run_id, position }, Saved::No);
+    pub(crate) fn note_voting(
+        &mut self,
+        (member, run_id): (Member, u32),
+        position: Position,
+        lineage: Lineage,
+    ) {
+        self.insert(PeerWatermark { member, run_id, position, lineage }, Saved::No);
     }
 
-    /// The last boot that was so noted, or 0.
-    pub(crate) fn voted_in(&self, me: Member) -> u32 {
-        self.members.get(&me).and_then(|runs| runs[0]).map_or(0, |(it, _)| it.position.boot)
+    /// The last boot that was so noted, or 0, and the disk's lineage since then.
+    pub(crate) fn last_vote(&self, me: Member) -> (u32, Lineage) {
+        let own = self.members.get(&me).and_then(|runs| runs[0]);
+        own.map(|(it, _)| (it.position.boot, it.lineage)).unwrap_or_default()
     }
 
     pub(crate) fn restore(&mut self, watermark: PeerWatermark) {
@@ -68,17 +74,26 @@ impl Watermarks {
         self.members.values().flatten().flatten().any(|(_, saved)| *saved == Saved::No)
     }
 
-    /// What this node tells a member that has started the run `run_id`.
-    pub(crate) fn answer(&self, member: Member, run_id: u32) -> PeerMessage {
-        let (position, unbroken_since) = (self.before(member, run_id), self.unbroken_since);
-        PeerMessage::Watermark { run_id, position, unbroken_since }
+    /// What this node tells a member that has started a run.
+    pub(crate) fn answer(&self, asker: &Header) -> PeerMessage {
+        let ((position, lineage), unbroken_since) = (self.before(asker), self.unbroken_since);
+        PeerMessage::Watermark { run_id: asker.run_id, position, lineage, unbroken_since }
     }
 
-    /// The furthest that `member` came in any run but this one.
-    fn before(&self, member: Member, run_id: u32) -> Position {
-        let watermarks = self.members.get(&member).into_iter().flatten().flatten();
-        let earlier = watermarks.filter(|(watermark, _)| watermark.run_id != run_id);
-        earlier.map(|(watermark, _)| watermark.position).max().unwrap_or_default()
+    /// The furthest that it came in any run but this one. A late watermark must not hide one that is not.
+    fn before(&self, asker: &Header) -> (Position, Lineage) {
+        let watermarks = self.members.get(&asker.from).into_iter().flatten().flatten();
+        let earlier = watermarks.map(|(it, _)| it).filter(|it| it.run_id != asker.run_id);
+        let telling = earlier.max_by_key(|it| {
+            let is_ahead = asker.position.falls_short_of(it.position);
+            (
+                is_ahead
+                    && it.position.boot >= asker.position.boot
+                    && it.lineage.may_continue(asker.lineage),
+                it.position,
+            )
+        });
+        telling.map(|it| (it.position, it.lineage)).unwrap_or_default()
     }
 
     /// The last boot in which each member was seen.

@@ -13,6 +13,7 @@ pub mod creation;
 mod descriptor;
 mod frame;
 pub mod issued;
+mod lineage;
 mod player;
 mod record;
 mod request;
@@ -27,6 +28,7 @@ pub use frame::{
     Outcome, Pace, PeerMessage, Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, Scrub,
     SnapshotStep, Stretch, SurveyAnswer, TimeReply, TransferReason, WIRE_VERSION,
 };
+pub use lineage::Lineage;
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{
     Address, Answer, Client, Exported, Failure, Fate, Fragment, HashedEntry, Inspection,

@@ -6,7 +6,7 @@ use edgeward_cluster::{
     Cluster, Event, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, Strain, TICK, ms,
 };
 use edgeward_paxos::{Member, Reach};
-use edgeward_schema::{Header, LinkReport, LogRecord, Pace, PeerMessage, Position};
+use edgeward_schema::{Header, Lineage, LinkReport, Load, LogRecord, Pace, PeerMessage, Position};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 
@@ -117,7 +117,15 @@ impl Script {
 
     /// `node` says how far it saw this node's disk, and that it has never forgotten anything.
     pub(crate) fn hear_watermark(&mut self, node: u16, position: Position) {
-        self.hear(node, [PeerMessage::Watermark { run_id: RUN_ID, position, unbroken_since: 0 }]);
+        let lineage = self.cluster.header(Load::default()).lineage;
+        self.hear_watermark_of(node, position, lineage);
+    }
+
+    pub(crate) fn hear_watermark_of(&mut self, node: u16, position: Position, lineage: Lineage) {
+        self.hear(
+            node,
+            [PeerMessage::Watermark { run_id: RUN_ID, position, lineage, unbroken_since: 0 }],
+        );
     }
 
     /// Takes `node`'s next frame.

@@ -308,6 +308,28 @@ fn a_power_cut_just_after_its_first_vote_does_not_cost_a_disk() -> Result<(), Vi
     Ok(())
 }
 
+/// The watermark is from a forgotten boot whose number is higher than that of the boot which voted.
+#[test]
+fn a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early() {
+    let story = || {
+        let (mut cluster, home) = nine()?;
+        cluster.inflict(Harm::ClockJump(86_400_000).on(B));
+        cluster.inflict_for(Harm::Kill.on(B), 100);
+        cluster.wait(3000)?;
+        cluster.heal();
+        cluster.wait(3000)?;
+        go_back(&mut cluster, home, 2, 3_600_000)?;
+        cluster.wait(8000)?;
+        assert!(cluster.try_put(A, LOCAL)?.is_ok());
+        cluster.inflict(Harm::PowerCut.on(home));
+        cluster.wait(500)?;
+        cluster.heal();
+        cluster.wait(10_000)?;
+        Ok::<_, Violation>(disks_found_old(&cluster).0)
+    };
+    assert_eq!(story().unwrap(), 0, "a disk that had voted was set aside");
+}
+
 mod known_issues {
     use super::*;
 
@@ -375,10 +397,10 @@ mod known_issues {
         assert!(!stays_revived(true, false).unwrap(), "it still takes writes");
     }
 
-    /// The watermark is from a forgotten boot whose number is higher than that of the boot which voted.
+    /// Each boot that is forgotten has voted beside a silent peer, so the lineage no longer reaches the fork.
     #[test]
     #[should_panic(expected = "a disk that had voted was set aside")]
-    fn a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early() {
+    fn a_disk_that_has_forgotten_five_restarts_beside_a_dead_node_is_kept() {
         let story = || {
             let (mut cluster, home) = nine()?;
             cluster.inflict(Harm::ClockJump(86_400_000).on(B));
@@ -386,7 +408,17 @@ mod known_issues {
             cluster.wait(3000)?;
             cluster.heal();
             cluster.wait(3000)?;
-            go_back(&mut cluster, home, 2, 3_600_000)?;
+            let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+            cluster.inflict(Harm::Kill.on(NodeId(4)));
+            for _ in 0..5 {
+                cluster.inflict_for(Harm::Kill.on(B), 100);
+                cluster.wait(8000)?;
+            }
+            cluster.inflict(Harm::Kill.on(home));
+            cluster.wait(200)?;
+            backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+            cluster.heal();
+            cluster.inflict(Harm::Cut(cluster.all() - home, Way::Both).on(home));
             cluster.wait(8000)?;
             assert!(cluster.try_put(A, LOCAL)?.is_ok());
             cluster.inflict(Harm::PowerCut.on(home));
