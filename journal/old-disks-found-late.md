@@ -87,13 +87,30 @@ a new rollback is found however many runs it forgets, and a peer does not hide o
 
 **What we did not take.** Doubting every watermark of a peer that was silent when the disk last voted. That needs no new field, but hides a new rollback to a copy that was made during the silence.
 
+## A disk that had voted in one partition was kept in all
+
+**How it showed.** Both data zones of a `regional` partition go back while the third is silent. A zone whose `local` partitions have served is kept, and the `regional` one went on without the writes that it had forgotten.
+That is beyond the tolerance, but before disks were kept, a watermark made it refuse if it came before the reports.
+
+**Cause.** Nothing used the watermark in the partitions where the disk had yet to vote. Holding the reports back until it came did not help, since the disk was kept anyway.
+
+**Fix.** The disk is put on [probation](../docs/protocol.md#late-watermarks) there. It waits for word that most of one data group vote, and not for word that they are old: a mate may not know that yet, and one that is set aside says nothing.
+A disk that has voted now also asks a returning peer for its watermark as soon as that peer reports, which is before the report can count. If that question or its answer is lost, the disk may still vote first.
+
+**Why it is safe, and stalls nothing within the tolerance.** A replica only abstains for longer, and only where it was abstaining already. Its reports are unchanged, so no other member catches up later for it.
+A disk that voted in an earlier run, after it went back, gets no probation, since it may have caught up then. Nor does a `local` partition: a zone may go back as a whole, and must still find its registry.
+
+**Tests.** `a_partition_whose_data_zones_have_both_gone_back_refuses_once_that_is_known` was the expected failure. `old_data_zones_do_not_catch_up_from_each_other` varies when the witnesses return, and whether one zone is kept or both.
+`a_kept_zone_catches_up_from_a_data_zone_that_has_not_gone_back` fails if a probation never ends.
+
+**Cost.** A kept disk catches up at least one round trip later in those partitions. While one refuses, the disk asks its data members again about every 5 s. The question is a survey's, in a range of rounds of its own, so no encoding changes.
+
 ## What is left
 
 `late_watermarks::known_issues` shows these. The first two are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
 
-- **A disk that has voted in one partition is kept in all.** If both data zones of a `regional` partition go back while the third is silent, a zone whose `local` partitions have served is kept, and the partition goes on without the writes that it forgot.
-  A watermark used to make it refuse if it came before the reports, which it did in four stories of seven. Holding the reports back until the watermark does not help, since the disk is kept anyway. To set it aside would lose what its `local` partitions
-  have taken since. To refuse in that partition alone, a disk would have to say for good, in its reports, where it is known to be old. We did not build that.
+- **A probation ends with the run, and covers only the partitions that span zones and that the disk has a record of by then.** Old data zones that restart catch up from each other after all. Their peers have seen the later boot by then, so only the
+  disk's own log could say where it is on probation, and an operator would need a way to end that. We did not build those. No story shows the case of a `local` partition.
 - **A revived group does not end if its members have restarted since, or if the real partition has retired.** A watermark used to end those too, with every other partition of those disks, if their logs had not outgrown it.
   A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. A retired partition has no member to say that it is one.
   Weaker evidence would also fit a partition that an operator has restored while its old group was silent, and a mistake there costs a whole zone's disks.

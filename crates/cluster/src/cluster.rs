@@ -188,11 +188,11 @@ impl Cluster {
         if self.catalog_sync.on_header(theirs, own, view.peers().round_trip(from), clock.instant) {
             self.outputs.send(from, PeerMessage::CatalogWanted);
         }
-        let is_early = self.rollback.is_report_early(from, messages);
-        if is_early {
+        // A disk that has voted takes the report. This question still goes ahead of the one that confirms it.
+        if self.rollback.is_ahead_of_watermark(from, messages) {
             self.outputs.send(from, PeerMessage::WatermarkWanted);
         }
-        !is_early
+        !self.rollback.is_report_early(from, messages)
     }
 
     /// Takes a message for which [`PeerMessage::is_for_node`] holds.

@@ -24,6 +24,7 @@ use rustc_hash::FxHashSet;
 
 use crate::omissions::Omissions;
 use crate::partitions::{Partitions, survey_due, take_report};
+use crate::probation::{Probation, abstains};
 use crate::traffic::Traffic;
 
 /// A round asks about at most so many partitions. Each takes the longest round trip, and needs a moment
@@ -45,6 +46,7 @@ pub(crate) struct Surveys {
     rounds: [Rounds; 3],
     silences: Silences,
     omissions: Omissions,
+    probation: Probation,
     /// Each node's last question of each kind, which the next tick answers. A starved node's turn can bring
     /// several, and the answers to those that are out of date would make its next turn later still.
     questions: BTreeMap<(NodeId, Option<usize>), (Header, Question)>,
@@ -52,8 +54,8 @@ pub(crate) struct Surveys {
 
 impl Default for Surveys {
     fn default() -> Self {
-        let (silences, omissions, questions) = Default::default();
-        Self { rounds: KINDS.map(Rounds::new), silences, omissions, questions }
+        let (silences, omissions, probation, questions) = Default::default();
+        Self { rounds: KINDS.map(Rounds::new), silences, omissions, probation, questions }
     }
 }
 
@@ -85,6 +87,10 @@ impl Surveys {
         let Self { rounds, silences, omissions, .. } = self;
         let advance = |it: &mut Rounds| it.advance(silences, omissions, partitions, traffic, view);
         rounds.each_mut().map(advance).contains(&true)
+    }
+
+    pub(crate) fn probation_mut(&mut self) -> &mut Probation {
+        &mut self.probation
     }
 
     pub(crate) fn omissions_mut(&mut self) -> &mut Omissions {
@@ -121,13 +127,18 @@ impl Surveys {
         for message in messages.extract_if(.., is_mine) {
             match message {
                 _ if has_ended(partitions, view) => {}
-                PeerMessage::SurveyWanted { round, ids } if puts_repairs_first(view) => {
+                PeerMessage::SurveyWanted { round, ids }
+                    if puts_repairs_first(view) && !Probation::has_round(round) =>
+                {
                     // A question about an omission is no later round of any survey.
                     let kind = (!Omissions::has_round(round)).then(|| round as usize % KINDS.len());
                     self.questions.insert((header.from.node, kind), (*header, (round, ids)));
                 }
                 PeerMessage::SurveyWanted { round, ids } => {
                     answer(header, (round, ids), partitions, traffic, view);
+                }
+                PeerMessage::Survey(it) if Probation::has_round(it.round) => {
+                    self.probation.on_answer(header, &it, view);
                 }
                 PeerMessage::Survey(it) if Omissions::has_round(it.round) => {
                     self.omissions.on_answer(header, &it, partitions, view);
@@ -444,7 +455,8 @@ impl Rounds {
     }
 }
 
-/// Tells the sender of `header` what this node holds of `ids`, whatever its own state.
+/// Tells the sender of `header` what this node holds of `ids`, whatever its own state. One that is on probation
+/// is told only of those in which this node abstains.
 fn answer(
     header: &Header,
     (round, ids): Question,
@@ -454,7 +466,8 @@ fn answer(
 ) {
     let table = partitions.table();
     let report = |id| Some((id, table.get(id)?.replica().acceptor().report_without_slots()));
-    let reports = ids.into_iter().filter_map(report).collect();
+    let is_wanted = |id: &_| !Probation::has_round(round) || abstains(*id, partitions);
+    let reports = ids.into_iter().filter(is_wanted).filter_map(report).collect();
     let forgotten = table.forgotten().clone();
     let answer = SurveyAnswer { run_id: header.run_id, round, reports, forgotten };
     traffic.send(header.from.node, PeerMessage::Survey(Box::new(answer)), view);

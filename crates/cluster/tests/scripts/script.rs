@@ -195,7 +195,7 @@ impl Script {
                 Output::AskStranger(to) => self.sent.push((to.0, PeerMessage::CatalogWanted)),
                 Output::Event(Event::OldDiskKept { .. }) => self.keeps_old_disk = true,
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
-                Output::Restarted(_) | Output::Run(..) => {}
+                Output::Restarted(_) | Output::Run(..) | Output::Probation => {}
             }
         }
         cluster.check_invariants();

@@ -8,6 +8,7 @@
 //! of a run that may have ended, since the next run may have forgotten them.
 
 mod stale;
+mod statement;
 mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use self::stale::Freshness;
+use self::statement::{Heard, Statement};
 pub(crate) use self::superseded::Source;
 use crate::eras::Eras;
 use crate::{
@@ -58,6 +60,8 @@ pub struct Neighbours {
     lost: BTreeSet<Member>,
     /// Partitions of which a neighbour may have forgotten all, so that its report says nothing of them.
     withheld: BTreeSet<PartitionId>,
+    /// Partitions in which the disk is known to be old, and all the other data may be too.
+    on_probation: BTreeSet<PartitionId>,
     /// The present run of each peer.
     runs: BTreeMap<NodeId, u32>,
     /// Counts the times that a peer may have restarted, or that a run was first heard of.
@@ -81,34 +85,6 @@ pub struct Epoch(u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Heard {
-    Nothing,
-    /// Its whole report, or else it is not needed.
-    Enough,
-    /// It will never report or vote again.
-    Removed,
-}
-
-/// What one run has said. That the run was sound says nothing of the next, whose disk may have gone back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Statement {
-    testimony: Testimony,
-    run: Option<u32>,
-    /// When it first reported.
-    heard_at: Moment,
-    /// When the last question was put that it has answered. Nobody need be left to tell of its end.
-    alive_at: Moment,
-    /// When the run was first heard of. It has reported all that it held from then to `testimony.era`.
-    since: Era,
-}
-
-impl Statement {
-    fn is_alive_at(&self, moment: Moment) -> bool {
-        (self.heard_at..=self.alive_at).contains(&moment)
-    }
-}
-
 impl Neighbours {
     pub(crate) fn new(me: Member) -> Self {
         let (asked, near, reporters, gaps, gaps_by_all, lost, withheld) = Default::default();
@@ -130,6 +106,7 @@ impl Neighbours {
             is_new: false,
             lost,
             withheld,
+            on_probation: BTreeSet::new(),
             runs,
             epoch,
             restarted_at,
@@ -330,6 +307,22 @@ impl Neighbours {
         self.withheld.contains(&id)
     }
 
+    /// It is to abstain from a partition whatever has been reported, until [`Self::end_probation`].
+    /// That changes nothing of what it reports.
+    pub fn begin_probation(&mut self, id: PartitionId) {
+        self.on_probation.insert(id);
+    }
+
+    /// The partition has data that is not known to be old.
+    pub fn end_probation(&mut self, id: PartitionId) {
+        self.on_probation.remove(&id);
+    }
+
+    /// Whether it is between those two calls.
+    pub fn is_on_probation(&self, id: PartitionId) -> bool {
+        self.on_probation.contains(&id)
+    }
+
     /// `node` may have restarted, so the votes that it has cast so far decide nothing more. The owner
     /// must pass on no more of its votes, except those of a run that it has found to be the latest.
     pub fn on_restart(&mut self, node: NodeId) {
@@ -518,7 +511,8 @@ impl Neighbours {
             || loss.is_some() && !self.has_heard_other_groups(of, loss)
     }
 
-    pub(crate) fn me(&self) -> Member {
+    /// This node and its disk.
+    pub fn me(&self) -> Member {
         self.me
     }
 

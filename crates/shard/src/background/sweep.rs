@@ -427,7 +427,10 @@ fn count_if_behind(
 ) {
     let (replica, neighbours) = (partitions.table()[index].replica(), partitions.neighbours());
     let (acceptor, is_withheld) = (replica.acceptor(), neighbours.is_withheld(replica.id()));
-    if !is_withheld && acceptor.has_caught_up(neighbours) {
+    if !is_withheld
+        && !neighbours.is_on_probation(replica.id())
+        && acceptor.has_caught_up(neighbours)
+    {
         return;
     }
     let debts_to_lost = acceptor.owes_lost_disk(neighbours);

@@ -330,24 +330,106 @@ fn a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early(
     assert_eq!(story().unwrap(), 0, "a disk that had voted was set aside");
 }
 
+/// The first zone is kept, since its local partition has voted. The regional one has yet to.
+#[test]
+fn a_partition_whose_data_zones_have_both_gone_back_refuses_once_that_is_known() {
+    let story = || {
+        let (mut cluster, _) = nine()?;
+        let old = cluster.holders(REGIONAL);
+        let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+        (0..30).try_for_each(|_| cluster.put(REGIONAL))?;
+        cluster.wait(2000)?;
+        cluster.inflict(Harm::Kill.on(old));
+        cluster.wait(200)?;
+        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+        cluster.heal();
+        cluster.inflict_for(Harm::Cut(old, Way::Both).on(cluster.all() - old), 9000);
+        cluster.wait(20_000)?;
+        cluster.try_put(A, REGIONAL)
+    };
+    assert!(story().unwrap().is_err());
+}
+
+/// The same order of events, but within the tolerance: the other data zone has only lost power, or one node, or nothing.
+#[test]
+fn a_kept_zone_catches_up_from_a_data_zone_that_has_not_gone_back() -> Result<(), Violation> {
+    for (restarts, loses_node) in [(true, false), (false, true), (false, false)] {
+        let (mut cluster, home) = nine()?;
+        let other = cluster.holders(REGIONAL) - home;
+        go_back(&mut cluster, home, 0, 9000)?;
+        if restarts {
+            cluster.inflict_for(Harm::PowerCut.on(other), 8000);
+        }
+        if loses_node {
+            cluster.inflict(Harm::Kill.on(other.iter().next().expect("it has three")));
+        }
+        cluster.wait(20_000)?;
+        assert_eq!(disks_found_old(&cluster), (0, 3));
+        for node in home.iter() {
+            assert_eq!(cluster.node(node).map(|it| it.status().stats.at_risk.behind), Some(0));
+        }
+        assert!(cluster.try_put(A, REGIONAL)?.is_ok());
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// Both data zones of the regional partition go back by 30 writes, and the witnesses return after `cut_ms`.
+/// The first zone has a local partition to vote in meanwhile, and so has the second if it `is_kept`.
+fn two_zones_go_back(cut_ms: u64, is_kept: bool) -> Result<(Cluster, Nodes), Violation> {
+    let mut plan =
+        Plan::calm([3, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL, Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..3 {
+        cluster.put(partition)?;
+        cluster.move_to(partition, A)?;
+    }
+    cluster.settle()?;
+    let old = cluster.holders(REGIONAL);
+    if is_kept {
+        let second = old - cluster.zone(ZoneId(0));
+        cluster.move_to(2, second.iter().next().expect("it has three"))?;
+        cluster.settle()?;
+    }
+    cluster.wait(2000)?;
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    (0..30).try_for_each(|_| cluster.put(REGIONAL))?;
+    cluster.wait(2000)?;
+    cluster.inflict(Harm::Kill.on(old));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.inflict_for(Harm::Cut(old, Way::Both).on(cluster.all() - old), cut_ms);
+    cluster.wait(cut_ms + 20_000)?;
+    Ok((cluster, old))
+}
+
+#[test]
+fn old_data_zones_do_not_catch_up_from_each_other() -> Result<(), Violation> {
+    for cut_ms in (7000..14_000).step_by(1100) {
+        for (is_kept, found) in [(false, (3, 3)), (true, (0, 6))] {
+            let (mut cluster, _) = two_zones_go_back(cut_ms, is_kept)?;
+            assert!(cluster.try_put(A, REGIONAL)?.is_err());
+            assert!(cluster.try_put(A, LOCAL)?.is_ok());
+            assert_eq!(disks_found_old(&cluster), found);
+        }
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
-    /// The first zone is kept, since its local partition has voted. The regional one has yet to.
+    /// A probation is not logged.
     #[test]
     #[should_panic(expected = "NotDurable")]
-    fn a_partition_whose_data_zones_have_both_gone_back_refuses_once_that_is_known() {
+    fn a_partition_whose_data_zones_have_both_gone_back_still_refuses_after_a_restart() {
         let story = || {
-            let (mut cluster, _) = nine()?;
-            let old = cluster.holders(REGIONAL);
-            let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
-            (0..30).try_for_each(|_| cluster.put(REGIONAL))?;
-            cluster.wait(2000)?;
-            cluster.inflict(Harm::Kill.on(old));
-            cluster.wait(200)?;
-            backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
-            cluster.heal();
-            cluster.inflict_for(Harm::Cut(old, Way::Both).on(cluster.all() - old), 9000);
+            let (mut cluster, old) = two_zones_go_back(9000, true)
+                .unwrap_or_else(|_| panic!("it did not refuse at first"));
+            cluster.inflict_for(Harm::PowerCut.on(old), 500);
             cluster.wait(20_000)?;
             cluster.try_put(A, REGIONAL)
         };
