@@ -105,15 +105,24 @@ A disk that voted in an earlier run, after it went back, gets no probation, sinc
 
 **Cost.** A kept disk catches up at least one round trip later in those partitions. While one refuses, the disk asks its data members again about every 5 s. The question is a survey's, in a range of rounds of its own, so no encoding changes.
 
+## A revived group of a retired partition
+
+An expected failure said that such a group went on taking writes. The test was wrong: it took any write that succeeded for the former group's, but a write to a retired name rightly starts it again.
+A trace of the three replicas shows the group elected 5 s after the rollback, and ended 2 s after the links are back, when a member asks the directory and is told of the tombstone.
+
+`a_revived_group_ends_although_its_partition_has_retired` plays the same story. It now asks that no former member leads or is still in the old generation, that the disks are kept, and that the next write succeeds.
+We also tried taking up a later generation from the nodes that are asked again. The group ended in the same second, and we have no story that needs it, so it was left out. What the revived group took is lost either way.
+
 ## What is left
 
 `late_watermarks::known_issues` shows these. The first two are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
 
 - **A probation ends with the run, and covers only the partitions that span zones and that the disk has a record of by then.** Old data zones that restart catch up from each other after all. Their peers have seen the later boot by then, so only the
   disk's own log could say where it is on probation, and an operator would need a way to end that. We did not build those. No story shows the case of a `local` partition.
-- **A revived group does not end if its members have restarted since, or if the real partition has retired.** A watermark used to end those too, with every other partition of those disks, if their logs had not outgrown it.
-  A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. A retired partition has no member to say that it is one.
-  Weaker evidence would also fit a partition that an operator has restored while its old group was silent, and a mistake there costs a whole zone's disks.
+- **A revived group does not end if its members have restarted since.** A watermark used to end it, with every other partition of those disks, if their logs had not outgrown it.
+  A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. We tried weaker evidence: any floor of the same generation in an unknown configuration, whatever its ballot.
+  The story failed as before, since the survey after the restart did without nobody, and so nobody was asked again. To go by every survey's answers would take any former member that has missed a move for the real partition, and a mistake there costs a whole zone's disks.
+  A fix must log whom a survey did without and what each replica knew then, and keep that through checkpoints. We did not build that.
 - **A disk that has voted is still set aside if it has forgotten five starts beside a silent peer, its clock has gone back at some time, and it restarts again before the watermark comes.** This is within the tolerance.
   The watermark's lineage then no longer reaches back to where the histories parted, and it looks like one of a new rollback. So it does, once in 65,536 times, if two runs' marks are equal.
   More marks would only move the line. To keep a disk whenever the lineage cannot tell would end it, but would hide a new rollback that forgets as many starts.

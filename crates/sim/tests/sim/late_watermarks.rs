@@ -419,6 +419,50 @@ fn old_data_zones_do_not_catch_up_from_each_other() -> Result<(), Violation> {
     Ok(())
 }
 
+/// A former group has been revived, and the nodes that know better have long since returned.
+fn after_revival(is_deleted: bool, restarts: bool) -> Result<Cluster, Violation> {
+    let (mut cluster, home) = nine()?;
+    let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+    cluster.move_to(LOCAL, NodeId(8))?;
+    (0..100).try_for_each(|_| cluster.put(REGIONAL))?;
+    if is_deleted {
+        cluster.delete(LOCAL)?;
+        cluster.wait(400_000)?;
+    }
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(home));
+    cluster.wait(200)?;
+    backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+    cluster.heal();
+    cluster.inflict_for(Harm::Cut(cluster.all() - home, Way::Both).on(home), 30_000);
+    for second in 0..60 {
+        if second < 10 {
+            cluster.start_putting(A, LOCAL);
+        } else if second == 12 && restarts {
+            cluster.inflict_for(Harm::PowerCut.on(home), 300);
+        }
+        // The checks report the revival, and the story goes on.
+        let end_ms = cluster.now_ms() + 1000;
+        while cluster.now_ms() < end_ms {
+            _ = cluster.wait(end_ms - cluster.now_ms());
+        }
+    }
+    Ok(cluster)
+}
+
+/// No disk is given up for it, and the next write starts the name again.
+#[test]
+fn a_revived_group_ends_although_its_partition_has_retired() -> Result<(), Violation> {
+    let mut cluster = after_revival(true, false)?;
+    for replica in [A, B, C].iter().filter_map(|it| cluster.replica(*it, LOCAL)) {
+        let generation = replica.acceptor().intents().floor().ballot.generation;
+        assert!(generation > 0 && replica.leader().is_none(), "the former group goes on");
+    }
+    assert_eq!(disks_found_old(&cluster), (0, 3));
+    assert!(cluster.try_put(A, LOCAL)?.is_ok());
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
@@ -436,47 +480,12 @@ mod known_issues {
         assert!(story().unwrap().is_err());
     }
 
-    /// Whether the former group still takes writes, long after the nodes that know better have returned.
-    fn stays_revived(is_deleted: bool, restarts: bool) -> Result<bool, Violation> {
-        let (mut cluster, home) = nine()?;
-        let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
-        cluster.move_to(LOCAL, NodeId(8))?;
-        (0..100).try_for_each(|_| cluster.put(REGIONAL))?;
-        if is_deleted {
-            cluster.delete(LOCAL)?;
-            cluster.wait(400_000)?;
-        }
-        cluster.wait(3000)?;
-        cluster.inflict(Harm::Kill.on(home));
-        cluster.wait(200)?;
-        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
-        cluster.heal();
-        cluster.inflict_for(Harm::Cut(cluster.all() - home, Way::Both).on(home), 30_000);
-        for second in 0..60 {
-            if second < 10 {
-                cluster.start_putting(A, LOCAL);
-            } else if second == 12 && restarts {
-                cluster.inflict_for(Harm::PowerCut.on(home), 300);
-            }
-            // The checks report the revival, and the story goes on.
-            let end_ms = cluster.now_ms() + 1000;
-            while cluster.now_ms() < end_ms {
-                _ = cluster.wait(end_ms - cluster.now_ms());
-            }
-        }
-        Ok(disks_found_old(&cluster) == (0, 3) && cluster.try_put(A, LOCAL)?.is_ok())
-    }
-
     #[test]
     #[should_panic(expected = "it still takes writes")]
     fn a_revived_group_ends_although_its_members_have_restarted() {
-        assert!(!stays_revived(false, true).unwrap(), "it still takes writes");
-    }
-
-    #[test]
-    #[should_panic(expected = "it still takes writes")]
-    fn a_revived_group_ends_although_its_partition_has_retired() {
-        assert!(!stays_revived(true, false).unwrap(), "it still takes writes");
+        let mut cluster = after_revival(false, true).unwrap();
+        let is_kept = disks_found_old(&cluster) == (0, 3);
+        assert!(!(is_kept && cluster.try_put(A, LOCAL).unwrap().is_ok()), "it still takes writes");
     }
 
     /// Each boot that is forgotten has voted beside a silent peer, so the lineage no longer reaches the fork.
