@@ -333,6 +333,7 @@ Calls that did not end, and watches that stopped.
 - [Nodes flooded each other with messages](floods.md): an inquiry at every sweep.
 - [A request bounced between the ends of a handoff](bouncing-request.md), for as long as that was late.
 - [A node that was slow to answer held up every drain and removal](late-status.md).
+- [A node that is added at a quiet site takes no leaders](a-new-node-at-a-quiet-site.md), although the runbook promises it a share.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 

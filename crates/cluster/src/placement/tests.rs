@@ -448,3 +448,22 @@ fn run_second(partitions: &mut [(Placed, u32)], trouble: &[Given]) -> usize {
     };
     (0..NODES).map(NodeId).map(run_node).sum()
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Whether node 0, which leads `count` partitions, gives one to a new node at its site.
+    fn shares_with_a_new_node(count: u32) -> bool {
+        let givens = [Given::Added(1), Given::Leads(0, count), Given::Leads(1, 0)];
+        let mut partition = Placed::given(&givens);
+        at(NodeId(0), &givens, |quota, view| partition.take_turn(&givens, quota, view));
+        partition.leader == NodeId(1)
+    }
+
+    #[test]
+    #[should_panic(expected = "the new node is given no leader")]
+    fn a_node_that_is_added_at_a_quiet_site_takes_its_share_of_the_leaders() {
+        assert!(shares_with_a_new_node(5000), "not even a crowded node sheds");
+        assert!(shares_with_a_new_node(1000), "the new node is given no leader");
+    }
+}
