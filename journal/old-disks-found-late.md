@@ -77,7 +77,8 @@ A run that takes a new number makes its followers elect once.
 **Fix.** Each frame, and so each watermark, has the disk's [lineage](../docs/protocol.md#late-watermarks). A watermark whose lineage lacks the last run that voted beside a silent peer is late.
 The run then takes a number above it, even before it votes, so that the peer does not keep that watermark for good. Until then, a peer that has seen both histories answers with the one that shows a new rollback.
 
-**Why it is safe.** A lineage only grows, and grows in memory before it does on disk. So every frame that was sent after a disk was copied continues the copy's lineage, and the new rule never calls such a watermark late.
+**Why it is safe.** A lineage only grows, and grows in memory before it does on disk. So every frame that was sent after a disk was copied continues the copy's lineage, and the new rule never calls such a watermark late,
+unless the disk has [gone back to an earlier copy in between](#what-is-left).
 Where the marks cannot tell, the boot numbers decide as before. No rule of voting has changed.
 
 **Tests.** `a_clock_that_was_once_ahead_and_a_restart_do_not_make_a_late_watermark_early` was an expected failure, and is unchanged. Three scripts in the cluster's `rollback` hold the rest: a forgotten branch is late and is outnumbered,
@@ -104,6 +105,11 @@ A disk that voted in an earlier run, after it went back, gets no probation, sinc
 `a_kept_zone_catches_up_from_a_data_zone_that_has_not_gone_back` fails if a probation never ends.
 
 **Cost.** A kept disk catches up at least one round trip later in those partitions. While one refuses, the disk asks its data members again about every 5 s. The question is a survey's, in a range of rounds of its own, so no encoding changes.
+Each question names its whole batch of up to 4,096 partitions, and all batches are asked at once. We have not measured that with many partitions.
+
+Beyond the tolerance, a probation can also make a partition refuse that has lost nothing. The other data zone is down, one disk goes back, one of its mates is paused, and the other restarts after it has reported.
+The restarted mate then waits for the old disk to be sound, which takes a leader, and the old disk waits for that mate to vote. Without a probation they served once the pause ended. Now they wait for the other zone, like any two of a group that restart together.
+`a_probation_beside_a_dark_zone_ends_by_the_mates_or_with_that_zones_return` has that order of events.
 
 ## A revived group of a retired partition
 
@@ -115,7 +121,7 @@ We also tried taking up a later generation from the nodes that are asked again. 
 
 ## What is left
 
-`late_watermarks::known_issues` shows these. The first two are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
+`late_watermarks::known_issues` shows these. The first three are beyond the tolerance, and became worse when disks were kept. We keep the fix, since the bug that it ends was within the tolerance.
 
 - **A probation ends with the run, and covers only the partitions that span zones and that the disk has a record of by then.** Old data zones that restart catch up from each other after all. Their peers have seen the later boot by then, so only the
   disk's own log could say where it is on probation, and an operator would need a way to end that. We did not build those. No story shows the case of a `local` partition.
@@ -123,6 +129,10 @@ We also tried taking up a later generation from the nodes that are asked again. 
   A restart forgets whom a survey did without, and a later survey compares with a floor that the revived group may have raised. We tried weaker evidence: any floor of the same generation in an unknown configuration, whatever its ballot.
   The story failed as before, since the survey after the restart did without nobody, and so nobody was asked again. To go by every survey's answers would take any former member that has missed a move for the real partition, and a mistake there costs a whole zone's disks.
   A fix must log whom a survey did without and what each replica knew then, and keep that through checkpoints. We did not build that.
+- **A lineage hides a rollback to a history that the disk had left.** A disk is put back to one copy, is kept, and is then put back to a later copy from before the first rollback. If a run between the two copies voted beside a silent peer,
+  the later copy's lineage has a run that the peers' newest watermarks lack. So those count as late, and the disk is kept with no probation. Boot numbers alone set it aside. In the story a whole zone goes back so, and its `local` partition overwrites a slot where it used to refuse.
+  The disk sees just what it sees after [a forgotten boot with a higher number](#a-forgotten-boot-with-a-higher-number): two histories, of which the peer's has the higher boot. Only a clock says which is the newer, and in that case the clock was wrong.
+  We could go by the lineage only while the watermark's boot is ahead of the clock. That would bring back a bug within the tolerance as soon as the time had passed that boot, so we did not.
 - **A disk that has voted is still set aside if it has forgotten five starts beside a silent peer, its clock has gone back at some time, and it restarts again before the watermark comes.** This is within the tolerance.
   The watermark's lineage then no longer reaches back to where the histories parted, and it looks like one of a new rollback. So it does, once in 65,536 times, if two runs' marks are equal.
   More marks would only move the line. To keep a disk whenever the lineage cannot tell would end it, but would hide a new rollback that forgets as many starts.

@@ -463,8 +463,100 @@ fn a_revived_group_ends_although_its_partition_has_retired() -> Result<(), Viola
     Ok(())
 }
 
+/// In zones of five, `A` goes back while the other data zone is down and `C`, which alone saw more, is paused.
+/// If their mate restarts meanwhile, it waits for `A` to be sound and `A` waits for it to vote, until that zone is back.
+#[test]
+fn a_probation_beside_a_dark_zone_ends_by_the_mates_or_with_that_zones_return()
+-> Result<(), Violation> {
+    for mate_restarts in [false, true] {
+        let mut plan = Plan::calm([4, 5, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]);
+        plan.settings.placement.follow = false;
+        let mut cluster = Cluster::start(plan)?;
+        for (partition, node) in [(LOCAL, NodeId(3)), (REGIONAL, C)] {
+            cluster.put(partition)?;
+            cluster.move_to(partition, node)?;
+        }
+        cluster.settle()?;
+        cluster.wait(2000)?;
+        let home = cluster.zone(ZoneId(0));
+        let mate = (cluster.members(REGIONAL) & home) - A - C;
+        let far = (cluster.holders(REGIONAL) - home).iter().next().expect("it has two data zones");
+        cluster.isolate(Nodes::from(A) | C);
+        cluster.back_up(A);
+        cluster.start_putting(C, REGIONAL);
+        cluster.wait(100)?;
+        cluster.inflict(Harm::Kill.on(A));
+        cluster.wait(50)?;
+        cluster.put_back(Restore::BlockRollback);
+        cluster.heal();
+        cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(far.0 / 5))));
+        cluster.inflict_for(Harm::Pause.on(C), 12_000);
+        cluster.wait(10_000)?;
+        if mate_restarts {
+            cluster.inflict_for(Harm::Kill.on(mate), 100);
+        }
+        cluster.wait(60_000)?;
+        assert_eq!(disks_found_old(&cluster), (0, 1));
+        assert!(mate_restarts || cluster.try_put(C, REGIONAL)?.is_ok());
+        cluster.heal();
+        cluster.put(REGIONAL)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// A zone is put back while it is cut off, and is kept. It restarts and takes a write. Then, with every peer in reach, it is
+/// put back to a later copy, of the history that it had left. Returns how many disks are set aside.
+fn put_back_to_a_forgotten_history(has_started_cut_off: bool) -> Result<u64, Violation> {
+    let (mut cluster, home) = nine()?;
+    let cut = Harm::Cut(cluster.all() - home, Way::Both);
+    // The checks report what is lost, and the story goes on.
+    let wait = |cluster: &mut Cluster, ms| {
+        let end_ms = cluster.now_ms() + ms;
+        while cluster.now_ms() < end_ms {
+            _ = cluster.wait(end_ms - cluster.now_ms());
+        }
+    };
+    let put_back = |cluster: &mut Cluster, backups: Vec<_>| {
+        cluster.inflict(Harm::Kill.on(home));
+        wait(cluster, 200);
+        backups.into_iter().for_each(|it| cluster.put_back_from(it, Restore::BlockRollback));
+        cluster.heal();
+    };
+    let first = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+    if has_started_cut_off {
+        cluster.inflict_for(cut.on(home), 10_000);
+    }
+    cluster.inflict_for(Harm::Kill.on(home), 100);
+    cluster.wait(15_000)?;
+    let second = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+    put_back(&mut cluster, first);
+    cluster.inflict_for(cut.on(home), 10_000);
+    wait(&mut cluster, 15_000);
+    cluster.inflict_for(Harm::Kill.on(home), 100);
+    wait(&mut cluster, 5000);
+    cluster.start_putting(A, LOCAL);
+    wait(&mut cluster, 2000);
+    assert_eq!(disks_found_old(&cluster), (0, 3));
+    put_back(&mut cluster, second);
+    wait(&mut cluster, 10_000);
+    Ok(disks_found_old(&cluster).0)
+}
+
+#[test]
+fn disks_that_go_back_to_a_history_which_they_had_left_are_set_aside() {
+    assert_eq!(put_back_to_a_forgotten_history(false).unwrap(), 3);
+}
+
 mod known_issues {
     use super::*;
+
+    /// The copy's lineage has a run that the newer history lacks, so the newer one seems to be the forgotten one.
+    #[test]
+    #[should_panic(expected = "the old disks were kept")]
+    fn disks_that_go_back_to_a_history_with_a_lineage_of_its_own_are_set_aside() {
+        assert_eq!(put_back_to_a_forgotten_history(true).unwrap(), 3, "the old disks were kept");
+    }
 
     /// A probation is not logged.
     #[test]
