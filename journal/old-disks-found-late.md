@@ -105,7 +105,7 @@ A disk that voted in an earlier run, after it went back, gets no probation, sinc
 `a_kept_zone_catches_up_from_a_data_zone_that_has_not_gone_back` fails if a probation never ends.
 
 **Cost.** A kept disk catches up at least one round trip later in those partitions. While one refuses, the disk asks its data members again about every 5 s. The question is a survey's, in a range of rounds of its own, so no encoding changes.
-Each question names its whole batch of up to 4,096 partitions, and all batches are asked at once. We have not measured that with many partitions.
+Each question names its whole batch of up to 4,096 partitions, and all batches are asked at once. In one story with 9,000 partitions, a kept zone had caught up about a second after its links returned. We have not tried more, nor starved nodes.
 
 Beyond the tolerance, a probation can also make a partition refuse that has lost nothing. The other data zone is down, one disk goes back, one of its mates is paused, and the other restarts after it has reported.
 The restarted mate then waits for the old disk to be sound, which takes a leader, and the old disk waits for that mate to vote. Without a probation they served once the pause ended. Now they wait for the other zone, like any two of a group that restart together.
