@@ -351,6 +351,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [What the check of the promises found on `98a802c3`](the-check-of-98a802c3.md): a survey that waited for a lost zone, and an overloaded machine.
 - [What the check of the promises found on `bc8c47a6`](the-check-of-bc8c47a6.md): two time bounds, on a disk that was not overloaded, and two corrections of the audit.
 - [What the check of the promises found on `b41a581b`](the-check-of-b41a581b.md): the same two time bounds, each in a wider way.
+- [What the check of the promises found on `88e100c7`](the-check-of-88e100c7.md): late answers, a partition that did not follow its writer, and a write that failed as a link was cut.
 - [Gray faults on the last code](gray-faults-on-the-last-code.md): the dip, `slow-site` and `slow-node`.
 - [Fresh seeds on the last code](seeds-on-the-last-code.md): none broke safety, but some got stuck.
 - [The check of commits ignored the seed's bandwidth](commits-that-wait-for-a-snapshot.md)

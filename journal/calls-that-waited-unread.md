@@ -30,6 +30,8 @@ No other write failed, at most one node was suspected in a run either way, and n
 
 ## What is left
 
+On a busy host, [a later check](the-check-of-88e100c7.md#late-answers) still had answers up to 1.31 s late from a node that had just been frozen. No test shows that.
+
 A node that has too little of a core still answers late: `overload::known_issues`. Two things are mixed in that.
 
 **No fix is possible** for a process that does not run. If it is off the core for a second longer than a call has left, its answer is a second late whatever it does. The same holds for a call

@@ -1,6 +1,6 @@
 # What the check of the promises found on `b41a581b`
 
-[The list](../docs/promises.md#the-latest-check) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
+[The last section](#the-runs) has the runs and their seeds. Each was made once, with the audit as it stood at that commit.
 
 **Three runs went at a time**, on ten cores, as in [the check before](the-check-of-bc8c47a6.md). On the whole of this machine the script would make eight, which [its disk did not bear](the-check-of-98a802c3.md#an-overloaded-machine).
 That load [was repeated afterwards](#eight-runs-at-a-time) and still fails, so the rows that it broke stay marked. Other tests kept the remaining cores busy, with their data in memory.
@@ -30,7 +30,7 @@ All came over WebSocket, had timeouts of 3 or 300 ms, and were answered as `unav
 Three runs' nodes and clients shared ten cores. We did not measure where the node spent that second.
 
 In the check before, the node had been frozen for 22 s and the calls were [behind a flood](disks-that-stall-by-turns.md#a-call-behind-a-flood). Here the freeze was short, and we have no sign of a flood ahead of them, though we cannot rule one out.
-It has [since been traced and fixed](calls-that-waited-unread.md).
+One cause has [since been fixed](calls-that-waited-unread.md), but [the next check](the-check-of-88e100c7.md#late-answers) saw it again.
 
 ## The list
 
@@ -50,3 +50,40 @@ A sync took 52 ms at the median and 357 ms at worst, and the load reached 417. *
 | `five-zones` | 229645646 | 222 s | A zone's return fails nothing (×64) |
 
 Three clusters were not whole a minute after a fault. In the other two runs, the first refusal was a retryable `not_serving` from a node that was not the one restarted. They were [traced later](refusals-on-an-overloaded-host.md).
+
+## The runs
+
+It was made on **`b41a581b`**, by someone who wrote none of the system: a release build, every node its own process, a real disk and fresh seeds. For P105 it was mixed with `0f769f34`.
+**Three runs went at a time**, on ten cores, and not the eight that the script would make on the whole machine. A sync took 10 ms at the median and 179 ms at worst.
+The developers then repeated it with eight at a time. [**Five of those 18 runs failed**](#eight-runs-at-a-time), by slow recovery or refused requests, and none by a lost write or a wrong answer.
+
+**The check failed on two time bounds. 17 of its 18 runs broke nothing, and none showed a lost write or a wrong answer.** Every scene was played, every row of the audit was tried,
+and every cluster was whole in time. It made 1,033,918 checks for lost writes, and searched 1,539,904 operations for one order.
+
+| run | seed | took | what was broken |
+|---|--:|--:|---|
+| `crashes` | 945591851 | 657 s | 5. Answered by its timeout (×5); What has ended leaves nothing (×9) |
+| `old-zones` | 319502514 | 274 s | nothing |
+| `old-volumes` | 579814088 | 220 s | nothing |
+| `damage` | 537699752 | 223 s | nothing |
+| `lost-zones` | 360735333 | 225 s | nothing |
+| `ends` | 42973523 | 320 s | nothing |
+| `restarts` | 960130922 | 329 s | nothing |
+| `tumults` | 529660935 | 297 s | nothing |
+| `failing-volumes` | 969736730 | 201 s | nothing |
+| `starved` | 6463527 | 91 s | nothing |
+| `harmed-disks` | 467735998 | 202 s | nothing |
+| `five-zones` | 450054002 | 167 s | nothing |
+| `placement` | 256871947 | 197 s | nothing |
+| `absences` | 972958627 | 169 s | nothing |
+| `membership` | 218596258 | 221 s | nothing |
+| `clocks` | 626102989 | 137 s | nothing |
+| `hostile` | 749596048 | 111 s | nothing |
+| `most-clocks` | 635021825 | 149 s | nothing |
+
+The sections above trace both. Neither is fixed:
+
+- **At least two deleted partitions had not retired after five minutes.** Each restart of the whole cluster makes a partition that keeps changes wait another 370 s, and the last had been 315 s before.
+- **Five answers were 1.01 to 1.26 s late**, where the audit allows a second. All came from a node that had just been frozen for 4 s.
+
+Rows are also marked for the known issues that break them directly. The `T:` and `F:` tests belong to CI, and were not run for this check.
