@@ -24,7 +24,7 @@ The last two fit the known issue of a node that is short of CPU, though we did n
 **Cause.** Probably a rule of placement, which `d9b77cb` has too: a partition follows its requests to no node that is nearly saturated, or short of CPU. `n5` was alone at its site, and the partition is not offered to another site of that zone.
 No node found `n5` slow or silent in those minutes, which rules out the other reason to wait. But neither of those two states is logged, so this is not proven. Two other nodes were found slow in those minutes, with no fault on them.
 
-It costs a round trip between zones for each request. No test shows it as a failure. A case in `placement::tests` requires the very rule, for a site whose nodes are all nearly saturated.
+It costs a round trip between zones for each request. `placement::known_issues` in the simulator shows the same symptom with a node that gets a turn every 100 ms, and its control follows when the node is well. A case in `placement::tests` requires the very rule, for a site whose nodes are all nearly saturated.
 
 ## A write that failed as a link was cut
 
@@ -33,7 +33,8 @@ Its outcome was unknown, and it could be retried. That breaks P38.
 
 **Cause.** The detour came too late. The two zones took each other for silent from 0.5 s after the cut, and heard each other again by 1.9 s. The audit counted 390 elections, where the run's other cuts had none.
 A write ends so before its time if its leader is stalled, or if it is refused after an attempt that may have applied. The logs do not say which it was, or why the detour was late.
-In the seconds before, nodes had taken others for silent with no cut between them, so the busy host is the likely reason. No test shows it.
+In the seconds before, nodes had taken others for silent with no cut between them, so the busy host is the likely reason.
+`bad_links::known_issues` in the simulator cuts a link whose only way round gets one turn a second. Its write times out, and succeeds without the cut. But it uses up its 2 s, so no test shows a write that ends early.
 
 ## The rows that have no scene
 
@@ -48,7 +49,7 @@ P1 to P105 are word for word those of the saved list. No other build had these f
 - **P1, P34, P35 and P70 are still broken by an old disk that is set aside late.** The fix has made that much rarer, but [what is left](old-disks-found-late.md#what-is-left) is within the tolerance. It takes a wrong clock, so it breaks P65 too.
 - **P4, P13, P14, P15 and P17 have a second cause.** Old disks that have voted are now kept, so beyond the tolerance some partitions answer wrongly where they used to refuse. [Guarantees](../docs/guarantees.md#what-is-not-promised) says less for watermarks than it did.
 - **P73 is still broken**, for partitions that were watched. `crashes` did not break it this time, with two restarts of the whole cluster.
-- **P120 is still broken.** Slow recovery and refusals on an overloaded host now have tests. The restores, removals and salvages that [failed there](the-check-of-98a802c3.md#an-overloaded-machine) have none, and nor have the thawed node, the partition and the failed write above.
+- **P120 is still broken.** Slow recovery and refusals on an overloaded host now have tests. The restores, removals and salvages that [failed there](the-check-of-98a802c3.md#an-overloaded-machine) have none, and nor has the thawed node above.
 
 ## An earlier check of `b41a581b`
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::Operation;
+use edgeward_node::{Answer, Failure, Operation};
 use edgeward_sim::{BadLink, Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -191,4 +191,42 @@ fn a_detour_is_agreed_however_far_apart_its_ends_probe() -> Result<(), Violation
     }
     assert!(failures.is_empty(), "{failures:?}");
     Ok(())
+}
+
+/// Writes from the next zone. The only way round is by a third, whose nodes get one turn a second.
+fn write_beside_a_starved_zone(is_cut: bool) -> Result<Result<Answer, Failure>, Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.settle()?;
+    for node in cluster.zone(ZoneId(2)).iter() {
+        cluster.inflict(Harm::Starve(1000).on(node));
+        cluster.wait(37)?;
+    }
+    cluster.wait(10_000)?;
+    if is_cut {
+        let (near, far) = zones(&cluster);
+        cluster.inflict(Harm::Cut(far, Way::Both).on(near));
+    }
+    let answer = cluster.try_put(NodeId(3), 0)?;
+    cluster.heal();
+    cluster.finish().map(|()| answer)
+}
+
+#[test]
+fn a_starved_zone_fails_no_write_between_two_others() -> Result<(), Violation> {
+    write_beside_a_starved_zone(false)?.expect("it needs no detour");
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the detour came too late: TimedOut")]
+    fn a_cut_link_fails_no_write_although_the_way_round_is_short_of_cpu() {
+        write_beside_a_starved_zone(true).unwrap().expect("the detour came too late");
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_sim::{Cluster, Plan, Players, Violation};
+use edgeward_sim::{Cluster, Harm, Plan, Players, Violation};
 use edgeward_topology::{NodeId, SiteId, Tolerance, ZoneId};
 
 /// In clusters with three sites to a zone.
@@ -182,4 +182,41 @@ fn a_sites_spare_nodes_send_few_heartbeats() -> Result<(), Violation> {
     // Of the 36 pairs of nodes, 21 have a node that holds something. Each end sends 25 a second.
     assert!(per_second < 26 * 2 * 25, "{per_second}");
     town.cluster.finish()
+}
+
+/// Writes for two minutes through the only node of a site in the next zone. Returns whether the partition
+/// went to that zone.
+fn follows_its_writer(turn_gap_ms: Option<u64>) -> Result<bool, Violation> {
+    let Town { mut cluster, .. } = Town::new([2, 3, 1], 1)?;
+    let zone = cluster.zone(ZoneId(1));
+    let node = zone.iter().find(|it| cluster.site_of(*it) == NEXT_ZONE).expect("it has one");
+    if let Some(gap_ms) = turn_gap_ms {
+        cluster.inflict(Harm::Starve(gap_ms).on(node));
+    }
+    cluster.wait(10_000)?;
+    let (began_ms, mut has_followed) = (cluster.now_ms(), false);
+    while cluster.now_ms() - began_ms < 2 * MINUTE {
+        cluster.try_put(node, 0)?.expect("every write is taken");
+        cluster.wait(200)?;
+        has_followed |= cluster.leader(0).is_some_and(|it| zone.contains(it));
+    }
+    cluster.heal();
+    cluster.finish().map(|()| has_followed)
+}
+
+#[test]
+fn a_partition_follows_its_writer_to_a_zone_whose_nodes_are_well() -> Result<(), Violation> {
+    assert!(follows_its_writer(None)?);
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it has not followed its writer for two minutes")]
+    fn a_partition_follows_its_writer_to_a_zone_although_the_writers_node_is_short_of_cpu() {
+        let has_followed = follows_its_writer(Some(100)).unwrap();
+        assert!(has_followed, "it has not followed its writer for two minutes");
+    }
 }
