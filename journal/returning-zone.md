@@ -129,7 +129,7 @@ In the simulator, a leader that turned slow just as another zone went dark was r
 
 ## The city after the third attempt
 
-**It still happens.** [Three runs of `zone-loss`](what-the-fixes-cost.md) at `98a802c3` failed 17,560, 0 and 1 requests after the return. In turn with them, `d9b77cb` failed 54,069, 72,897 and 3,074. No run gave a wrong answer.
+**It still happens.** [Three runs of `zone-loss`](what-the-fixes-cost.md#98a802c3-on-a-busy-host) at `98a802c3` failed 17,560, 0 and 1 requests after the return. In turn with them, `d9b77cb` failed 54,069, 72,897 and 3,074. No run gave a wrong answer.
 The bad run's commonest error was `overloaded`. It had seed 1977918449, which had failed 25,079 before this fix, and the hypervisor took 7.5% of the cores' time, against 6.5% and 1.9% in the other two.
 We have not traced it, so we do not know whether the seed or the host matters. It is one of the README's known issues.
 
@@ -170,7 +170,16 @@ Deferring timers helped, but clients wait for some of those, so we did not keep 
 **Cost.** Such a partition needs two handoffs and not one, and its writes go to a further zone for longer. On a node that holds its clients back during an outage, moves back and the repairs that are not yet urgent can begin some seconds later.
 
 **It did not end the failures of the smaller `zone-loss`.** At 7,000 writes a second, two runs with the first of those fixes failed 19,803 and 3,691 requests after the return, and two without it 18,118 and 20,763.
-All four had an early form of the other fixes. The machine was crowded: the first two were slower before any fault, and failed 5,704 and 83,021 during the outage, where the others failed under 1,000. So these runs show no gain, and the city was not run.
+All four had an early form of the other fixes. The machine was crowded: the first two were slower before any fault, and failed 5,704 and 83,021 during the outage, where the others failed under 1,000. So these runs show no gain.
+
+## The city after the fourth attempt
+
+[Three runs of `zone-loss`](what-the-fixes-cost.md) at `563c1719` failed no request after the return, and 347 to 415 during the outage. One had seed 1977918449, which had failed 17,560 to 63,780 on earlier code.
+In turn with them, `d9b77cb` failed 22,951, 29,276 and 3,912 after the return. No run gave a wrong answer.
+
+That does not show that the failures have ended. The hypervisor took under 1% of the cores' time in those three runs, and earlier code had [clean runs on a quiet host](what-the-fixes-cost.md#earlier-measurements) too.
+We did not run `b41a581b` beside them, so we cannot tell how much is the fix, and how much the host. Bystanders' writes still had a p99 of 1.8 to 3.1 s, and latency was not back to normal in the 9 s after the return.
+Recovery from the zone's loss had a p99 of 999 ms against 860.
 
 ## What is left
 
