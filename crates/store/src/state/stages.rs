@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Contents, State};
+use crate::body::{WriteView, is_restore};
 use crate::deadline::Deadline;
 use crate::key_range::{Direction, KeyRange};
 use crate::keys::{Entry, Gap, Keys, weight};
@@ -13,8 +14,8 @@ use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
-    Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, Restore, RestoreTime,
-    Retention, Summary, Version, Written,
+    Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, RequestId, Restore,
+    RestoreTime, Retention, Summary, Version, Written,
 };
 
 /// How many finished restores a partition knows again, so that running one again undoes nothing.
@@ -180,6 +181,18 @@ impl Contents {
             self.load(part, pager)?;
         }
         Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
+    }
+
+    /// The answer to a request that finished the last restore, if it comes again. That restore made its ID
+    /// too old to keep. A retry under a new ID could only be told that some run had finished.
+    #[cold]
+    pub(super) fn repeated_restore(&self, id: RequestId, body: &[u8]) -> Option<Written> {
+        let last = self.restores.as_deref().filter(|it| it.time.refuses(id) && is_restore(body))?;
+        let WriteView::Restore(part) = WriteView::parse(body).ok()? else { return None };
+        let is_same = part.mark == last.mark && part.number.checked_add(1) == Some(last.parts);
+        let written =
+            Written { version: self.version, failed_condition: None, results: Vec::new() };
+        (is_same && part.is_last && self.stage == Stage::Open).then_some(written)
     }
 
     fn restore_marks(&self) -> Vec<u64> {

@@ -169,6 +169,29 @@ fn a_provisional_deadline_is_backed_up_and_runs_from_the_restore() {
     }
 }
 
+/// A request is sent again if its leader changes before it is answered.
+#[test]
+fn a_request_that_finished_a_restore_is_told_so_again_and_changes_nothing() {
+    let mut replica = Replica::new();
+    let [id, other] = [replica.next_id(), replica.next_id()];
+    let whole = part(1, 0, true, Replaces::Anything);
+    replica.now_ms += 10;
+    let first = replica.write_as(id, &whole);
+    replica.reopen();
+    assert!(first.is_ok());
+    assert_eq!(replica.write_as(id, &whole), first);
+
+    replica.now_ms += 10;
+    replica.act([add("gold", 1)]);
+    let before = replica.read(&scan_all());
+    assert!(replica.write_as(id, &whole).is_ok());
+    assert_eq!(replica.read(&scan_all()), before);
+    assert_eq!(replica.write(&whole), obstacle(Obstacle::Done));
+    for write in [part(2, 0, true, Replaces::Anything), actions_only([add("gold", 1)])] {
+        assert_eq!(replica.write_as(other, &write), Err(Rejection::RequestIdExpired));
+    }
+}
+
 #[test]
 fn a_restore_that_has_finished_is_known_again_after_another() {
     let mut replica = Replica::new();
