@@ -198,6 +198,7 @@ Partitions that stopped serving although their disks were there.
 - [Repairs lost the race](repairs-first.md) against the next lost disk, on one core.
 - [Repairs still lose that race](repairs-and-slow-starts.md), since they wait for mates that are slow to start. It is open.
 - [Repairs waited for surveys](repairs-that-waited-for-surveys.md) that a restart had already spoiled.
+- [`chaos` on one core fails on a busy host](chaos-on-a-busy-host.md), with old code and new.
 - [Starved nodes flooded the one that repairs needed most](floods-during-repairs.md), and abandoned births were finished one at a time.
 - [A repair that could not end kept nodes refusing](repairs-that-cannot-end.md): each lost disk now counts only while its own repair advances.
 - [A failing disk was given up just as its mate's was lost](failing-disk-given-up-early.md), and is now replaced first.
@@ -291,6 +292,7 @@ Backups, restores, imports and lost zones.
 - [A schedule deleted another cluster's backups](schedule-of-another-cluster.md): a name does not say which cluster it is.
 - [An import deleted a live partition](import-that-deleted.md): an old expiry was forced on it.
 - [A restore that was run again undid later writes](restore-run-again.md): its mark did not outlive a deletion.
+- [A restore took its own work for an earlier run's](restore-counted-as-earlier.md): it had forgotten the ID of its own request.
 - [A backup dropped a provisional deadline](provisional-deadline-in-backup.md): the restored key never expired.
 - [Exports and imports failed on matches](matches-in-exports.md): one had ended, and the other could not be created.
 - [A drain drew a registry out of its zone](registry-drawn-away.md): which could then issue no name when cut off.

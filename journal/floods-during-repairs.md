@@ -54,7 +54,7 @@ All had the logging, a loop that took a sixth of the core, and a machine with a 
 
 The counts vary too widely to compare. The violations that we looked at were of partitions that could not be read back, and of a transfer that could not be finished.
 
-**The code as it is now has had no such run.** We took two attempts out again, since the logs showed no gain, and each has a price.
+[Later runs](chaos-on-a-busy-host.md) had the fixes as they are now. We took two attempts out again, since the logs showed no gain, and each has a price.
 
 - **Quicker retries for the last `regional` partitions**, 100 ms apart for each replica that the node had left. The cluster then sent no fewer pre-votes than without any of the fixes.
 - **Pages of 4,096 reports** instead of 512, since one report had taken over 10 s. A long frame makes its receiver take the link for congested, and all of it is sent again if it is lost.

@@ -36,7 +36,7 @@ These ran on `0f769f34`. **None broke safety. One got stuck.**
 
 ## The 50,000 seeds from 300000000
 
-These ran on `b41a581b`, the last code. **No check of safety failed. Eight got stuck**, and a run that is stuck ends before its history is judged.
+These ran on `b41a581b`. **No check of safety failed. Eight got stuck**, and a run that is stuck ends before its history is judged.
 
 | seed | what happened | cause |
 |---|---|---|
@@ -45,3 +45,7 @@ These ran on `b41a581b`, the last code. **No check of safety failed. Eight got s
 | 300038312, 300042108 | A partition had no leader. | A node that had caught up [waited for a survey](surveys-after-catching-up.md). That is fixed. |
 | 300039246, 300039268 | A partition went on refusing as `overloaded`. | [Nodes that had time again put repairs first](refusals-while-margins-fade.md). That is fixed. |
 | 300049700 | A node did not serve. | It was a copy in doubt, which [could not show that the others had its writes](digest-of-a-copy.md). That is fixed. |
+
+## The seeds after those fixes
+
+**None failed or got stuck:** 10,000 from 420000000 on `f908fcfa`, and 8,000 from 500000000 on `88e100c7`. That is too few to show that stuck runs are now rarer than 8 in 50,000.

@@ -21,4 +21,4 @@ Letting partitions follow their requests to a slow node's site, or shedding twic
 **Cost.** A node that is mildly starved within 20 s of taking over keeps its leaders until then, apart from what it sheds. A node that was busy already can count as saturated after one bad second, and shed up to 128 leaders a second for it.
 Shedding takes the room of the repairs that still give way.
 
-**Not confirmed on real nodes.** We had no quiet cores for `slow-node`. Shedding helps only if other nodes have CPU to spare, so it cannot help where all of them share too few cores.
+**Not confirmed on real nodes.** One run of `slow-node` on `88e100c7`, on eight cores of a busy host, failed 1 request of 2.8 million (seed 402640222), where the target is none. We did not trace it. Shedding helps only if other nodes have CPU to spare, so it cannot help where all of them share too few cores.
