@@ -136,3 +136,8 @@ We also tried taking up a later generation from the nodes that are asked again. 
 - **A disk that has voted is still set aside if it has forgotten five starts beside a silent peer, its clock has gone back at some time, and it restarts again before the watermark comes.** This is within the tolerance.
   The watermark's lineage then no longer reaches back to where the histories parted, and it looks like one of a new rollback. So it does, once in 65,536 times, if two runs' marks are equal.
   More marks would only move the line. To keep a disk whenever the lineage cannot tell would end it, but would hide a new rollback that forgets as many starts.
+
+## Records that are never freed
+
+**This is open, and was found by reading.** `Omissions` adds a record for each round of a survey that did without a node, and removes none. A replica makes only a few surveys, but replicas come and go.
+So the records can grow for as long as new partitions need surveys beside a silent node. We have not measured how fast. A fix would drop the partitions that the node no longer holds, and the rounds that are then empty.
