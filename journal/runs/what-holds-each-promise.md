@@ -156,6 +156,15 @@ A promise is *kept* if the audit's rows beside it were, and no known issue break
 | P146 | A: A backup is one cut (`cuts`; one keyspace); T: `recovery::cut` |
 | P147 | T: `nodes_go_back_and_forth_under_load_until_the_level_is_raised`, for `finalize` |
 | P148 | T: `zones_restart_side_by_side_while_a_node_is_dead_elsewhere` |
+| P149 | A: A dropped keyspace leaves nothing (`keyspace-drop`); T: `a_keyspace_is_dropped_under_writes_and_nothing_of_it_shows_in_the_next_of_its_name` |
+| P150 | A: Certificates are renewed in place (`renew-all`), for the command alone; T: `certificates` |
+| P151 | T: `clients_cannot_take_the_files_that_the_disk_needs` |
+| P152 | F: `proxies` |
+| P153 | T: `files_and_variables_work_as_windows_and_compose_write_them` |
+| P154 | `every_kind_of_request_outlasts_every_passing_trouble` in `crates/backup`, against a stand-in for S3 |
+| P155 | T: `named_nodes_form_a_cluster_on_debian_and_outlast_their_names`, `one_forwarded_port_is_enough_if_the_authority_vouches_for_it` |
+| P156 | T: `watching` |
+| P161 | T: `trades`, for the token; the rest only in the simulator and in `crates/store/tests` |
 
 ## By subject
 
