@@ -66,5 +66,11 @@ async fn give(ada: &Partition) -> Outcome {
         watch.next().await?.changes.iter().for_each(|change| items.apply(change));
     }
     println!("bob has {:?}", items.items.keys());
+
+    let pay = Transaction::new().if_integer("gold", Compare::GreaterOrEqual, 10).add("gold", -10);
+    let earn = Transaction::new().add("gold", 10);
+    if ada.client().trade([(ada, pay), (&bob, earn)]).await?.applied {
+        println!("Ada has paid Bob");
+    }
     Ok(())
 }

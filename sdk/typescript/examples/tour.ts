@@ -66,6 +66,12 @@ for await (const { edits } of match.watch({ after: version })) {
 }
 await match.destroy();
 
+const paid = await client.trade([
+  { in: ada, when: [integerIs("gold", ">=", 10)], do: [add("gold", -10)] },
+  { in: bob, do: [add("gold", 10)] },
+]);
+if (paid.applied) console.log(`Bob's gold: ${paid.results[1]}`);
+
 await ada.transfer("item/lantern", bob);
 // When a player logs in, or after a TransferError whose reason is "interrupted":
 for (const transfer of await ada.unfinishedTransfers()) await transfer.finish();

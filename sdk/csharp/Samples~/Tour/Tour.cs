@@ -26,7 +26,7 @@ namespace Edgeward.Samples
                 await RewardAsync(ada);
                 await ShieldAsync(ada);
                 await DuelAsync(client);
-                await TradeAsync(ada, bob);
+                await TradeAsync(client, ada, bob);
             }
         }
 
@@ -97,8 +97,15 @@ namespace Edgeward.Samples
             await match.DeletePartitionAsync();
         }
 
-        private static async Task TradeAsync(Partition ada, Partition bob)
+        private static async Task TradeAsync(EdgewardClient client, Partition ada, Partition bob)
         {
+            WriteResult paid = await client.TradeAsync(new[]
+            {
+                new TradePart(ada, new Transaction().IfInteger("gold", Compare.GreaterOrEqual, 10).Add("gold", -10)),
+                new TradePart(bob, new Transaction().Add("gold", 10)),
+            });
+            if (paid.Applied) Console.WriteLine($"Bob's gold: {paid.Results[1].Integer}");
+
             await ada.TransferAsync("item/lantern", bob);
 
             // Do this when a player logs in, and after a TransferException whose reason is Interrupted.
