@@ -17,27 +17,53 @@ const KILLED: &str = "0579043e-killed";
 /// The script wrote one of everything before a checkpoint, and one after.
 const AGES: [&str; 2] = ["saved", "fresh"];
 const DAY_MS: u64 = 24 * 3_600_000;
+const SALE: &str = "trade 'local/giver: add coins 5' 'regional/taker: add coins -5'";
+const FROM_LEVEL_1: [(&str, i32, &str); 3] = [
+    (SALE, 1, "run `edgeward cluster finalize`"),
+    ("cluster finalize", 0, "now at level 2"),
+    (SALE, 0, "-5"),
+];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_cluster_that_was_stopped_opens_whole() {
-    opens_whole(&Recorded::unpack(STOPPED)).await;
+    let cluster = Recorded::unpack(STOPPED);
+    opens_whole(&cluster, &FROM_LEVEL_1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_cluster_that_was_killed_under_load_opens_whole() {
     let cluster = Recorded::unpack(KILLED);
-    opens_whole(&cluster).await;
-    let (lines, mut counts) = (cluster.text("acknowledged"), BTreeMap::<_, u64>::new());
-    lines.lines().for_each(|counter| *counts.entry(counter).or_default() += 1);
-    assert_eq!(counts.len(), 4);
-    for (counter, acknowledged) in counts {
-        let count = run(&cluster, 0, &format!("edgeward get {counter} count"));
-        // Each counter had one writer, whose last write went unanswered.
-        assert!([acknowledged, acknowledged + 1].contains(&count.trim().parse().unwrap()));
+    opens_whole(&cluster, &FROM_LEVEL_1).await;
+    check_counters(&cluster, 4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_killed_while_it_traded_opens_whole() {
+    let cluster = Recorded::unpack("22d05d7f-killed");
+    opens_whole(&cluster, &[(SALE, 0, "-5")]).await;
+    check_counters(&cluster, 10);
+    for pair in 0..6 {
+        let sides = [format!("busy/payee-{pair}"), format!("busy-far/payer-{pair}")];
+        assert_eq!(sides.iter().map(|side| count(&cluster, side)).sum::<i64>(), 0);
     }
 }
 
-async fn opens_whole(cluster: &Recorded) {
+fn count(cluster: &Recorded, counter: &str) -> i64 {
+    run(cluster, 0, &format!("edgeward get {counter} count")).trim().parse().unwrap()
+}
+
+fn check_counters(cluster: &Recorded, expected: usize) {
+    let (lines, mut counts) = (cluster.text("acknowledged"), BTreeMap::<_, i64>::new());
+    lines.lines().for_each(|counter| *counts.entry(counter).or_default() += 1);
+    assert_eq!(counts.len(), expected);
+    for (counter, acknowledged) in counts {
+        // Each counter had one writer, whose last write went unanswered.
+        assert!([acknowledged, acknowledged + 1].contains(&count(cluster, counter)));
+    }
+}
+
+/// `trading` is the commands that lead to a first trade, each with its exit code and output.
+async fn opens_whole(cluster: &Recorded, trading: &[(&str, i32, &str)]) {
     let ended_ms = cluster.text("ended").parse().unwrap();
     cluster.start_at(ended_ms);
     check_keyspaces(cluster, &["local", "regional", "brief", "swift"]);
@@ -57,7 +83,7 @@ async fn opens_whole(cluster: &Recorded) {
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     cluster.start_at(now_ms);
     check_keyspaces(cluster, &["local", "regional"]);
-    carry_on(cluster).await;
+    carry_on(cluster, trading).await;
     for node in cluster.nodes() {
         assert_eq!(cluster.metric(*node, "edgeward_disks_set_aside_total").unwrap(), 0.0);
     }
@@ -90,7 +116,7 @@ fn check_what_exports_omit(cluster: &Recorded, age: &str, now_ms: u64) {
 }
 
 /// Finishes what was under way, and writes where partitions were deleted.
-async fn carry_on(cluster: &Recorded) {
+async fn carry_on(cluster: &Recorded, trading: &[(&str, i32, &str)]) {
     let client = cluster.client().await;
     let transfers = client.partition("local", "giver").unfinished_transfers().await.unwrap();
     for transfer in &transfers {
@@ -111,15 +137,7 @@ async fn carry_on(cluster: &Recorded) {
         let again = client.partition("swift", format!("retired-{age}")).get("again").await;
         assert_eq!(again.unwrap().item.unwrap().version, 3);
     }
-    let sale = "trade 'local/giver: add coins 5' 'regional/taker: add coins -5'";
-    check(
-        cluster,
-        &[
-            (sale, 1, "run `edgeward cluster finalize`"),
-            ("cluster finalize", 0, "now at level 2"),
-            (sale, 0, "-5"),
-        ],
-    );
+    check(cluster, trading);
     let travel = "edgeward move local/traveller-$n z2-s0; edgeward put local/traveller-$n step end";
     run(cluster, 0, &format!("for n in {{0..19}}; do {travel}; done"));
 }
@@ -149,7 +167,7 @@ fn a_snapshot_from_just_before_the_upgrade_is_found_old_after_it() {
 #[test]
 fn backups_restore_whole() {
     let cluster = TestCluster::running(2, &[]);
-    for release in ["d9b77cb", "0579043e"] {
+    for release in ["d9b77cb", "0579043e", "22d05d7f"] {
         let folder = unpack(&format!("{release}-backup"));
         let (backup, keyspace) = (folder.path().join("backups/*"), format!("from-{release}"));
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
