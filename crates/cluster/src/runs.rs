@@ -66,11 +66,6 @@ impl Runs {
         self.peers.get(&node).is_some_and(|it| it.possible.len() > 1)
     }
 
-    /// The run of `node` that was heard of last.
-    pub fn last_of(&self, node: NodeId) -> Option<u32> {
-        self.peers.get(&node)?.possible.last().copied()
-    }
-
     /// What a frame for `to` says in [`Header::runs_taken`].
     pub fn taken_from(&self, to: NodeId) -> u32 {
         self.peers.get(&to).map_or(0, |known| known.taken)

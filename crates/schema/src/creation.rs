@@ -471,13 +471,6 @@ pub fn is_birth(floor: &Floor) -> bool {
     (floor.ballot.round, floor.ballot.hop) == (1, 0) && is_issued_generation(floor)
 }
 
-/// Whether this is a creator's first floor, which may still be cancelled. The system's partitions have no creator.
-pub fn is_creation(floor: &Floor) -> bool {
-    floor.ballot.round == 0
-        && !is_directory_tombstone(&floor.configuration)
-        && Descriptor::of(floor).keyspace != SYSTEM_KEYSPACE
-}
-
 /// Whether this floor says no more than a registry that lacks the name: that it has finished.
 pub fn is_spent(floor: &Floor) -> bool {
     let descriptor = Descriptor::of(floor);

@@ -175,18 +175,6 @@ impl Cluster {
         self.await_catalog_version(outside & self.well(), catalog.version)
     }
 
-    /// Does what a server of the first zone does once it knows of its fence.
-    pub fn note_return_of_first_zone(&mut self) -> Result<(), Violation> {
-        let mut catalogs =
-            self.survivors().iter().filter_map(|node| Some(self.node(node)?.catalog()));
-        let mut catalog = Catalog::clone(catalogs.next().expect("the survivors run"));
-        catalog.note_return(&self.topology.zone(GONE).name);
-        catalog.version += 1;
-        let write = writes::put_catalog(&catalog);
-        self.ask_system(&Address::root(), |cluster| cluster.identify(&write))?;
-        self.await_catalog_version(self.all(), catalog.version)
-    }
-
     fn listing(&mut self, partition: usize) -> Result<Listing, Violation> {
         let place = Listing::place(&self.addresses[partition], &self.topology);
         let (home, key) = place.expect("it has an entry");

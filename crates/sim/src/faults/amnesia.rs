@@ -119,11 +119,6 @@ impl Cluster {
         self.checks.durability.forget_commits();
     }
 
-    /// Lets a node give up its disk, although that has lost nothing.
-    pub fn expect_set_aside(&mut self, node: NodeId) {
-        self.checks.disks.damaged(self.machines[node.index()].member);
-    }
-
     /// Says that the disks of nodes that are down are the latest, as `edgeward disk adopt` does.
     pub fn adopt(&mut self, nodes: impl Into<Nodes>) {
         for node in nodes.into().iter() {
