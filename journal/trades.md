@@ -10,9 +10,9 @@ The node that is asked coordinates one *attempt*, which has a request ID of its 
 | step | in | what it does |
 |---|---|---|
 | prepare | each other partition, at once | Checks the conditions, holds the keys and reserves room. Its result is remembered under the attempt's ID, so it happens once. |
-| decide | the decider | Unless the request has a result or the attempt is fenced: applies its own part, remembers the whole result under the client's ID, and keeps a *decision*. The client is answered. |
-| commit, or release | each other partition | Applies the held part, or drops it. |
-| clear | the decider | Drops the decision, once all have committed. |
+| decide | the decider | Unless the request has a result or the attempt is fenced: applies its own part, remembers the whole result under the client's ID, and keeps a *decision*. |
+| commit, or release | each other partition | Applies the held part, or drops it. The client is answered once all have committed. |
+| clear | the decider | Drops the decision, once all have committed. `Outcome` waits for that, and so does a retry that finds the result. |
 | inquire | the decider | Says whether it has the decision. If not, it fences the attempt, by remembering a refusal under that ID. |
 
 Reads and writes of held keys wait. An older attempt waits for a younger one's hold, and a younger one gives up and starts again, unless it holds nothing.
@@ -33,7 +33,7 @@ They were reasoned through, and only the chosen ones modelled.
 ## The model
 
 `cargo test -p edgeward-schema --test trades -- --nocapture` explores every order of these steps, with messages lost, late and repeated, coordinators that stop, and results that expire at any moment.
-It checks that no read sees half a trade, that a request applies once, that nothing deadlocks, and that leaders alone can end every hold. It catches each of ten planted mistakes.
+It checks that no read sees half a trade, that a request applies once, that every part has its version before the answer, that nothing deadlocks, and that leaders alone can end every hold. It catches each of twelve planted mistakes.
 It is a model of the rules, and runs none of the product's code. It has no conditions, expiry of keys, restores or backups.
 
 ## What was built
@@ -58,7 +58,7 @@ Three alternating 10 s runs of the city on 32 cores, before and after trades (`4
 | `peak`, after | 18.4, 14.3, 14.9 | 342, 353, 371 | |
 | `trades` | 16.0, 15.9, 17.2 | 357, 375, 378 | 31.7, 33.0, 34.1 |
 
-So any cost to plain writes is within the noise, which is about 3%. With 32 callers trading both ways between two `regional` partitions, a backup of them closed its cut in about 3 s.
+Those swaps were answered after two commits, and [now take three](#the-order-of-versions). Any cost to plain writes is within the noise, which is about 3%. With 32 callers trading both ways between two `regional` partitions, a backup of them closed its cut in about 3 s.
 
 ## Names
 
@@ -76,6 +76,35 @@ A model that wrote none of this read it, and tried the first three on `31d240cc`
 | A pin or `create` was acknowledged for a partition that began as deleted, and went when it retired. | Its leader first logs `Establish`. Only refusing to retire would have hidden it from backups, and stalled `keyspace drop`. |
 | Such a partition never retired if its write was refused, and `keyspace drop` waited for it for ever. | Its leader ticks after the result time. |
 | A player's trade escaped the bound on IDs from the future, which was applied to its parts. | It is checked too. |
-| A write to other keys can be logged between a part's hold and its commit, after the trade's answer. | Open. Holding every write up would let a dark decider stop the whole partition. Answering after the commits costs a third round, and a reader of the decider could still see the trade sooner. |
+| A write to other keys can be logged between a part's hold and its commit, after the trade's answer. | The answer now [waits for the commits](#the-order-of-versions). |
 
 By reading alone: a hold whose coordinator dies just as its decider's keyspace is dropped stays until that keyspace is made again, since `no_such_keyspace` is no fence.
+
+## The order of versions
+
+The client was answered at the decision. Its next write, to another key of a holder, could be logged before the commit. No read could tell, but a watcher or a backup had that write without the trade.
+
+| option | verdict |
+|---|---|
+| A hold keeps every write out | The only one in which versions always agree with the trade's moment, and it needs no third commit. But a dark decider stops whole partitions elsewhere, against P37, and a busy holder takes one trade at a time. |
+| Reserve the version when preparing | No third commit either. But a released hold leaves a gap, against P17 and P19, and watchers wait for a dark decider. And a part now comes before a write that its decision may depend on. It needs a new level. |
+| Answer once the holders' leaders have proposed the commit | An election can lose that. So a new leader would have to hold all writes up until it had settled every hold. |
+| Hide the decider's part until the holders have committed | A dark `local` holder then blocks a `regional` decider's keys and watchers. Several holders need a fourth commit, to hide theirs from each other. |
+| **Answer once the holders have committed** | Each part gets its version between the call and the answer, like any write. No stored or sent form changes. |
+
+Only the last was built. These are the mean times in ms of 1,000 calls in the simulator, where a plain write takes 1.3 ms and zones are 40 ms apart.
+
+| | answered at the decision | after the commits |
+|---|---|---|
+| both partitions led by the coordinator | 2.6 | 3.9 |
+| the decider in another zone | 42.7 | 44.1 |
+| the holder in another zone | 42.8 | 84.3 |
+
+So a swap takes three writes' time, and the target of 2.5 is given up for the order. Plain writes are unchanged.
+A holder that goes dark after the decision now leaves the outcome unknown, and for good if that outlasts the result. A decision does not name the client's ID, only its time,
+so `Outcome` also waits for any other request of that millisecond in the decider.
+
+**What is left.** Somebody who reads the decider before the answer, and then writes another key of a holder, can still get the earlier version. No design in which other keys go on can always get this right.
+A holder that is cut off cannot tell a trade that was decided and read before a write from one that will be decided because of that write. It must give the write its version without knowing which.
+
+The simulator's bank now checks versions against answers, and caught the old rule at its second seed.

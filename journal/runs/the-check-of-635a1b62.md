@@ -39,7 +39,7 @@ To tell, run `harmed-disks` and `tumults` with these seeds on a quiet machine, w
 
 The audit has gained a bank that trades, and its backups. Besides [its lasting limits](what-holds-each-promise.md#the-audits-limits), it does not try:
 
-- trades with matches, expiring keys, range deletes, `delete_partition`, players' tokens or reordered repeats, or the [known wrong order](../../docs/known-issues.md#this-shows-a-wrong-order) of their versions;
+- trades with matches, expiring keys, range deletes, `delete_partition`, players' tokens or reordered repeats, or the [known wrong order](../trades.md#the-order-of-versions) of their versions;
 - `keyspace drop`, `cluster finalize`, or a node that renews its own certificate;
 - the index of names on disks of `0579043e`. One drill on a single node did: with about 160 names, five prefixes listed the same as a full listing, three times over.
 

@@ -25,6 +25,9 @@ const CALLS: usize = 160;
 /// Calls begin during this time, which is about that of the faults.
 const BUSY_MS: u64 = 8000;
 
+/// An account's keys at the end.
+type Book = BTreeMap<Bytes, Item>;
+
 /// One call that was made.
 struct Deal {
     call: usize,
@@ -51,7 +54,7 @@ pub fn run_bank(plan: Plan, sink: Option<Sink>) -> Result<usize, Violation> {
     let books =
         accounts.iter().map(|it| cluster.read_account(it)).collect::<Result<Vec<_>, _>>()?;
     for gold in (0..PURSES).map(gold) {
-        check_total(books.iter().map(|it| it[&gold]).sum())?;
+        check_total(books.iter().map(|it| number(Some(&it[&gold]))).sum())?;
     }
     let (mut applied, mut placed) = (0, Vec::new());
     for deal in &deals {
@@ -60,6 +63,7 @@ pub fn run_bank(plan: Plan, sink: Option<Sink>) -> Result<usize, Violation> {
         placed.extend(deal.place(call)?);
     }
     check_order(placed)?;
+    books.iter().try_for_each(|it| check_versions(it, &deals, &cluster))?;
     cluster.finish().map(|()| applied)
 }
 
@@ -77,11 +81,11 @@ impl Cluster {
     }
 
     /// A scan waits for every hold, so this also shows that none is left.
-    fn read_account(&mut self, address: &Address) -> Result<BTreeMap<Bytes, i64>, Violation> {
+    fn read_account(&mut self, address: &Address) -> Result<Book, Violation> {
         let scan = Operation::Read(Read::Scan { start: Bytes::new(), end: None, limit: 0 });
         match self.insist_on(address, |_| scan.clone())? {
             Answer::Found(Found { finding: Finding::Items { items, .. }, .. }) => {
-                Ok(items.iter().map(|it| (it.key.clone(), number(Some(it)))).collect())
+                Ok(items.into_iter().map(|it| (it.key.clone(), it)).collect())
             }
             other => Err(Violation::WrongAnswer(format!("a scan gave {other:?}"))),
         }
@@ -144,13 +148,10 @@ impl Cluster {
 
 impl Deal {
     /// Returns whether it applied. It must have done so once in all its accounts or in none, as its caller was told.
-    fn check_receipts(
-        &self,
-        call: &Call,
-        books: &[BTreeMap<Bytes, i64>],
-    ) -> Result<bool, Violation> {
+    fn check_receipts(&self, call: &Call, books: &[Book]) -> Result<bool, Violation> {
         let Some(receipt) = &self.receipt else { return Ok(false) };
-        let times = Vec::from_iter(self.accounts.iter().map(|it| books[*it].get(receipt).copied()));
+        let times = |account: &usize| books[*account].get(receipt).map(|it| number(Some(it)));
+        let times = Vec::from_iter(self.accounts.iter().map(times));
         let has_applied = times[0].is_some();
         let is_as_told = match &call.result {
             Some(Ok(Answer::Written(it))) => has_applied == it.failed_condition.is_none(),
@@ -212,6 +213,24 @@ fn check_order(mut placed: Vec<Placed>) -> Result<(), Violation> {
     placed.first().map_or(Ok(()), |Placed(span, _)| {
         Err(Violation::WrongAnswer(format!("the bank's calls from {span:?} on have no order")))
     })
+}
+
+/// A change that began after another's answer has a later version, whichever purses they used.
+fn check_versions(book: &Book, deals: &[Deal], cluster: &Cluster) -> Result<(), Violation> {
+    let change =
+        |it: &Deal| Some((book.get(it.receipt.as_ref()?)?, &cluster.clients.calls[it.call]));
+    let mut changes = Vec::from_iter(deals.iter().filter_map(change));
+    changes.sort_by_key(|(receipt, _)| receipt.version);
+    let mut last_begun = 0;
+    for (Item { key, .. }, call) in changes {
+        if matches!(call.result, Some(Ok(_))) && call.answered_at < last_begun {
+            return Err(Violation::WrongAnswer(format!(
+                "{key:?} got its version after its answer"
+            )));
+        }
+        last_begun = last_begun.max(call.due);
+    }
+    Ok(())
 }
 
 fn check_total(total: i64) -> Result<(), Violation> {

@@ -61,6 +61,15 @@ impl Holds {
         self.holds.iter().filter(is_against).map(|hold| hold.attempt).min()
     }
 
+    /// A trade's outcome is not told until every part has its version. A decision names only its attempt,
+    /// which has the time of the client's ID.
+    pub(crate) fn hold_up(&self, read: &Read) -> bool {
+        match read.request_id() {
+            Some(id) => self.decisions.iter().any(|(it, _)| it.issued_ms() == id.issued_ms()),
+            None => self.oldest_against(Claim::of_read(read).as_slice()).is_some(),
+        }
+    }
+
     pub(crate) fn hold(
         &mut self,
         attempt: RequestId,
@@ -126,7 +135,7 @@ impl Claim {
         Self { start: Vec::new(), end: None, is_write }
     }
 
-    pub(crate) fn of_read(read: &Read) -> Option<Self> {
+    fn of_read(read: &Read) -> Option<Self> {
         match read {
             Read::Get { key } => Some(Self::key(key, false)),
             Read::Scan { start, end, .. }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
 use edgeward_schema::trade::Leftover;
-use edgeward_schema::{Address, Failure, Operation};
+use edgeward_schema::{Address, Failure, Operation, Request};
 use edgeward_store::{RequestId, State, Unsettled};
 
 use crate::core::Core;
@@ -53,8 +53,10 @@ impl Trades {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
+        // An outcome waits for a decision, which new holds do not prolong.
+        let awaits_hold = |it: &Request| !matches!(&it.operation, Operation::Read(read) if read.request_id().is_some());
         let is_starved = |&(key, since): &(RequestKey, Instant)| {
-            env.now() - since >= STARVED_AFTER && env.shard().request(key).is_some()
+            env.now() - since >= STARVED_AFTER && env.shard().request(key).is_some_and(awaits_hold)
         };
         let prepares = matches!(operation, Operation::Write { body, .. } if body.prepares_trade());
         let must_wait = is_held_up(operation, state);

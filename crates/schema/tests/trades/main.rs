@@ -12,6 +12,7 @@ use world::{Mistake, Rules, Step, World};
 const WHOLE: &str = "no read sees half a trade";
 const ONCE: &str = "a request applies at most once in each partition";
 const ISOLATED: &str = "a held key does not change";
+const IN_ORDER: &str = "every part has its version before a client is told that it applied";
 const NO_DEADLOCK: &str = "no attempts wait for each other";
 const TIDY: &str = "leaders can end every hold and decision with no coordinator";
 const APPLIES: &str = "all requests apply";
@@ -46,6 +47,8 @@ fn each_planted_mistake_breaks_a_property() {
         (Mistake::ReadingThroughHolds, swaps(), WHOLE),
         (Mistake::WritingThroughHolds, swaps(), ISOLATED),
         (Mistake::AlwaysWaiting, swaps(), NO_DEADLOCK),
+        (Mistake::AnsweringBeforeCommits, swaps(), IN_ORDER),
+        (Mistake::TellingBeforeClearing, swaps(), IN_ORDER),
     ];
     for (mistake, rules, property) in cases {
         let checker = Rules { mistake: Some(mistake), ..rules }.checker();
@@ -93,6 +96,7 @@ impl Model for Rules {
             Property::<Self>::always(WHOLE, |rules, world| world.is_whole(rules)),
             Property::<Self>::always(ONCE, |_, world| world.is_at_most_once()),
             Property::<Self>::always(ISOLATED, |_, world| world.is_isolated()),
+            Property::<Self>::always(IN_ORDER, |_, world| world.is_in_order()),
             Property::<Self>::always(NO_DEADLOCK, |rules, world| !world.has_deadlock(rules)),
             Property::<Self>::always(TIDY, |rules, world| world.can_tidy_up(rules)),
             Property::<Self>::sometimes(APPLIES, |rules, world| world.has_applied_all(rules)),

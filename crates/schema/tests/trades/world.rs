@@ -32,6 +32,10 @@ pub(crate) enum Mistake {
     ReadingThroughHolds,
     WritingThroughHolds,
     AlwaysWaiting,
+    /// A coordinator answers its client as soon as it has the decision.
+    AnsweringBeforeCommits,
+    /// A decider gives a request's outcome while it has a decision that may be that request's.
+    TellingBeforeClearing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +43,10 @@ pub(crate) enum Step {
     /// The coordinator of an attempt asks for the decision.
     Ask(usize),
     GiveUp(usize),
+    /// It tells its client that the request has applied.
+    Answer(usize),
+    /// The decider tells a client, or the coordinator of a retry, what became of this request.
+    Outcome(usize),
     /// An attempt's message is applied by its decider.
     Decide(usize),
     Inquire(usize),
@@ -57,6 +65,8 @@ pub(crate) enum Step {
 pub(crate) struct World {
     partitions: [Partition; PARTITIONS],
     attempts: [Attempt; MOST_ATTEMPTS],
+    /// Whether a client could have written, after its answer, to a partition that had yet to apply its part.
+    has_answered_early: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -114,6 +124,9 @@ impl World {
             allow(count(it.prepared) == others.len() && !it.may_release, Step::Ask(number));
             allow(!it.has_asked || rules.makes(Mistake::ReleasingInDoubt), Step::GiveUp(number));
             allow(it.has_asked, Step::Decide(number));
+            let is_hasty = it.may_commit && rules.makes(Mistake::AnsweringBeforeCommits);
+            allow(count(it.committed) == others.len() || is_hasty, Step::Answer(number));
+            allow(true, Step::Outcome(rules.attempts[number]));
             allow(count(it.prepared) > 0, Step::Inquire(number));
             allow(count(it.committed) >= enough, Step::Clear(number));
             for &at in others {
@@ -129,6 +142,8 @@ impl World {
         match step {
             Step::Ask(number) => self.attempts[number].has_asked = true,
             Step::GiveUp(number) => self.attempts[number].may_release = true,
+            Step::Answer(number) => self.answer(rules.attempts[number], rules),
+            Step::Outcome(request) => self.give_outcome(request, rules),
             Step::Prepare(number, at) => self.prepare(number, at, rules),
             Step::Decide(number) => self.decide(number, rules),
             Step::Inquire(number) => {
@@ -206,6 +221,24 @@ impl World {
             true => self.attempts[number].may_commit = true,
             false => self.attempts[number].may_release = true,
         }
+    }
+
+    fn give_outcome(&mut self, request: usize, rules: &Rules) {
+        let decider = &self.partitions[rules.requests[request][0]];
+        let mut decisions = rules.attempts.iter().zip(decider.decisions);
+        let waits = decisions.any(|(of, is_kept)| *of == request && is_kept);
+        if decider.answered[request] && (!waits || rules.makes(Mistake::TellingBeforeClearing)) {
+            self.answer(request, rules);
+        }
+    }
+
+    fn answer(&mut self, request: usize, rules: &Rules) {
+        let lacks = |at: &usize| self.partitions[*at].applied[request] == 0;
+        self.has_answered_early |= rules.requests[request].iter().any(lacks);
+    }
+
+    pub(crate) fn is_in_order(&self) -> bool {
+        !self.has_answered_early
     }
 
     /// Whether every key that can be read shows just the requests that their deciders show.

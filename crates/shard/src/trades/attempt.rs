@@ -3,16 +3,21 @@
 //! **The rule: once a decider may have been asked to commit, only its word releases a hold.**
 //!
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
+//!
+//! **A client hears that its trade applied only once every part has its version.** Holds let writes to other
+//! keys by, so the client's next write could otherwise get an earlier one.
 
 use edgeward_schema::trade::{self, Leftover, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::MAX_TRANSACTION_READ_BYTES;
 use edgeward_store::{
-    ActionResult, Body, Decision, Party, Prepared, Rejection, RequestId, TradeStep, Verdict,
+    ActionResult, Body, Decision, Party, Prepared, Read, Rejection, RequestId, TradeStep, Verdict,
+    Written,
 };
 use edgeward_topology::NodeId;
 
 use super::errand::{Errand, Progress};
+use super::settlements::shows_nothing_is_left;
 
 pub(super) struct Attempt {
     trade: Trade,
@@ -24,6 +29,8 @@ pub(super) struct Attempt {
     /// The partitions that may hold keys, and that have not been told to release them.
     holders: Vec<Address>,
     has_asked_decider: bool,
+    /// What another attempt gave, while the decider is asked whether all its parts have applied.
+    earlier_result: Option<Written>,
 }
 
 impl Attempt {
@@ -31,8 +38,16 @@ impl Attempt {
         let (id, decider) =
             (errand.draw_id(trade.id.issued_ms()), trade::decider(&trade, errand.view().catalog()));
         let (results, holders) = (vec![None; trade.parts.len()], Vec::new());
-        let mut this =
-            Self { trade, id, decider, results, read_bytes: 0, holders, has_asked_decider: false };
+        let mut this = Self {
+            trade,
+            id,
+            decider,
+            results,
+            read_bytes: 0,
+            holders,
+            has_asked_decider: false,
+            earlier_result: None,
+        };
         let part = &this.trade.parts[decider];
         // No hold may come before such a decider is known to exist. An inquirer takes `finished` for final, which it
         // is not for a name that is yet to be issued. And it would create a partition that this caller may not.
@@ -58,7 +73,7 @@ impl Attempt {
         self.decide_if_prepared(errand);
     }
 
-    /// With no `part`, the answer is the decision.
+    /// With no `part`, the answer is the decider's.
     pub(super) fn on_answer(
         &mut self,
         part: Option<u8>,
@@ -144,14 +159,12 @@ impl Attempt {
     }
 
     fn on_decided(&mut self, result: Result<Answer, Failure>, errand: &mut Errand) -> Progress {
+        if let Some(written) = self.earlier_result.take() {
+            let is_settled = result.err().is_none_or(|it| shows_nothing_is_left(&it));
+            return Progress::Done(if is_settled { Ok(written) } else { Err(Failure::TimedOut) });
+        }
         match result {
-            Ok(Answer::Written(mut written)) => {
-                // Without the mark it is another attempt's result, or all have committed already.
-                if written.results.pop_if(|it| *it == ActionResult::Committed).is_some() {
-                    self.settle(true, errand);
-                }
-                self.give_up(Progress::Done(Ok(written)), errand)
-            }
+            Ok(Answer::Written(written)) => self.on_result(written, errand),
             Ok(other) => unreachable!("a write was answered with {other:?}"),
             Err(Failure::Rejected(Rejection::Abandoned)) => {
                 errand.set_in_doubt(false);
@@ -160,7 +173,9 @@ impl Attempt {
             Err(failure)
                 if failure.fate() == Fate::Unknown || matches!(failure, Failure::Rejected(_)) =>
             {
-                self.settle(false, errand);
+                if !self.holders.is_empty() {
+                    errand.settle(self.leftover(false), None);
+                }
                 Progress::Done(Err(failure))
             }
             // No copy of that write can apply, so the holds need not wait for a decider that may be dark.
@@ -171,18 +186,37 @@ impl Attempt {
         }
     }
 
-    fn settle(&mut self, is_committed: bool, errand: &mut Errand) {
-        if !self.holders.is_empty() {
-            let (decider, holders) =
-                (self.trade.parts[self.decider].address.clone(), std::mem::take(&mut self.holders));
-            errand.settle(Leftover {
-                attempt: self.id,
-                decider,
-                holders,
-                are_all: true,
-                is_committed,
-            });
+    fn on_result(&mut self, mut written: Written, errand: &mut Errand) -> Progress {
+        // Without the mark it is another attempt's result, or all have committed already.
+        let is_own = written.results.pop_if(|it| *it == ActionResult::Committed).is_some();
+        let mut held = self.trade.parts.iter().enumerate().filter(|it| it.0 != self.decider);
+        let must_wait = written.failed_condition.is_none()
+            && errand.is_awaited()
+            && held.any(|(_, part)| !part.body.only_reads());
+        match (is_own, must_wait) {
+            (true, true) => {
+                errand.settle(self.leftover(true), Some(written));
+                Progress::Settling
+            }
+            (true, false) => {
+                errand.settle(self.leftover(true), None);
+                Progress::Done(Ok(written))
+            }
+            (false, true) => {
+                let Trade { id, sender, ref parts } = self.trade;
+                let read = sender.map_or(Read::Outcome(id), |it| Read::OutcomeFor(id, it));
+                errand.ask(None, &parts[self.decider], Operation::Read(read));
+                self.earlier_result = Some(written);
+                self.give_up(Progress::Waiting, errand)
+            }
+            (false, false) => self.give_up(Progress::Done(Ok(written)), errand),
         }
+    }
+
+    fn leftover(&mut self, is_committed: bool) -> Leftover {
+        let (decider, holders) =
+            (self.trade.parts[self.decider].address.clone(), std::mem::take(&mut self.holders));
+        Leftover { attempt: self.id, decider, holders, are_all: true, is_committed }
     }
 
     /// Releases the holds that no settlement has taken on.

@@ -17,6 +17,8 @@ pub(super) enum Progress {
     Waiting,
     /// Another attempt may succeed.
     Again,
+    /// It has committed, and a settlement will answer the client.
+    Settling,
     Done(Result<Written, Failure>),
 }
 
@@ -75,8 +77,9 @@ impl<'a> Errand<'a> {
         });
     }
 
-    pub(super) fn settle(&mut self, leftover: Leftover) {
-        self.settlements.begin(leftover, self.traffic, self.view);
+    /// The client is given `result` once every holder has committed.
+    pub(super) fn settle(&mut self, leftover: Leftover, result: Option<Written>) {
+        self.settlements.begin(leftover, result.map(|it| (self.key, it)), self.traffic, self.view);
     }
 
     /// For an attempt that can never commit.

@@ -37,7 +37,7 @@ pub(crate) struct Trades {
 }
 
 enum Call {
-    Changing(Attempt),
+    Changing(Box<Attempt>),
     Reading(Box<Reading>),
 }
 
@@ -55,7 +55,7 @@ impl Trades {
         let errand = &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
         let call = match trade.only_reads() {
             true => Call::Reading(Box::new(Reading::begin(*trade, errand))),
-            false => Call::Changing(Attempt::begin(*trade, errand)),
+            false => Call::Changing(Box::new(Attempt::begin(*trade, errand))),
         };
         self.calls.insert(self.last_number, (key, call));
     }
@@ -78,6 +78,7 @@ impl Trades {
         };
         match progress {
             Progress::Waiting => return,
+            Progress::Settling => {}
             Progress::Again => {
                 let until = view.now() + ms(traffic.rng().random_range(0..BACKOFF_MS));
                 traffic.requests_mut().update(key, |it| it.set_place(Place::Resting { until }));

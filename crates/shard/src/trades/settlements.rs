@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 
 use edgeward_cluster::{View, timeouts};
+use edgeward_partition::RequestKey;
 use edgeward_schema::trade::Leftover;
-use edgeward_schema::{Address, Answer, Failure, Operation, Request};
-use edgeward_store::{ActionResult, Body, Rejection, RequestId, TradeStep};
+use edgeward_schema::{Address, Answer, Failure, Operation, Request, Response};
+use edgeward_store::{ActionResult, Body, Rejection, RequestId, TradeStep, Written};
 use edgeward_topology::NodeId;
 
 use crate::requests::TradeAsker;
@@ -15,20 +16,32 @@ use crate::traffic::Traffic;
 
 #[derive(Default)]
 pub(super) struct Settlements {
-    /// Each with the number of answers that it waits for.
-    under_way: BTreeMap<u64, (Leftover, usize)>,
+    under_way: BTreeMap<u64, Settlement>,
     last_number: u64,
+}
+
+struct Settlement {
+    leftover: Leftover,
+    unanswered: usize,
+    /// The call that waits for every holder to commit, and its result.
+    call: Option<(RequestKey, Written)>,
 }
 
 impl Settlements {
     /// Takes on what a leader has found, if there is room.
     pub(super) fn adopt(&mut self, leftover: Leftover, traffic: &mut Traffic, view: View) {
         if traffic.requests().has_room(view.settings().memory.requests()) {
-            self.begin(leftover, traffic, view);
+            self.begin(leftover, None, traffic, view);
         }
     }
 
-    pub(super) fn begin(&mut self, leftover: Leftover, traffic: &mut Traffic, view: View) {
+    pub(super) fn begin(
+        &mut self,
+        leftover: Leftover,
+        call: Option<(RequestKey, Written)>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
         self.last_number += 1;
         let asker = TradeAsker::Settlement(self.last_number);
         let (asked, step) = match leftover.is_committed {
@@ -39,7 +52,7 @@ impl Settlements {
             send(asker, address.clone(), (leftover.attempt, step.clone()), traffic, view);
         }
         let unanswered = asked.len();
-        self.under_way.insert(self.last_number, (leftover, unanswered));
+        self.under_way.insert(self.last_number, Settlement { leftover, unanswered, call });
     }
 
     pub(super) fn on_answer(
@@ -49,17 +62,29 @@ impl Settlements {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let Some((leftover, unanswered)) = self.under_way.remove(&number) else { return };
+        let Some(Settlement { leftover, unanswered, call }) = self.under_way.remove(&number) else {
+            return;
+        };
         match result {
-            Err(failure) if !shows_nothing_is_left(&failure) => {}
-            _ if unanswered > 1 => _ = self.under_way.insert(number, (leftover, unanswered - 1)),
+            Err(failure) if !shows_nothing_is_left(&failure) => {
+                if let Some((key, _)) = call {
+                    traffic.fail(key, Failure::TimedOut, view);
+                }
+            }
+            _ if unanswered > 1 => {
+                let unanswered = unanswered - 1;
+                self.under_way.insert(number, Settlement { leftover, unanswered, call });
+            }
             _ if leftover.is_committed && !leftover.are_all => {}
             _ if leftover.is_committed => {
                 let clear = (leftover.attempt, TradeStep::Clear);
                 send(TradeAsker::Nobody, leftover.decider, clear, traffic, view);
+                if let Some((key, written)) = call {
+                    traffic.finish(key, Response::of(Ok(Answer::Written(written))), view);
+                }
             }
             Ok(Answer::Written(it)) if it.results == [ActionResult::Committed] => {
-                self.begin(Leftover { is_committed: true, ..leftover }, traffic, view);
+                self.begin(Leftover { is_committed: true, ..leftover }, None, traffic, view);
             }
             Ok(_) => {}
             Err(_) => release(leftover.attempt, leftover.holders, traffic, view),
@@ -79,7 +104,7 @@ pub(super) fn release(
 }
 
 /// Whether the partition has no hold or decision of the attempt, and never will. One that has either cannot retire.
-fn shows_nothing_is_left(failure: &Failure) -> bool {
+pub(super) fn shows_nothing_is_left(failure: &Failure) -> bool {
     use Rejection::{Abandoned, Finished, RequestIdExpired};
     matches!(
         failure,

@@ -5,7 +5,7 @@ use edgeward_paxos::Mistake;
 use edgeward_sim::{Cluster, Harm, Plan, Sink, Violation, run_bank};
 use edgeward_store::{
     Action, ActionResult, Compare, Condition, Finding, Found, Read, Rejection, RequestId, Test,
-    Transaction, Write,
+    Transaction, Version, Write,
 };
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -104,11 +104,22 @@ impl Market {
         self.cluster.wait_until(|it| logged(it) > before).map(|()| call)
     }
 
-    /// Pays Bob one gold, and cuts his zone off just when that is acknowledged, so that his key stays held.
+    /// Pays Bob one gold, and cuts his zone off just when that is decided, so that his key stays held.
     fn pay_and_cut_off(&mut self) -> Result<(), Violation> {
         let call = self.pay_until_proposed()?;
         self.cluster.isolate(self.cluster.zone(ZoneId(self.zones[1])));
-        self.cluster.wait_until(|it| matches!(it.answer_to(call), Some(Ok(_))))
+        self.cluster.wait_until(|it| it.answer_to(call).is_some())?;
+        assert_eq!(self.cluster.answer_to(call), Some(&Err(Failure::TimedOut)));
+        assert_eq!(self.read(3 * self.zones[0], &self.ada.clone())?, Ok(Some(99)));
+        Ok(())
+    }
+
+    fn bobs_version(&mut self, key: &'static str) -> Result<Version, Violation> {
+        let get = Operation::Read(Read::Get { key: key.into() });
+        match self.cluster.ask_as(None, NodeId(3), &self.bob, get)? {
+            Ok(Answer::Found(Found { finding: Finding::Item(Some(it)), .. })) => Ok(it.version),
+            other => panic!("a get gave {other:?}"),
+        }
     }
 
     /// Gives up the first zone's partition, as `lost restore` does.
@@ -478,26 +489,56 @@ fn a_cluster_at_the_first_level_refuses_trades() -> Result<(), Violation> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the later write has the earlier version")]
-    fn a_write_that_follows_a_trade_has_a_later_version() {
-        let mut market = Market::open().unwrap();
-        let bob = market.bob.clone();
-        market.pay_and_cut_off().unwrap();
-        let receipt = market.write(3, &bob, &Write::Transaction(add("receipts", 1)));
-        let Ok(Ok(Answer::Written(receipt))) = receipt else { panic!("{receipt:?}") };
+/// Bob's zone is cut off at each moment of a payment. Whoever is told meanwhile that it applied writes him a receipt.
+#[test]
+fn a_write_that_follows_a_trade_has_a_later_version() -> Result<(), Violation> {
+    let (mut market, mut stages) = (Market::open()?, Vec::new());
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    for after_ms in (0..200).step_by(20) {
+        let (payment, before) = (market.payment(1), market.paid()?);
+        let Operation::Trade(trade) = &payment else { unreachable!() };
+        let outcome = Operation::Read(Read::Outcome(trade.id));
+        let call = market.ask_until_proposed(payment)?;
+        market.cluster.wait(after_ms)?;
+        market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+        market.cluster.wait(300)?;
+        let is_told = market.cluster.ask_as(None, NodeId(0), &ada, outcome.clone())?.is_ok()
+            || matches!(market.cluster.answer_to(call), Some(Ok(_)));
+        market.write(3, &bob, &Write::Transaction(add("receipts", 1)))?.expect("other keys go on");
         market.cluster.heal();
-        market.cluster.wait(20_000).unwrap();
-        assert_eq!(market.paid().unwrap(), 1);
-        let get = Operation::Read(Read::Get { key: "gold".into() });
-        let Ok(Ok(Answer::Found(Found { finding: Finding::Item(Some(gold)), .. }))) =
-            market.cluster.ask_as(None, NodeId(3), &bob, get)
+        market.cluster.wait(8000)?;
+        assert_eq!(market.paid()?, before + 1);
+        let is_in_order = market.bobs_version("gold")? < market.bobs_version("receipts")?;
+        assert!(is_in_order || !is_told, "the later write has the earlier version");
+        stages.push(is_told);
+        let Ok(Answer::Found(found)) = market.cluster.ask_as(None, NodeId(0), &ada, outcome)?
         else {
             panic!("it is served")
         };
-        assert!(gold.version < receipt.version, "the later write has the earlier version");
+        assert!(matches!(found.finding, Finding::Outcome(Some(Ok(_)))), "{found:?}");
     }
+    stages.dedup();
+    assert_eq!(stages, [false, true]);
+    market.cluster.finish()
+}
+
+/// Eve has paid all that she had, so the retry fails her condition, and asks the decider without waiting for Bob.
+#[test]
+fn a_retry_gets_its_result_only_once_every_part_has_its_version() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let eve = Address::new(ada.keyspace().clone(), "eve".into());
+    market.write(1, &eve, &Write::Transaction(add("gold", 1)))?.expect("it is calm");
+    let parts = [(&ada, add("gold", -1)), (&bob, add("gold", 2)), (&eve, add("gold", -1))];
+    let gift = market.cluster.draw_trade(COORDINATOR, &parts);
+    market.ask_until_proposed(gift.clone())?;
+    market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+    assert_eq!(market.read(0, &eve)?, Ok(Some(0)));
+    let early = market.cluster.ask_as(None, NodeId(0), &ada, gift.clone())?;
+    assert_eq!(early.map_err(|it| it.fate()), Err(Fate::Unknown));
+    market.cluster.heal();
+    market.cluster.wait(8000)?;
+    let Ok(Answer::Written(written)) = market.ask(gift)? else { panic!("it is calm again") };
+    assert_eq!(written.results, [99, 2, 0].map(|sum| ActionResult::Added { sum }));
+    market.cluster.finish()
 }

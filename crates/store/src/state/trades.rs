@@ -2,7 +2,7 @@
 //!
 //! **The rule: from its preparation until it commits or is released, nothing changes a key that a part
 //! names, and nobody reads one that it writes.** So it still does what it promised, and takes effect
-//! at the moment of its decision as far as anybody can tell. Expiry waits like any other change.
+//! at the moment of its decision as far as any read can tell. Expiry waits like any other change.
 
 use bytes::Bytes;
 
@@ -60,7 +60,7 @@ impl State {
 impl Contents {
     #[inline]
     pub(super) fn holds_up_read(&self, read: &Read) -> bool {
-        self.is_held(|| Claim::of_read(read))
+        self.holds.as_ref().is_some_and(|it| it.hold_up(read))
     }
 
     #[inline]

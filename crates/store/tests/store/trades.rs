@@ -141,6 +141,18 @@ fn an_inquiry_fences_one_attempt_and_only_the_attempt_that_commits_is_told_so() 
 }
 
 #[test]
+fn the_outcome_of_a_trade_is_told_only_once_its_decision_is_cleared() {
+    let mut replica = Replica::new();
+    let [id, attempt] = [(); 2].map(|()| replica.next_id());
+    assert!(is_committed(replica.send(id, decision(attempt))));
+    replica.reopen();
+    assert_eq!(replica.read(&Read::Outcome(id)), Err(Rejection::Held));
+    assert!(replica.read(&Read::Outcome(RequestId::new(id.issued_ms() + 1, 0))).is_ok());
+    replica.end(attempt, TradeStep::Clear);
+    assert!(replica.read(&Read::Outcome(id)).is_ok());
+}
+
+#[test]
 fn a_fence_outlasts_a_restore_and_clocks_that_are_then_set_back() {
     let (replaces, source, provisional_ttls_ms) =
         (Replaces::Anything, Summary::default(), [].into());
