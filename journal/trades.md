@@ -78,8 +78,6 @@ A model that wrote none of this read it, and tried the first three on `31d240cc`
 | A player's trade escaped the bound on IDs from the future, which was applied to its parts. | It is checked too. |
 | A write to other keys can be logged between a part's hold and its commit, after the trade's answer. | The answer now [waits for the commits](#the-order-of-versions). |
 
-By reading alone: a hold whose coordinator dies just as its decider's keyspace is dropped stays until that keyspace is made again, since `no_such_keyspace` is no fence.
-
 ## The order of versions
 
 The client was answered at the decision. Its next write, to another key of a holder, could be logged before the commit. No read could tell, but a watcher or a backup had that write without the trade.
@@ -108,3 +106,21 @@ so `Outcome` also waits for any other request of that millisecond in the decider
 A holder that is cut off cannot tell a trade that was decided and read before a write from one that will be decided because of that write. It must give the write its version without knowing which.
 
 The simulator's bank now checks versions against answers, and caught the old rule at its second seed.
+
+## A keyspace that is dropped
+
+A hold stayed for good if its coordinator died and its decider's keyspace was dropped, since the inquiry could create no partition for its fence. So did a decision, if one of its holders had committed and been dropped.
+
+| option | verdict |
+|---|---|
+| Take `no_such_keyspace` for a fence | A keyspace of that name can be made again at once, and a late decision would commit in it. |
+| Log something in the decider before holding anything | Its tombstone would then refuse the ID. But that is a fourth commit for every trade in such a keyspace. |
+| **Put the fence in the name's directory tombstone** | Every later generation inherits it. It is a creation and its cancellation in one write, so generations need no new rule. |
+
+That is done only after the catalog has been read afresh. A dropped holder, or a dropped match, simply has nothing left.
+
+## A decider that is written off
+
+One holder may have committed, and another is then released. The second cannot learn from the first, in which a commit leaves nothing that a release and a plain write would not.
+Every holder could keep a copy of the decision, at the price of a fourth commit in each trade of three or more. That was not built, since the decider's own part is lost all the same.
+Such a trade has never been answered as applied.

@@ -284,6 +284,16 @@ impl Update {
         Self::put(entry, Some(is_below(published_rank(ballot))))
     }
 
+    /// Makes every later generation of a free name refuse `id`. It is a creation and its cancellation in one
+    /// step, for a name whose keyspace can place no partition.
+    pub fn fence(address: &Address, tombstone: Option<&Floor>, id: RequestId, now_ms: u64) -> Self {
+        let ballot = Ballot::origin(tombstone.map_or(0, |it| it.ballot.generation + 1));
+        let mut next = tombstone.map_or_else(|| Descriptor::new(address), Descriptor::of);
+        next.retention.refuse(id.issued_ms()..id.issued_ms() + 1, now_ms);
+        let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
+        Self::put(Entry::tombstone(ballot, &next), Some(test))
+    }
+
     /// Ends the generation of `floor`, if its `state` is frozen. Before that, a leader that is cut off
     /// could go on serving. Every leader that finds the state frozen makes the same tombstone.
     pub fn retire(floor: &Floor, state: &State) -> Option<Self> {
@@ -374,7 +384,8 @@ impl Update {
             true => Action::Delete { key: Entry::key(id) },
             false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },
         };
-        let created = self.entry.created_ms.map(|_| Descriptor::of(&self.entry.floor));
+        let is_new = self.entry.created_ms.is_some() || self.test == Some(Test::Absent);
+        let created = is_new.then(|| Descriptor::of(&self.entry.floor));
         let chosen = created.filter(|it| it.issued_name().is_none());
         let actions = [action].into_iter().chain(self.claim.as_ref().map(Claim::receipt));
         let actions = actions.chain(chosen.map(|it| name_index::put(&it.address()))).collect();

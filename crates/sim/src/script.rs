@@ -299,8 +299,20 @@ impl Cluster {
 
     /// Adds a keyspace, and does not wait for the directory to grow to match.
     pub fn add_keyspace(&mut self, tolerance: Tolerance) -> Result<(), Violation> {
+        self.set_keyspace(&keyspace(tolerance), Some(tolerance))
+    }
+
+    /// With no tolerance it takes the last step of a drop, so the keyspace's partitions must have retired.
+    pub fn set_keyspace(
+        &mut self,
+        name: &str,
+        tolerance: Option<Tolerance>,
+    ) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        catalog.keyspaces.insert(keyspace(tolerance), Keyspace::new(tolerance));
+        match tolerance {
+            Some(it) => _ = catalog.keyspaces.insert(name.into(), Keyspace::new(it)),
+            None => catalog.finish_drop(name),
+        }
         self.publish(catalog)
     }
 

@@ -100,7 +100,7 @@ impl Retention {
     }
 
     /// Refuses every ID with a time in `times`, including those that this partition never saw.
-    pub(crate) fn refuse(&mut self, times: ops::Range<u64>, now_ms: u64) {
+    pub fn refuse(&mut self, times: ops::Range<u64>, now_ms: u64) {
         if times.is_empty() {
             return;
         }

@@ -42,7 +42,7 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub(crate) fn raise_level(&mut self, number: u32) {
+    pub(crate) fn set_level(&mut self, number: u32) {
         let old = Catalog::clone(self.cluster.view().catalog());
         let (version, level) = (old.version + 1, Level::new(number).expect("it is a level"));
         self.cluster.adopt_catalog(Catalog { version, level, ..old });

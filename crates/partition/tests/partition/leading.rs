@@ -3,7 +3,7 @@
 use edgeward_partition::{Effect, Input, Priority};
 use edgeward_paxos::{Ballot, Message, Slot};
 use edgeward_schema::{Answer, Failure, Operation, PreVote};
-use edgeward_store::{Finding, Found};
+use edgeward_store::{Body, Finding, Found, Level, Party, TradeStep};
 
 use crate::group::{ALL, Group, get, start_pre_vote};
 use crate::host::{Host, member};
@@ -142,6 +142,27 @@ fn an_idle_leader_awaits_the_answer_of_a_member_that_says_it_is_behind() {
 fn the_first_write_after_the_catalog_has_risen_raises_the_partition() {
     let mut group = Group::new();
     group.write("before", 1, &ALL);
-    group.hosts[0].raise_level(64);
+    group.hosts[0].set_level(64);
     group.write("after", 1, &ALL);
+}
+
+/// A member that does not speak trades would stop at such a slot, and only the catalog says that there is none.
+#[test]
+fn a_leader_whose_catalog_lags_logs_no_step_of_a_trade_and_does_not_refuse_it() {
+    let mut group = Group::new();
+    let Operation::Write { id, body } = group.put("gold", 1) else { unreachable!() };
+    let decider = Party { keyspace: "local".into(), name: "other".into() };
+    let body = Body::of_trade(Some(&body), TradeStep::Prepare { decider, others: vec![] });
+    let (before, leader) = (last(&group.hosts[0]), &mut group.hosts[0]);
+    leader.set_level(Level::default().number());
+    let prepare = leader.request(Operation::Write { id, body });
+    assert!(
+        leader.effects.iter().any(|it| matches!(it, Effect::RetryLater(key) if *key == prepare))
+    );
+    assert_eq!((last(leader), leader.answer(prepare)), (before, None));
+
+    leader.set_level(Level::TRADES.number());
+    leader.handle(Input::Request(prepare));
+    group.settle(&ALL);
+    assert!(matches!(group.hosts[0].answer(prepare), Some(Ok(Answer::Written(_)))));
 }

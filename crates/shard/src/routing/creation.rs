@@ -13,6 +13,7 @@ use edgeward_store::{State, Version};
 use edgeward_topology::NodeId;
 
 use super::absent_watches::Watched;
+use super::recheck::fences_name;
 use crate::traffic::Traffic;
 
 pub(super) enum Creation {
@@ -31,27 +32,24 @@ pub(super) fn plan_creation(
     view: View,
 ) -> Result<Creation, Failure> {
     let pending = traffic.requests().get(key).expect("the caller has just seen it");
-    let (address, topology) = (&pending.request().address.clone(), view.topology());
+    let address = &pending.request().address.clone();
     // The version at which a restored name begins may come from the time.
     if !view.is_time_agreed()
         && matches!(pending.operation(), Operation::Write { body, .. } if body.is_restore())
     {
         return Err(Failure::no_agreed_time());
     }
+    if let Operation::Write { id, .. } = pending.operation()
+        && fences_name(pending.request())
+    {
+        let update = Update::fence(address, tombstone, *id, view.agreed_ms());
+        return Ok(Creation::Here(Box::new(update)));
+    }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
     let leader = match pending.operation() {
         Operation::Create { site } => {
-            let found =
-                topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
-            match placer.transferee_at(found.id) {
-                Err(Failure::NotPlaced(_)) if placer.has_slow_node(found.id) => {
-                    placer.transferee_near(found.id)?
-                }
-                Err(Failure::NotPlaced(_)) if may_be_false_alarm(found.id, view) => {
-                    return Ok(Creation::Later);
-                }
-                leader => leader?,
-            }
+            let Some(leader) = leader_at(site, &placer, view)? else { return Ok(Creation::Later) };
+            leader
         }
         _ => {
             placer.transferee_near(view.site_of(pending.request().origin).unwrap_or(view.site()))?
@@ -103,6 +101,18 @@ pub(super) fn plan_creation(
         Some(player) => update.claimed_by(Claim::new(player, address, view.catalog())),
         None => update,
     })))
+}
+
+/// `None` while the site's nodes may only seem to be down.
+fn leader_at(site: &str, placer: &Placer, view: View) -> Result<Option<NodeId>, Failure> {
+    let site = view.topology().site_named(site).ok_or_else(|| Failure::NoSuchSite(site.into()))?.id;
+    match placer.transferee_at(site) {
+        Err(Failure::NotPlaced(_)) if placer.has_slow_node(site) => {
+            placer.transferee_near(site).map(Some)
+        }
+        Err(Failure::NotPlaced(_)) if may_be_false_alarm(site, view) => Ok(None),
+        leader => leader.map(Some),
+    }
 }
 
 /// Such a write needs a partition only to remember its result, so that no late attempt at it applies.

@@ -212,7 +212,7 @@ pub(super) fn answer(
             let outcome = State::try_on_empty(body.clone(), version);
             return Some(outcome.map(Answer::Written).map_err(Failure::Rejected));
         }
-        Operation::Write { .. } if *origin == NodeId::NOBODY => {
+        Operation::Write { .. } if *origin == NodeId::NOBODY && !needs_fence => {
             return Some(Err(Failure::NoSuchPartition));
         }
         Operation::Write { .. } | Operation::Create { .. } => return None,

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use edgeward_cluster::View;
 use edgeward_cluster::timeouts;
 use edgeward_partition::RequestKey;
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Level, Operation, Request, SYSTEM_KEYSPACE,
 };
 use edgeward_store::{Finding, Found, Read};
+use edgeward_topology::NodeId;
 
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
@@ -34,9 +36,16 @@ pub(super) fn site(operation: &Operation) -> Option<&str> {
     }
 }
 
+/// Whether it is a trade's inquiry that leaves its fence in the directory, since its decider's keyspace was dropped.
+pub(super) fn fences_name(request: &Request) -> bool {
+    request.origin == NodeId::NOBODY
+        && matches!(&request.operation, Operation::Write { body, .. } if body.is_inquiry())
+}
+
 /// What the request names that the catalog does not have.
 pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failure> {
     let parts = match &request.operation {
+        _ if fences_name(request) => return None,
         Operation::Trade(_) if catalog.level < Level::TRADES => return Some(Failure::NoTradesYet),
         Operation::Trade(trade) => &trade.parts[..],
         _ => &[],
@@ -72,7 +81,7 @@ impl Recheck {
             let Some(pending) = traffic.requests().get(key) else { continue };
             match unknown_name(pending.request(), newer.as_ref().unwrap_or(view.catalog())) {
                 None => traffic.requests_mut().reroute(key),
-                Some(failure) if was_read => traffic.fail(key, failure, view),
+                Some(failure) if was_read => refuse(key, failure, traffic, view),
                 Some(failure) => {
                     let why = format!("{failure} in this node's catalog, which may be old");
                     traffic.fail(key, Failure::Unavailable(why), view);
@@ -100,5 +109,23 @@ impl Recheck {
         };
         let key = traffic.requests_mut().insert(reply_to, request, view.now());
         traffic.requests_mut().reroute(key);
+    }
+}
+
+/// A keyspace is dropped only once its partitions have retired, so none has a hold or a decision, and its
+/// matches have finished. But a chosen name could still decide in a later keyspace of that name.
+fn refuse(key: RequestKey, failure: Failure, traffic: &mut Traffic, view: View) {
+    let Request { address, operation, .. } = traffic.requests()[key].request();
+    match operation {
+        Operation::Write { body, .. }
+            if body.is_inquiry() && IssuedName::parse(address.name()).is_none() =>
+        {
+            traffic.requests_mut()[key].forbid_creation();
+            traffic.requests_mut().reroute(key);
+        }
+        Operation::Write { body, .. } if body.settles_trade() => {
+            traffic.fail(key, Failure::Finished, view);
+        }
+        _ => traffic.fail(key, failure, view),
     }
 }

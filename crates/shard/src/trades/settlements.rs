@@ -86,7 +86,8 @@ impl Settlements {
             Ok(Answer::Written(it)) if it.results == [ActionResult::Committed] => {
                 self.begin(Leftover { is_committed: true, ..leftover }, None, traffic, view);
             }
-            Ok(_) => {}
+            // That a name has no partition now is no fence.
+            Ok(_) | Err(Failure::NoSuchPartition) => {}
             Err(_) => release(leftover.attempt, leftover.holders, traffic, view),
         }
     }

@@ -94,10 +94,19 @@ impl Market {
     }
 
     fn ask_until_proposed(&mut self, trade: Operation) -> Result<usize, Violation> {
+        self.ask_until_logged(trade, &self.ada.clone(), self.zones[0])
+    }
+
+    fn ask_until_logged(
+        &mut self,
+        trade: Operation,
+        at: &Address,
+        zone: u16,
+    ) -> Result<usize, Violation> {
         let call = self.cluster.begin_asking(None, COORDINATOR, &self.ada, trade);
-        let (ada, zone) = (self.ada.id(), self.cluster.zone(ZoneId(self.zones[0])));
+        let (id, zone) = (at.id(), self.cluster.zone(ZoneId(zone)));
         let logged = |it: &Cluster| {
-            let last = |node| Some(it.node(node)?.replica(ada)?.acceptor().log().last());
+            let last = |node| Some(it.node(node)?.replica(id)?.acceptor().log().last());
             zone.iter().filter_map(last).max()
         };
         let before = logged(&self.cluster);
@@ -150,6 +159,13 @@ impl Market {
         self.cluster.wait(2 * RESULT_TTL_MS)?;
         assert!(self.is_absent(at)?);
         Ok(())
+    }
+
+    /// `at` is the keyspace's only partition, and has been deleted.
+    fn drop_keyspace_of(&mut self, at: &Address) -> Result<(), Violation> {
+        self.cluster.wait(140_000)?;
+        assert!(self.is_absent(at)?);
+        self.cluster.set_keyspace(at.keyspace(), None)
     }
 
     fn is_absent(&mut self, at: &Address) -> Result<bool, Violation> {
@@ -415,6 +431,61 @@ fn a_decision_waits_for_its_last_holder() -> Result<(), Violation> {
         assert_eq!(market.read(3, &bob)?, Ok(expected));
     }
     Ok(())
+}
+
+#[test]
+fn a_hold_whose_deciders_keyspace_is_dropped_ends_and_no_later_keyspace_commits_it()
+-> Result<(), Violation> {
+    for has_existed in [false, true] {
+        let mut market = Market::open()?;
+        let (bob, fair) = (market.bob.clone(), Address::new("event".into(), "fair".into()));
+        market.cluster.set_keyspace("event", Some(Tolerance::LOCAL))?;
+        if has_existed {
+            market.write(0, &fair, &Write::DeletePartition)?.expect("it is calm");
+        }
+        let parts = [(&fair, add("prizes", 1)), (&bob, add("gold", 1))];
+        market.cluster.wait(1000)?;
+        let prize = market.cluster.draw_trade(COORDINATOR, &parts);
+        market.ask_until_logged(prize.clone(), &bob, 1)?;
+        market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
+        market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+        market.drop_keyspace_of(&fair)?;
+        assert!(market.read(3, &bob)?.is_err());
+
+        market.cluster.heal();
+        market.cluster.wait(20_000)?;
+        assert_eq!(market.read(3, &bob)?, Ok(Some(0)));
+        market.cluster.set_keyspace("event", Some(Tolerance::LOCAL))?;
+        market.write(0, &fair, &Write::Transaction(add("gold", 1)))?.expect("the name is free");
+        // A decision of the first attempt that came only now would have this ID too.
+        let Operation::Trade(mut late) = prize else { unreachable!() };
+        late.parts.truncate(1);
+        assert_eq!(
+            market.ask(Operation::Trade(late))?,
+            Err(Failure::Rejected(Rejection::RequestIdExpired))
+        );
+        market.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_decision_ends_although_one_holders_keyspace_has_been_dropped() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let fair = Address::new("season".into(), "fair".into());
+    market.cluster.set_keyspace("season", Some(Tolerance::LOCAL))?;
+    market.write(0, &fair, &Write::Transaction(add("gold", 0)))?.expect("it is calm");
+    let parts = [(&ada, add("gold", -2)), (&bob, add("gold", 1)), (&fair, add("gold", 1))];
+    let payout = market.cluster.draw_trade(COORDINATOR, &parts);
+    market.ask_until_proposed(payout)?;
+    market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+    market.write(0, &fair, &Write::DeletePartition)?.expect("its hold soon ends");
+    market.drop_keyspace_of(&fair)?;
+    market.cluster.heal();
+    market.check_retires(&ada)?;
+    assert_eq!(market.read(3, &bob)?, Ok(Some(1)));
+    market.cluster.finish()
 }
 
 #[test]
