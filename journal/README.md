@@ -14,6 +14,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [The last guard](forks.md): a true copy is not dropped for a revived group, and why one slot and digest were too few.
 - [Repairs on a crowded core](crowded-repairs.md): fewer turns, and elections that outlast their timers.
+- [A disk that cannot heal is replaced](disks-that-cannot-heal.md): an old disk beside any earlier loss was a failure that nothing repaired.
 - [An old disk heals before its debts are paid](healing.md): what still lost partitions in `chaos` on one core.
 - [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
 - [A creation counts once it is confirmed](confirmed-creations.md): how a name died before its first write, and what closing that gap costs.

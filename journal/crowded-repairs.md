@@ -49,12 +49,11 @@ Two of the last five missed the scenario's `struck_leaders_p50` of 50, with 47: 
 
 Neither failure was a second lost disk. Both were an old disk beside a lost one, which refuses [by design](healing.md#what-is-left) until an operator vouches for it. We read both from the logs, and tried no vouching.
 
-- **331:** a node found its corrupt disk late, and set it aside just as the lab copied a neighbour's folder. That copy had not logged the loss, so it never healed. The zone's next lost disk, five minutes later, stopped their partitions.
+- **331:** a node found its corrupt disk late, and set it aside just as the lab copied a neighbour's folder. That copy had not logged the loss, so it never healed. The zone's next lost disk, five minutes later, stopped their partitions. Such a disk [is now replaced](disks-that-cannot-heal.md).
 - **1:** a partition was in the middle of a move between zones. It had no leader in the 70 s between a disk's healing and its mate's loss, and so never paid its debt. A replica that carries a debt now hurries its election.
 
 ## What is left
 
-- A disk that is emptied before it is set aside still counts as a loss that an old disk must have known of. Changing that needs a model check.
 - The last partitions of a slow repair are those in the middle of a move between zones. They need both zones up at once, and get no priority over `regional` ones, which have more disks to spare.
 - A few repairs still take over a minute, when the same node goes down three times in it. For any pace of lost disks there is a machine too slow.
 - Just after a power cut, a node can spend all its time on reports: 11,000 rows in 4 s. First reports are still not sent by configuration.

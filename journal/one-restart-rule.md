@@ -23,6 +23,8 @@ The [rule](../docs/internals/protocol.md#restart) adds one condition to a vote, 
 
 ## Why no old disk is set aside
 
+Overturned for [a disk that can never heal](disks-that-cannot-heal.md), which now goes once no group needs it.
+
 The plan kept one tripwire: set a disk aside if it is shown to be old before its first vote. But a disk can catch up and vote in a cut-off zone, restart honestly, and only then
 meet the evidence. To discard it is then a second failure. Telling that from a fresh rollback is what lineage was for, and every cheaper test that we found needed new state on the disk.
 An old disk that must be cleared by current mates is already harmless, so evidence now only changes the standing. With that went the wait of 1.5 s at a start, and `--strict`.

@@ -1,16 +1,16 @@
-//! When a node gives up a disk that still works, but has damage that no snapshot repairs.
+//! When a node gives up a disk that still works, but has damage that no snapshot repairs, or is old and cannot heal.
 //!
 //! **The rule: it keeps the disk, and goes on serving with it, for as long as any of its groups would
 //! have no majority without it.** It first says in every frame that it means to give the disk up. Of
-//! several nodes that do, only the lowest counts on the others, so they never go together. It does not
-//! count on a node that has restarted and has yet to catch up with it, since that one's disk may be old.
+//! several nodes that do, only an old one or else the lowest counts on the others, so they never go together. None
+//! counts on a node whose disk is old, or may be, because it has restarted and has yet to catch up with this one.
 //!
 //! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
 //! spare, leaders first replace the disk as if it were lost, while it still votes.
 
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member, Replica, is_majority};
+use edgeward_paxos::{Configuration, Member, Replica, Standing, is_majority};
 use edgeward_topology::NodeId;
 
 use crate::output::{Output, Outputs};
@@ -30,6 +30,8 @@ pub(crate) struct FailingDisk {
     review_at: Option<Instant>,
     /// The fewest replicas that have still named the disk, and since when.
     fewest: Option<(usize, Instant)>,
+    /// Whether the disk was old at the last review. Its neighbours need notice of that too.
+    was_old: bool,
 }
 
 impl FailingDisk {
@@ -46,18 +48,23 @@ impl FailingDisk {
             outputs.push(Output::Event(Event::DiskCondemned { why: why.to_owned() }));
             now + NOTICE
         });
+        let is_old = view.standing() == Standing::Old;
+        let is_news = std::mem::replace(&mut self.was_old, is_old) != is_old;
         // What a node knows of its peers is old after it has stood still.
-        if !is_serving || !view.peers().own_pauses().may_judge(now) {
+        if is_news || !is_serving || !view.peers().own_pauses().may_judge(now) {
             *review_at = now + NOTICE;
         }
         if now < *review_at {
             return false;
         }
         *review_at = now + REVIEW_EVERY;
-        let (mut left, mut is_needed) = (0, false);
-        for intents in replicas.map(|it| it.acceptor().intents()) {
+        // Only reports tell an old disk which groups it is in.
+        let mut is_needed = is_old && !view.load(view.me().node).awaited.is_empty();
+        let mut left = 0;
+        for acceptor in replicas.map(Replica::acceptor) {
+            let intents = acceptor.intents();
             left += usize::from(intents.live().any(|live| live.members().contains(&view.me())));
-            is_needed |= intents.live().any(|live| needs_me(live, view));
+            is_needed |= acceptor.is_forked() || intents.live().any(|live| needs_me(live, view));
         }
         self.fewest.take_if(|(fewest, _)| left < *fewest);
         let (_, since) = *self.fewest.get_or_insert((left, now));
@@ -81,11 +88,12 @@ pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
 
 fn needs_me(configuration: &Configuration, view: View) -> bool {
     let me = view.me();
+    let goes_first = |node: NodeId| node < me.node && view.standing() != Standing::Old;
     let stays = |member: Member| {
         let load = view.load(member.node);
         (member != me && view.peers().is_confirmed(member))
             && !load.may_need_slots_of(me.node)
-            && !(load.has_damaged_replicas || load.has_failing_disk && member.node < me.node)
+            && !(load.has_damaged_replicas || load.has_failing_disk && goes_first(member.node))
     };
     let mut mine = configuration.groups().filter(|group| group.contains(&me));
     mine.any(|group| !is_majority(group, |it| stays(it) && view.votes_in(it, group)))

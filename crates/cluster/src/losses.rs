@@ -2,6 +2,7 @@
 //!
 //! A partition can be born on two members while the third is down. If one disk then goes back and the other is
 //! lost, no report names it. So an old disk heals only if no neighbour's has been lost since it was last current.
+//! Otherwise it is replaced, like one that is failing.
 
 use std::collections::BTreeSet;
 

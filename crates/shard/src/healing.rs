@@ -3,6 +3,8 @@
 //! **The rule: every neighbour has reported as current, and all that they reported is on this disk, if only as a debt
 //! or as a name in doubt.** It then holds or owes whatever it had voted for, in any group. It waits for no partition:
 //! the slowest would cost all the others, if a neighbour's disk were lost meanwhile.
+//!
+//! One that [cannot heal](edgeward_cluster::losses()) would be a lasting failure in each of its groups, so it is replaced.
 
 use edgeward_cluster::{Instant, Phase, View, puts_repairs_first, timeouts};
 use edgeward_partition::Input;
@@ -15,6 +17,13 @@ use crate::traffic::Traffic;
 
 /// So many replicas log their debts in one tick.
 const CARRIED_AT_ONCE: usize = 4096;
+
+/// Why the disk is to be given up once no group needs it, if it is. An operator's word reprieves an old one.
+pub(crate) fn condemnation(partitions: &Partitions) -> Option<&str> {
+    let is_past_healing = partitions.neighbours().clearance().is_past_healing();
+    let why = "it has gone back to before a neighbour's disk was lost, so it cannot heal";
+    partitions.disk().condemned_for().or(is_past_healing.then_some(why))
+}
 
 #[derive(Default)]
 pub(crate) struct Healing {

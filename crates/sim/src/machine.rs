@@ -525,7 +525,7 @@ impl Cluster {
     fn set_aside(&mut self, id: NodeId, why: &str, rare: Rare) -> Result<(), Violation> {
         say!(self, "{id} sets its disk aside: {why}");
         let member = self.machines[id.index()].member;
-        self.checks.disks.set_aside(member, why)?;
+        self.checks.disks.set_aside(member, self.has_lost_neighbour(id), why)?;
         self.tally.note(rare);
         self.crash(id, false);
         self.machines[id.index()].drive.set_aside();

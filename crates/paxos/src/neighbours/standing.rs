@@ -45,6 +45,11 @@ impl Clearance<'_> {
             || self.heard.makes(Mistake::TrustingRestartedMates)
     }
 
+    /// Whether the disk is old, and no report can ever heal it, since a neighbour's has been lost meanwhile.
+    pub fn is_past_healing(self) -> bool {
+        self.heard.standing == Standing::Old && self.heard.current_by_zone.is_none()
+    }
+
     /// It has caught up, in this run or a sealed one, in every configuration that has none of these nodes.
     /// `creditors` are those to which it may be in debt, or `None` if it cannot tell.
     pub fn lacks(self, creditors: Option<impl Iterator<Item = NodeId>>) -> Gaps {

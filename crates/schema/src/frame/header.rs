@@ -131,7 +131,7 @@ pub struct Load {
     pub puts_repairs_first: bool,
     /// The neighbours that have not reported to it since it started.
     pub awaited: NodeMask,
-    /// The neighbours that may have reported slots which it still lacks.
+    /// The neighbours that may have reported slots which it still lacks. An old disk names all, since it needs them to clear it.
     pub creditors: NodeMask,
     /// The nodes of its zone whose disks were replaced in its run, and whose new ones cannot vouch for it yet.
     /// They follow the checksum of its records of disks. `None` if it needs nobody to vouch for it.
@@ -154,6 +154,8 @@ impl Load {
 pub struct NodeMask(u64);
 
 impl NodeMask {
+    pub const ALL: Self = Self(u64::MAX);
+
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

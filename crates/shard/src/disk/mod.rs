@@ -120,7 +120,7 @@ impl Disk {
     }
 
     /// Why the disk is condemned, if it is.
-    pub fn condemned_for(&self) -> Option<&str> {
+    pub(crate) fn condemned_for(&self) -> Option<&str> {
         self.condemnation.as_deref()
     }
 

@@ -1,5 +1,5 @@
-//! An old disk is found out before it serves if a peer can show it, and only a damaged disk is thrown
-//! away. An old disk that nobody can show to be old is judged by what clients see.
+//! An old disk is found out before it serves if a peer can show it, and a disk is set aside only if it is damaged, or old
+//! beside a lost one. An old disk that nobody can show to be old is judged by what clients see.
 
 use std::collections::BTreeSet;
 
@@ -103,8 +103,13 @@ impl Disks {
         self.found.len()
     }
 
-    pub(crate) fn set_aside(&self, member: Member, why: &str) -> Result<(), Violation> {
-        match self.damaged.contains(&member) {
+    pub(crate) fn set_aside(
+        &self,
+        member: Member,
+        has_lost_neighbour: bool,
+        why: &str,
+    ) -> Result<(), Violation> {
+        match self.damaged.contains(&member) || self.found.contains(&member) && has_lost_neighbour {
             true => Ok(()),
             false => Err(Violation::DiskMisjudged(format!("{member} was good, yet: {why}"))),
         }

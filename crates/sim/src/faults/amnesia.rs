@@ -197,25 +197,31 @@ impl Cluster {
             .collect()
     }
 
-    /// Does an operator's part for the old disks that have caught up, but cannot heal by themselves because
-    /// some other disk was old or lost too.
+    /// Whether some neighbour of the node has had another disk, or was removed.
+    pub(crate) fn has_lost_neighbour(&self, node: NodeId) -> bool {
+        self.neighbours_of(node).iter().any(|it| {
+            self.machines[it.index()].member != Member::founding(it)
+                || self.catalog.topology.is_removed(it)
+        })
+    }
+
+    fn neighbours_of(&self, node: NodeId) -> Nodes {
+        match self.plan.tolerance().f_d {
+            0 => self.all() - node,
+            _ => self.zone(self.zone_of(node)) - node,
+        }
+    }
+
+    /// Does an operator's part for the old disks that have caught up, but can neither heal nor be replaced,
+    /// because another disk of their zone is old too, or one of a birth is lost.
     pub(crate) fn vouch_for_stranded_disks(&mut self) -> Result<(), Violation> {
-        let has_failed = |it: &NodeId| {
-            self.nemesis.rewound.contains(*it)
-                || self.machines[it.index()].member != Member::founding(*it)
-                || self.catalog.topology.is_removed(*it)
-        };
-        let failed = Nodes::from_iter(self.all().iter().filter(has_failed));
         let is_stranded = |node: &NodeId| {
-            let neighbours = if self.plan.tolerance().f_d == 0 {
-                self.all()
-            } else {
-                self.zone(self.zone_of(*node))
-            };
-            !((failed & neighbours) - *node).is_empty()
-                && self
-                    .node(*node)
-                    .is_some_and(|it| it.has_caught_up() || self.is_behind_only_in_births(it))
+            let has_old_neighbour = !(self.old_nodes() & self.neighbours_of(*node)).is_empty();
+            self.node(*node).is_some_and(|it| {
+                has_old_neighbour && it.has_caught_up()
+                    || (has_old_neighbour || self.has_lost_neighbour(*node))
+                        && self.is_behind_only_in_births(it)
+            })
         };
         self.vouch(Nodes::from_iter((self.old_nodes() & self.well()).iter().filter(is_stranded)))
     }

@@ -104,29 +104,70 @@ fn a_disk_heals_while_a_registry_is_dark_and_still_doubts_its_names() -> Result<
     cluster.finish()
 }
 
-/// `C` empties its failing disk and sets it aside, and `B` then goes back to just before that.
-fn go_back_past_an_emptied_disk() -> Result<Cluster, Violation> {
-    let mut cluster = led_by_a(Plan::calm([3, 4, 1], &[Tolerance::LOCAL]))?;
-    cluster.condemn(C);
-    cluster.wait(4000)?;
+fn has_first_disk(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.node(node).is_none_or(|it| it.status().member == Member::founding(node))
+}
+
+/// `C` gets another disk, in a zone of `size` nodes, and `B` then goes back to just before that.
+fn go_back_past_a_loss(size: usize, is_voluntary: bool) -> Result<Cluster, Violation> {
+    let tolerances = [Tolerance::LOCAL, Tolerance::REGIONAL];
+    let mut cluster = led_by_a(Plan::calm([3, size, 1], &tolerances))?;
+    if is_voluntary {
+        cluster.condemn(C);
+        cluster.wait(4000)?;
+    }
     cluster.back_up(B);
-    cluster
-        .wait_until(|it| it.node(C).is_some_and(|it| it.status().member != Member::founding(C)))?;
+    if !is_voluntary {
+        cluster.wipe(C);
+    }
+    cluster.wait_until(|it| !has_first_disk(it, C))?;
     cluster.put(BYSTANDER)?;
+    cluster.settle()?;
     cluster.wait(3000)?;
     cluster.put_back();
-    cluster.wait(60_000)?;
-    assert_eq!(cluster.old_disks_found(), 1);
     Ok(cluster)
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the disk is still old")]
-    fn a_disk_heals_although_it_had_not_heard_that_an_emptied_one_was_set_aside() {
-        let cluster = go_back_past_an_emptied_disk().unwrap();
-        assert!(cluster.old_nodes().is_empty(), "the disk is still old");
+#[test]
+fn a_disk_that_cannot_heal_is_replaced_before_the_next_is_lost() -> Result<(), Violation> {
+    for (size, is_voluntary) in [(4, true), (4, false), (3, true), (3, false)] {
+        let mut cluster = go_back_past_a_loss(size, is_voluntary)?;
+        cluster.wait(3000)?;
+        cluster.inflict_for(Harm::PowerCut.on(cluster.zone(ZoneId(0))), 100);
+        cluster.wait(20_000)?;
+        assert_eq!((cluster.old_nodes().len(), cluster.old_disks_found()), (0, 1));
+        cluster.wipe(A);
+        cluster.inflict_for(Harm::PowerCut.on(B), 100);
+        cluster.wait(10_000)?;
+        assert!(cluster.try_put(B, BYSTANDER)?.is_ok());
+        cluster.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_cannot_heal_is_kept_while_it_is_needed_or_once_it_is_vouched_for()
+-> Result<(), Violation> {
+    let mut cluster = go_back_past_a_loss(3, false)?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(C));
+    cluster.wait(60_000)?;
+    assert!(cluster.try_put(A, BYSTANDER)?.is_ok());
+    assert_eq!(cluster.old_nodes(), B.into());
+    cluster.vouch(B)?;
+    cluster.heal();
+    cluster.wait(20_000)?;
+    assert!(has_first_disk(&cluster, B));
+    cluster.finish()
+}
+
+/// Without `A`, too few could clear `B` after its next start.
+#[test]
+fn a_failing_disk_lets_an_old_one_go_first() -> Result<(), Violation> {
+    let mut cluster = go_back_past_a_loss(3, false)?;
+    cluster.condemn(A);
+    cluster.wait_until(|it| !has_first_disk(it, A) || !has_first_disk(it, B))?;
+    assert!(has_first_disk(&cluster, A));
+    cluster.wait_until(|it| !has_first_disk(it, A))?;
+    cluster.finish()
 }

@@ -1,0 +1,36 @@
+# A disk that cannot heal is replaced
+
+## The problem
+
+A run of `chaos` on one core [left 331 partitions refusing](crowded-repairs.md#whole-runs). A disk had gone back to a moment before a neighbour set its emptied disk aside, and so never healed.
+
+We first took that for a matter of emptied disks. It is not. A partition can be born on two disks, so an old one cannot heal after *any* loss or removal in its zone since its copy,
+even one that was repaired a week ago. It then votes only while both its mates are current. That is a failure in each of its groups, and nothing repaired it.
+The simulator hid that: its operator vouched for every such disk.
+
+## The options
+
+Only the last was built.
+
+| option | verdict |
+|---|---|
+| An emptied disk counts as no loss | Mends one case, and no wipe or removal. The record of incarnations is a stored form, and would need a flag |
+| Heal, except in groups that name a disk which was lost before the healing | Copies nothing, and takes seconds. But that set must be stored and sent with every claim to be current, which takes a new level and a new rule for votes |
+| Set it aside at once | A second failure, [as before](one-restart-rule.md#why-no-old-disk-is-set-aside) |
+| **Condemn it, like a failing disk** | Chosen. It votes while it is emptied, and goes only when no group needs it. Who may vote is unchanged, so the models stand, as do all forms |
+
+An operator's word lifts the condemnation. The rule for leaving needed more care than a damaged disk had called for:
+
+- An old disk learns its groups from reports, so it stays until all its neighbours have reported.
+- No disk counts on an old mate, which too few could clear afterwards. An old node names every neighbour as a creditor, which the last release heeds too.
+- So an old disk goes before a damaged one, whichever is lower. Otherwise two in a zone of three would wait for each other.
+- A forked replica keeps its disk, since it may be the only copy of confirmed writes.
+
+The stories are in `healing.rs`. The simulator's operator now vouches only beside another old disk, or for a birth that has lost one.
+
+## What it costs
+
+- A whole refill, with the remains on the same volume until they are pruned.
+- In a zone of three, the groups have no copy to spare during that refill. They had no vote to spare before.
+- One group with both the old disk and the lost one keeps the old disk until an operator acts. In a zone of three, its other groups then stay as they were.
+- Two old disks in a zone that has lost none still wait for an operator.
