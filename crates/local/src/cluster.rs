@@ -237,6 +237,15 @@ impl Cluster {
         command
     }
 
+    /// The program, with the address of `node` and a token that may do anything.
+    pub fn operator_command(&self, node: NodeId) -> Result<Command> {
+        let entry = self.topology().node(node).with_context(|| format!("there is no {node}"))?;
+        let mut command = Command::new(&self.spec.binary);
+        command.env("EDGEWARD_ADDRESS", &entry.client_address).env("EDGEWARD_CA", self.ca_path());
+        command.env("EDGEWARD_TOKEN", self.token()?);
+        Ok(command)
+    }
+
     /// `None` unless the node is running or paused.
     pub fn pid(&self, node: NodeId) -> Option<u32> {
         let mut children = self.children();

@@ -1,5 +1,6 @@
 //! Does this machine's share of the plan's faults, and notices the crashes that were not planned.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::thread::{self, Scope};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use edgeward_link::Shaper;
 use edgeward_local::Cluster;
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, ZoneId};
 
 use super::starver::Starvation;
 use super::{Leaders, disk, upgrade};
@@ -38,6 +39,29 @@ struct Log<'scope> {
     incidents: Vec<String>,
     starvation: Option<Starvation>,
     waits: Vec<(Measure, thread::ScopedJoinHandle<'scope, Option<u64>>)>,
+    /// The last step of each zone's upgrade, which gives the restarts of the earlier ones too.
+    rolls: BTreeMap<ZoneId, thread::ScopedJoinHandle<'scope, Result<Vec<Restart>>>>,
+}
+
+/// How a gentle stop and the start after it went.
+struct Restart {
+    incident: Option<String>,
+    serving_after_us: Option<u64>,
+}
+
+impl Log<'_> {
+    fn note_restart(&mut self, restart: Restart) {
+        self.incidents.extend(restart.incident);
+        self.tally.time(Measure::Restart, restart.serving_after_us);
+    }
+
+    fn await_rolls(&mut self) -> Result<()> {
+        while let Some((_, roll)) = self.rolls.pop_first() {
+            let restarts = roll.join().expect("it does not panic")?;
+            restarts.into_iter().for_each(|it| self.note_restart(it));
+        }
+        Ok(())
+    }
 }
 
 impl<'a> Injector<'a> {
@@ -56,7 +80,7 @@ impl<'a> Injector<'a> {
                 thread::sleep(self.clock.until(at_us));
                 self.note_crashes(&mut log)?;
                 let result = match begins {
-                    true => self.begin(episode, &mut log),
+                    true => self.begin(episode, scope, &mut log),
                     false => self.end(episode, scope, &mut log),
                 };
                 result.with_context(|| format!("cannot carry out: {}", episode.label))?;
@@ -137,7 +161,15 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn begin(self, episode: &Episode, log: &mut Log) -> Result<()> {
+    fn begin<'scope>(
+        self,
+        episode: &Episode,
+        scope: &'scope Scope<'scope, '_>,
+        log: &mut Log<'scope>,
+    ) -> Result<()>
+    where
+        'a: 'scope,
+    {
         let (cluster, nodes) = (self.cluster, self.victims(episode));
         self.note_struck(episode.during.start, &episode.label, &nodes, &mut log.tally);
         match episode.harm {
@@ -155,11 +187,17 @@ impl<'a> Injector<'a> {
                 log.starvation = Some(Starvation::begin(&pids, core, loops)?);
             }
             Harm::Copied => nodes.iter().try_for_each(|&node| self.copy_disk(node))?,
-            Harm::Restarted => nodes.iter().try_for_each(|&node| self.restart(node, &[], log))?,
+            Harm::Restarted => {
+                for node in nodes {
+                    log.note_restart(self.restart(node, &[])?);
+                }
+            }
+            Harm::Upgraded => nodes.into_iter().for_each(|it| self.roll(it, &[], scope, log)),
             Harm::Downgraded => {
-                nodes.iter().try_for_each(|&node| self.restart(node, upgrade::OLD_RELEASE, log))?;
+                nodes.into_iter().for_each(|it| self.roll(it, upgrade::OLD_RELEASE, scope, log));
             }
             Harm::Finalized => {
+                log.await_rolls()?;
                 // Slow restarts can push the end of the roll past the end of the load.
                 let lateness_us = self.clock.now_us().saturating_sub(episode.during.start);
                 log.tally.note_worst(Worst::FaultLatenessUs, lateness_us);
@@ -203,6 +241,7 @@ impl<'a> Injector<'a> {
             | Harm::Ailing(_)
             | Harm::Copied
             | Harm::Restarted
+            | Harm::Upgraded
             | Harm::Downgraded
             | Harm::Finalized => {}
         }
@@ -218,15 +257,35 @@ impl<'a> Injector<'a> {
         self.cluster.resume(node)
     }
 
-    fn restart(self, node: NodeId, flags: &[&str], log: &mut Log) -> Result<()> {
+    /// As the runbook has it, a node waits for the one before it in its zone, and for `can-stop`.
+    fn roll<'scope>(
+        self,
+        node: NodeId,
+        flags: &'static [&str],
+        scope: &'scope Scope<'scope, '_>,
+        log: &mut Log<'scope>,
+    ) where
+        'a: 'scope,
+    {
+        let zone = self.plan.zone_of(self.plan.topology.node(node).expect("it is planned").site);
+        let before = log.rolls.remove(&zone);
+        let step = move || {
+            let before = before.map(|it| it.join().expect("it does not panic"));
+            let mut restarts = before.transpose()?.unwrap_or_default();
+            upgrade::await_can_stop(self.cluster, node)?;
+            restarts.push(self.restart(node, flags)?);
+            Ok(restarts)
+        };
+        log.rolls.insert(zone, scope.spawn(step));
+    }
+
+    fn restart(self, node: NodeId, flags: &[&str]) -> Result<Restart> {
         let status = self.cluster.terminate(node)?;
-        if !status.success() {
-            let tail = self.cluster.log_tail(node);
-            log.incidents.push(format!("{node} did not stop cleanly ({status}):\n{tail}"));
-        }
+        let incident = (!status.success()).then(|| {
+            format!("{node} did not stop cleanly ({status}):\n{}", self.cluster.log_tail(node))
+        });
         self.cluster.start_with(node, flags)?;
-        log.tally.time(Measure::Restart, self.await_ready(node, Instant::now()));
-        Ok(())
+        Ok(Restart { incident, serving_after_us: self.await_ready(node, Instant::now()) })
     }
 
     fn meddle(self, node: NodeId, meddling: Option<Meddling>) -> Result<()> {

@@ -12,6 +12,21 @@ use edgeward_topology::NodeId;
 pub(crate) const OLD_RELEASE: &[&str] = &["--pretend-level", "1"];
 /// Other machines may be late with their restarts.
 const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(600);
+
+pub(super) fn await_can_stop(cluster: &Cluster, node: NodeId) -> Result<()> {
+    let (mut command, give_up) = (cluster.operator_command(node)?, Instant::now() + PATIENCE);
+    command.args(["cluster", "can-stop", &node.to_string()]);
+    loop {
+        let answer = command.output()?;
+        if answer.status.success() {
+            return Ok(());
+        }
+        let why = [answer.stdout, answer.stderr].concat();
+        ensure!(Instant::now() < give_up, "cannot stop {node}: {}", String::from_utf8_lossy(&why));
+        std::thread::sleep(PAUSE);
+    }
+}
 
 /// Raises the level, which must be what lets trades in.
 pub(super) fn finalize(cluster: &Cluster, node: NodeId) -> Result<()> {
@@ -26,7 +41,7 @@ pub(super) fn finalize(cluster: &Cluster, node: NodeId) -> Result<()> {
         while let Err(why) = client.cluster(None).await?.finalize(FinalizeRequest::default()).await
         {
             ensure!(Instant::now() < give_up, why);
-            tokio::time::sleep(PATIENCE / 100).await;
+            tokio::time::sleep(PAUSE).await;
         }
         Ok(trade().await.map(drop)?)
     })

@@ -39,6 +39,8 @@ pub(crate) enum Harm {
     Copied,
     /// Stopped gently, and started as soon as it has gone.
     Restarted,
+    /// Likewise, once the cluster says that it can be stopped.
+    Upgraded,
     /// Likewise, as the release before.
     Downgraded,
     /// It is asked to raise the cluster's level.

@@ -145,7 +145,9 @@ pub(super) fn draw(
             FaultKind::BadLink { between, failure } => {
                 episodes.extend(bad_link(topology, between, failure, &during, gap_us));
             }
-            FaultKind::RollingRestart => episodes.extend(in_turn(restarts(topology), &during)),
+            FaultKind::RollingRestart => {
+                episodes.extend(in_turn(restarts(topology, &Harm::Restarted), &during));
+            }
             FaultKind::Upgrade => episodes.extend(in_turn(upgrade(topology), &during)),
             FaultKind::KillCandidates => {
                 for at_us in during.clone().step_by(gap_us as usize) {
@@ -195,13 +197,13 @@ fn bad_link(
     during.clone().step_by(gap_us as usize).map(flap).collect()
 }
 
-fn restarts(topology: &Topology) -> Vec<(&'static str, NodeId, Harm)> {
-    topology.nodes().map(|node| ("restart", node.id, Harm::Restarted)).collect()
+fn restarts(topology: &Topology, harm: &Harm) -> Vec<(&'static str, NodeId, Harm)> {
+    topology.nodes().map(|node| ("restart", node.id, harm.clone())).collect()
 }
 
 /// The first node goes back half way through, and is the last to go forward.
 fn upgrade(topology: &Topology) -> Vec<(&'static str, NodeId, Harm)> {
-    let mut steps = restarts(topology);
+    let mut steps = restarts(topology, &Harm::Upgraded);
     let first = steps[0].clone();
     steps.insert(steps.len().div_ceil(2), ("downgrade", first.1, Harm::Downgraded));
     steps.extend([first.clone(), ("finalize at", first.1, Harm::Finalized)]);

@@ -220,6 +220,7 @@ impl Plan {
                 | Harm::Starved { .. }
                 | Harm::Copied
                 | Harm::Restarted
+                | Harm::Upgraded
                 | Harm::Downgraded
                 | Harm::Finalized => {}
             }
