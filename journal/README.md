@@ -125,6 +125,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
 - [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.
 - [Levels](levels.md): upgrades with no stop, and why no stored byte is migrated.
+- [A whole upgrade under load](a-whole-upgrade.md): no request fails, and most slow writes are far from the restart.
 - [The stream over WebSocket](websocket.md): one stream behind two transports, and where a browser puts its token.
 - [The console](console.md): a live map that the nodes do not feel.
 - [What operators see](what-operators-see.md): exact rates, sizes, and partitions that refuse.

@@ -41,3 +41,15 @@ The supervisor is the small part.
 | memory | Every limit is fixed from the budget when a run starts. | The cache's share must be able to change. |
 | a quiet host | A removed number is never used again, so daily peaks would use them all up in weeks. An idle node costs heartbeats. | A dormant state: drained, surveyed as for a removal, and woken with a new incarnation. That needs a model check. |
 | tools | `status`, metrics, `disk`, `vouch`, `can-stop` and `lost` speak of one node. | Each sums or repeats over the cores. `lost` may count them as one failure, as it may not for hosts, whose groups can be unmended. |
+
+## How far the supervisor got
+
+`135f7397` is a start on it, and is not in the product. An added node with both addresses of another at its site was a further core, which the first node's process started
+in a folder of its own, with the same certificate. The listener passed each socket on by the peer's hello or an ALPN name. Keepers, registrars and `Fill` skipped cores, and no stored form changed.
+One process test shed partitions to a core, killed a host under load and checked every write. It passed 6 of 6, in 23 s each. The design was never timed, or run in the simulator. It lacked:
+
+- **Right answers.** The first node answered a call meant for a core that had not started yet, or from a client with no ALPN name.
+- Shares of the memory budget, the connection limit and the disk's reserve: each core took the whole.
+- A level to gate it, and anything that adds cores under load or makes them dormant. The operator added them.
+- Renewal, gateways, metrics, `status` and the disk tools for cores, and the ALPN name in the Go, TypeScript and C# SDKs.
+- Faster shedding. With four processes on a host, `stadium` still made 15,000 handoffs in 10 steady seconds.
