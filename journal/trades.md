@@ -99,6 +99,9 @@ Only the last was built. These are the mean times in ms of 1,000 calls in the si
 | the holder in another zone | 42.8 | 84.3 |
 
 So a swap takes three writes' time, and the target of 2.5 is given up for the order. Plain writes are unchanged.
+Two commits would do if all parts prepared at once, and that were the decision. But every holder would then have to remember its commit until the others had theirs, and the decider's hold to claim the client's ID.
+Those are new stored forms, and any dark part would block all the others.
+
 A holder that goes dark after the decision now leaves the outcome unknown, and for good if that outlasts the result. A decision does not name the client's ID, only its time,
 so `Outcome` also waits for any other request of that millisecond in the decider.
 

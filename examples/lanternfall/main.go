@@ -51,7 +51,7 @@ func play(ctx context.Context) error {
 		{"An anchor", pinAnchor},
 		{"A shared chest", shareChest},
 		{"A match", playMatch},
-		{"A trade", trade},
+		{"A gift", trade},
 	} {
 		fmt.Printf("\n== %s\n", scene.title)
 		if err := scene.play(ctx, w); err != nil {

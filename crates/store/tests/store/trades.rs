@@ -152,8 +152,7 @@ fn the_outcome_of_a_trade_is_told_only_once_its_decision_is_cleared() {
     assert!(replica.read(&Read::Outcome(id)).is_ok());
 }
 
-#[test]
-fn a_fence_outlasts_a_restore_and_clocks_that_are_then_set_back() {
+fn empty_restore() -> Write {
     let (replaces, source, provisional_ttls_ms) =
         (Replaces::Anything, Summary::default(), [].into());
     let restore = Restore {
@@ -165,7 +164,27 @@ fn a_fence_outlasts_a_restore_and_clocks_that_are_then_set_back() {
         items: vec![],
         provisional_ttls_ms,
     };
-    let restore = Write::Restore(Box::new(restore));
+    Write::Restore(Box::new(restore))
+}
+
+#[test]
+fn a_backup_and_a_restore_wait_for_a_hold_and_a_decision_outlasts_the_restore() {
+    let mut replica = Replica::new();
+    let [id, attempt] = [(); 2].map(|()| replica.next_id());
+    assert!(is_committed(replica.send(id, decision(attempt))));
+    let held = replica.hold(add("gems", 1));
+    assert!(replica.state.holds_up_export());
+    assert_eq!(replica.write(&empty_restore()), Err(Rejection::Held));
+    replica.end(held, TradeStep::Commit);
+    assert!(!replica.state.holds_up_export());
+    replica.write(&empty_restore()).unwrap();
+    assert_eq!(replica.value("gems"), None);
+    assert!(is_committed(replica.step(attempt, None, TradeStep::Inquire)));
+}
+
+#[test]
+fn a_fence_outlasts_a_restore_and_clocks_that_are_then_set_back() {
+    let restore = empty_restore();
     for is_finished in [false, true] {
         let mut replica = Replica::new();
         replica.state = replica.state.ending_at(Some(START_MS + 10 * RETENTION_MS));
