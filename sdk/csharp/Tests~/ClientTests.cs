@@ -46,6 +46,21 @@ namespace Edgeward.Tests
                 Assert.Sequence("", world.OpenStreams);
             });
 
+            suite.Test("client: a quiet watch costs few pings, and still leaves a silent node", () =>
+            {
+                var world = new World();
+                world.Learn(3);
+                world.Start("a", "watch", timeoutMs: 60000);
+                world.Run(15000);
+                foreach (ScriptedNode node in world.Nodes) node.Pings = 0;
+                world.Run(20000);
+                Assert.Equal(4, world.Nodes[3].Pings);
+                Assert.Equal(1, world.Nodes[0].Pings);
+                world.Nodes[3].Set(Json.Parse("{\"silent\": true}"));
+                world.Run(5300);
+                Assert.Equal(2, world.Take("a").Count);
+            });
+
             suite.Test("client: calls beyond the limit are refused until one ends", () =>
             {
                 var world = new World(maxCalls: 1);

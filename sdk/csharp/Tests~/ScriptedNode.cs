@@ -74,6 +74,8 @@ namespace Edgeward.Tests
 
         public long Demand { get; private set; }
 
+        public int Pings { get; set; }
+
         /// <summary>The token and the site of the latest hello.</summary>
         public string Hello { get; private set; }
 
@@ -166,7 +168,9 @@ namespace Edgeward.Tests
                     _onAttempt(attempt);
                     if (!_refusal["reason"].IsNull) Reply(attempt, null, _refusal);
                 }
-                if (hasPing) Say(new ProtoWriter().Boolean(4, true));
+                if (!hasPing) continue;
+                Pings++;
+                Say(new ProtoWriter().Boolean(4, true));
             }
         }
 

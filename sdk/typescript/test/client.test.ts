@@ -40,6 +40,19 @@ test("an aborted write is in doubt only if it was sent, and is not sent again", 
   );
 });
 
+test("a quiet watch costs few pings, and still leaves a silent node", async () => {
+  const world = await World.create();
+  await world.learn(3);
+  world.start("a", "watch", "p", { timeoutMs: 60_000 });
+  await world.run(15_000);
+  for (const node of world.nodes.values()) node.pings = 0;
+  await world.run(20_000);
+  assert.deepEqual([world.node(3).pings, world.node(0).pings], [4, 1]);
+  world.node(3).silent = true;
+  await world.run(5300);
+  assert.equal(world.take("a").length, 2);
+});
+
 test("any number of calls put one listener on their signal", async () => {
   const [world, { signal }] = [await World.create(), new AbortController()];
   for (let count = 0; count < 50; count++) world.start("a", "get", "p", { signal });

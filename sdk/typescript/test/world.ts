@@ -36,6 +36,7 @@ interface Connection {
 export class ScriptedNode {
   connection: Connection | undefined;
   demand = 0;
+  pings = 0;
   /** It takes connections and calls, and says nothing. */
   silent = false;
   advice = { avoid: false, slow: false, max_wait_ms: 0, call_limit: 2 ** 32, catalog_version: 1 };
@@ -224,7 +225,11 @@ export class World implements Platform {
       connection!.received += calls.length;
       node.demand = Math.max(node.demand, Number(demand));
       for (const call of calls) this.#receive(id, node, call);
-      if (ping) node.say({ pong: true });
+      if (!ping) continue;
+      node.pings++;
+      // A real socket reports the bytes before the message.
+      if (!node.silent) connection!.listeners.onBytes();
+      node.say({ pong: true });
     }
   }
 

@@ -11,12 +11,13 @@ namespace Edgeward.Dispatch
         Dead,
     }
 
-    /// <summary>What depends on a stream. Each value is the most milliseconds that it may be quiet before a ping.</summary>
+    /// <summary>What depends on a stream, which decides how closely it is followed.</summary>
     internal enum Stake
     {
-        Calls = 30,
-        Watches = 200,
-        Nothing = 2000,
+        Calls,
+        Recovery,
+        Watches,
+        Nothing,
     }
 
     /// <summary>What has come from a node: part of a batch, a whole one, or a whole one with a pong.</summary>
@@ -35,6 +36,15 @@ namespace Edgeward.Dispatch
         private const double DeathMs = 2000;
         private const double StarvedForMs = 5000;
         private const double QuietInMessageMs = 100;
+        private const double QuietWithCallsMs = 30;
+        private const double QuietInRecoveryMs = 200;
+        private const double LeastQuietWithWatchesMs = 200;
+        private const double MostQuietWithWatchesMs = 5000;
+        private const double LeastQuietWhenIdleMs = 2000;
+        private const double MostQuietWhenIdleMs = 16000;
+
+        /// <summary>Each batch leaves this much of a longer gap before it.</summary>
+        private const double Fade = 0.75;
 
         /// <summary>On a slow link, or while most nodes are starved, each gets this much longer before it is silent or dead.</summary>
         private const double ExtraMs = 3000;
@@ -46,6 +56,8 @@ namespace Edgeward.Dispatch
         private const double MsPerByte = 1e-4;
 
         private double _pingDueAt;
+        private double _lastBatchAt;
+        private double _recentGapMs;
 
         /// <summary>When the oldest ping without a pong was sent.</summary>
         private double? _pingedAt;
@@ -62,7 +74,7 @@ namespace Edgeward.Dispatch
         /// <summary>The first ping is due at once, to measure the round trip that the guess stands in for.</summary>
         public Keepalive(double now, double guessedRoundTripMs)
         {
-            _pingDueAt = now;
+            _pingDueAt = _lastBatchAt = now;
             RoundTripMs = guessedRoundTripMs;
         }
 
@@ -80,7 +92,7 @@ namespace Edgeward.Dispatch
         public void OnSent(double now, int bytes, Stake stake)
         {
             _unheardBytes += bytes;
-            _pingDueAt = Math.Min(_pingDueAt, now + QuietMs(stake));
+            _pingDueAt = Math.Min(_pingDueAt, now + QuietMs(stake, Heard.Batch));
         }
 
         public void OnHeard(double now, Heard heard, Stake stake)
@@ -94,7 +106,12 @@ namespace Edgeward.Dispatch
                 _pingedAt = null;
             }
             if (OverdueMs(now) >= SilenceMs) _starvedUntil = now + StarvedForMs;
-            _pingDueAt = now + (heard == Heard.Part ? QuietInMessageMs : heard == Heard.Pong ? (int)stake : QuietMs(stake));
+            if (heard != Heard.Part)
+            {
+                _recentGapMs = Math.Max(now - _lastBatchAt, Fade * _recentGapMs);
+                _lastBatchAt = now;
+            }
+            _pingDueAt = now + QuietMs(stake, heard);
             _unheardSince = null;
             _unheardBytes = 0;
             Suspicion = Suspicion.None;
@@ -129,7 +146,21 @@ namespace Edgeward.Dispatch
 
         private double OverdueMs(double now) => _unheardSince.HasValue ? now - _unheardSince.Value - _excusedMs - RoundTripMs : 0;
 
-        // A write in the zone takes two round trips and a sync.
-        private double QuietMs(Stake stake) => stake == Stake.Calls ? Math.Min(2 * RoundTripMs + StallSlackMs, (int)stake) : (int)stake;
+        private double QuietMs(Stake stake, Heard after)
+        {
+            if (after == Heard.Part) return QuietInMessageMs;
+            if (stake == Stake.Calls && after == Heard.Pong) return QuietWithCallsMs;
+            switch (stake)
+            {
+                // A write in the zone takes two round trips and a sync.
+                case Stake.Calls: return Math.Min(2 * RoundTripMs + StallSlackMs, QuietWithCallsMs);
+                case Stake.Recovery: return QuietInRecoveryMs;
+                case Stake.Watches: return TwiceTheRecentGapMs(LeastQuietWithWatchesMs, MostQuietWithWatchesMs);
+                default: return TwiceTheRecentGapMs(LeastQuietWhenIdleMs, MostQuietWhenIdleMs);
+            }
+        }
+
+        /// <summary>So a player's device sends little while nothing happens.</summary>
+        private double TwiceTheRecentGapMs(double least, double most) => Math.Min(Math.Max(2 * _recentGapMs, least), most);
     }
 }

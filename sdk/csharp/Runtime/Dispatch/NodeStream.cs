@@ -85,7 +85,8 @@ namespace Edgeward.Dispatch
 
         private Stake Stake =>
             _awaited.Count > _awaitedWatches || HoldsCalls ? Stake.Calls :
-            _awaitedWatches > 0 || _advice.Avoid || _advice.Slow ? Stake.Watches :
+            _advice.Avoid || _advice.Slow ? Stake.Recovery :
+            _awaitedWatches > 0 ? Stake.Watches :
             Stake.Nothing;
 
         public List<Call> ListAwaited() => _awaited.OrderBy(call => call.Serial).ToList();

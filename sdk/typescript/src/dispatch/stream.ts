@@ -175,7 +175,8 @@ export class Stream {
 
   get #stake(): Stake {
     if (this.#awaited.size > this.#watches || this.#holdsCalls) return "calls";
-    return this.#watches > 0 || this.#advice.avoid || this.#advice.slow ? "watches" : "nothing";
+    if (this.#advice.avoid || this.#advice.slow) return "recovery";
+    return this.#watches > 0 ? "watches" : "nothing";
   }
 
   #isInTimeFor(now: number, call: Call): boolean {
