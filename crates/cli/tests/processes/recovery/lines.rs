@@ -187,13 +187,13 @@ async fn a_listing_by_prefix_takes_one_page_where_the_directory_takes_more() {
     }
     all.push(sorted([&issue(&client, "local", HOUR).await])[0].into());
     all.sort();
-    for prefix in ["m", "001", "1", "absent", &format!("m{long}a")] {
+    for prefix in ["m", "001", "1", "~", "absent", &format!("m{long}a")] {
         let listed = cluster.run(&format!("ls local --prefix {prefix}"));
         let wanted = Vec::from_iter(all.iter().filter(|name| name.starts_with(prefix)));
         assert_eq!(names(&listed["entries"]), wanted, "{prefix}");
     }
     let mut node = client.cluster(None).await.unwrap();
-    for (prefix, has_more) in [("", true), ("001", false)] {
+    for (prefix, has_more) in [("", true), ("001", false), ("1", false), ("~", false)] {
         let (keyspace, prefix) = ("local".into(), prefix.into());
         let list = ListPartitionsRequest { keyspace, prefix, ..Default::default() };
         let page = node.list_partitions(list).await.unwrap().into_inner();

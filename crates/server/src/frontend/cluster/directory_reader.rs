@@ -1,4 +1,4 @@
-//! Reads the entries in one partition of the directory, by its [index of names](name_index) if few are wanted.
+//! Reads the entries in one partition of the directory, by its [index of names](name_index) if only some are wanted.
 
 use bytes::Bytes;
 use edgeward_api::Error;
@@ -7,7 +7,8 @@ use edgeward_node::shares::RESERVED_FROM_EPITAPHS_BYTES;
 use edgeward_node::{Address, Answer, Listing, Operation, REGISTRY, Request};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{
-    Body, Condition, Finding, Found, Item, Read, RequestId, Test, Transaction, Write, past_prefix,
+    Action, ActionResult, Body, Condition, Finding, Found, Item, Read, RequestId, Test,
+    Transaction, Write, Written, past_prefix,
 };
 use edgeward_topology::NodeId;
 use futures_util::future::try_join_all;
@@ -16,8 +17,7 @@ use crate::NodeHandle;
 use crate::frontend::answers;
 
 const GETS_AT_ONCE: usize = 32;
-/// An entry that is read by itself costs about as much as this many in a scan.
-const COST_OF_GET: u64 = 8;
+const NAMES_AT_ONCE: u32 = 1024;
 /// The counts must be of one version, and a write may come between them.
 const COUNT_ATTEMPTS: usize = 4;
 
@@ -48,64 +48,79 @@ impl DirectoryReader<'_> {
         limit: u32,
     ) -> Result<Page, Error> {
         let wanted = name_index::prefix(keyspace, prefix);
+        let registries = name_index::prefix(keyspace, REGISTRY);
         let look_up = |start, prefix: &[u8], limit| {
             self.page(Read::Scan { start, end: past_prefix(prefix).map(Into::into), limit })
         };
+        let names = async |start| {
+            let (mut keys, next) = look_up(start, &wanted, limit.min(NAMES_AT_ONCE)).await?;
+            keys.retain(|it| !it.key.starts_with(&registries));
+            Ok::<_, Error>((keys, next))
+        };
         if start.starts_with(&wanted) {
-            let (keys, next) = look_up(start, &wanted, limit).await?;
+            let (keys, next) = names(start).await?;
             return Ok((self.entries(keyspace, &keys).await?, next));
         }
-        let counts = self.counts(&wanted).await?;
-        let overlaps = prefix.starts_with(REGISTRY) || REGISTRY.starts_with(prefix);
-        if start.is_empty() && !overlaps && counts.is_some_and(Counts::favour_the_index) {
-            let registries = name_index::prefix(keyspace, REGISTRY);
+        let is_whole = self.is_index_whole().await?;
+        if start.is_empty() && is_whole == Some(true) {
             let ((names, next), (registries, _)) = tokio::try_join!(
-                look_up(wanted.clone().into(), &wanted, limit),
+                names(wanted.clone().into()),
                 look_up(registries.clone().into(), &registries, 0)
             )?;
             return Ok((self.entries(keyspace, &[names, registries].concat()).await?, next));
         }
         let (items, next) = self.all(start, limit).await?;
-        if counts.is_some_and(|it| it.indexed < it.entries) {
+        if is_whole == Some(false) {
             // If this fails, the next listing tries again.
             self.add_to_index(&items).await.ok();
         }
         Ok((items, next))
     }
 
-    async fn counts(&self, wanted: &[u8]) -> Result<Option<Counts>, Error> {
+    /// `None` if writes keep coming between the counts.
+    async fn is_index_whole(&self) -> Result<Option<bool>, Error> {
         let count = |prefix: &[u8]| {
             let (start, end) = (prefix.to_vec().into(), past_prefix(prefix).map(Into::into));
             self.read(Read::Count { start, end })
         };
         for _ in 0..COUNT_ATTEMPTS {
-            let counts =
-                Vec::from_iter([wanted, START, b""].into_iter().chain(OTHER_KEYS).map(count));
+            let counts = Vec::from_iter([&[], START].into_iter().chain(OTHER_KEYS).map(count));
             let found = try_join_all(counts).await?;
             if found.iter().all(|it| it.version == found[0].version) {
                 let count = |at: usize| match &found[at].finding {
                     Finding::Count(count) => *count,
                     other => unreachable!("a count gave {other:?}"),
                 };
-                let entries = count(2) - count(1) - (3..found.len()).map(count).sum::<u64>();
-                return Ok(Some(Counts { wanted: count(0), indexed: count(1), entries }));
+                let entries = count(0) - (1..found.len()).map(count).sum::<u64>();
+                return Ok(Some(count(1) == entries));
             }
         }
         Ok(None)
     }
 
-    async fn entries(&self, keyspace: &str, keys: &[Item]) -> Result<Vec<Item>, Error> {
-        let mut entries = Vec::new();
-        for keys in keys.chunks(GETS_AT_ONCE) {
-            let get =
-                |it: &Item| self.read(Read::Get { key: name_index::entry_key(keyspace, &it.key) });
-            let gets = Vec::from_iter(keys.iter().map(get));
-            for found in try_join_all(gets).await? {
-                let Finding::Item(entry) = found.finding else { unreachable!("it got one key") };
-                entries.extend(entry);
-            }
+    async fn entries(&self, keyspace: &str, names: &[Item]) -> Result<Vec<Item>, Error> {
+        let keys = Vec::from_iter(names.iter().map(|it| name_index::entry_key(keyspace, &it.key)));
+        if keys.len() > GETS_AT_ONCE {
+            let batches = Vec::from_iter(keys.chunks(MAX_STEPS).map(|keys| self.get_all(keys)));
+            return Ok(try_join_all(batches).await?.concat());
         }
-        Ok(entries)
+        let gets = Vec::from_iter(keys.into_iter().map(|key| self.read(Read::Get { key })));
+        let entry = |found: Found| match found.finding {
+            Finding::Item(entry) => entry,
+            other => unreachable!("a get gave {other:?}"),
+        };
+        Ok(try_join_all(gets).await?.into_iter().filter_map(entry).collect())
+    }
+
+    /// One transaction changes nothing and costs far less than so many reads, but it takes a slot of the log.
+    async fn get_all(&self, keys: &[Bytes]) -> Result<Vec<Item>, Error> {
+        let actions = Vec::from_iter(keys.iter().map(|key| Action::Get { key: key.clone() }));
+        let written = self.transact(Transaction { conditions: Vec::new(), actions }).await?;
+        let entry = |result| match result {
+            ActionResult::Got(entry) => entry,
+            other => unreachable!("a get gave {other:?}"),
+        };
+        Ok(written.results.into_iter().filter_map(entry).collect())
     }
 
     /// It leaves as much room for entries as epitaphs do.
@@ -116,11 +131,18 @@ impl DirectoryReader<'_> {
             let actions = Vec::from_iter(entries.map(|it| name_index::put(&it.address)));
             let room =
                 Condition { key: START.into(), test: Test::Room(RESERVED_FROM_EPITAPHS_BYTES) };
-            let write = Write::Transaction(Transaction { conditions: vec![room], actions });
-            let body = Body::encode(&write).map_err(|it| answers::rejection(&it))?;
-            self.call(Operation::Write { id: RequestId::REPEATABLE, body }).await?;
+            self.transact(Transaction { conditions: vec![room], actions }).await?;
         }
         Ok(())
+    }
+
+    async fn transact(&self, transaction: Transaction) -> Result<Written, Error> {
+        let body = Body::encode(&Write::Transaction(transaction));
+        let body = body.map_err(|it| answers::rejection(&it))?;
+        match self.call(Operation::Write { id: RequestId::REPEATABLE, body }).await? {
+            Answer::Written(written) => Ok(written),
+            other => unreachable!("a write gave {other:?}"),
+        }
     }
 
     async fn page(&self, scan: Read) -> Result<Page, Error> {
@@ -143,18 +165,5 @@ impl DirectoryReader<'_> {
         let (address, origin, timeout_ms) = (self.home.clone(), NodeId::NOBODY, self.timeout_ms);
         let request = Request { address, origin, player: None, timeout_ms, operation };
         self.handle.call(request).await.result.map_err(|it| answers::failure(&it))
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Counts {
-    wanted: u64,
-    indexed: u64,
-    entries: u64,
-}
-
-impl Counts {
-    fn favour_the_index(self) -> bool {
-        self.indexed == self.entries && self.wanted * COST_OF_GET <= self.entries
     }
 }
