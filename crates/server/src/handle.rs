@@ -227,7 +227,7 @@ impl NodeHandle {
 
     /// `None` without TLS.
     pub(crate) fn terms(&self) -> Option<Terms> {
-        *self.shared.terms.lock().expect("no holder panics")
+        self.shared.terms.lock().expect("no holder panics").clone()
     }
 
     /// They are read under the lock, so that older ones never replace newer.

@@ -35,7 +35,8 @@ impl Reloader {
         loop {
             if let Some(tls) = &self.tls {
                 self.handle.publish_terms(|| tls.terms());
-                let mut ending = tls.terms().report(OffsetDateTime::now_utc());
+                let catalog = self.handle.catalog();
+                let mut ending = tls.terms().report(&catalog.topology, OffsetDateTime::now_utc());
                 ending.retain(|it| !it.warning.is_empty());
                 if ending != warned.0 || warned.1.elapsed() >= REMINDER {
                     for it in &ending {

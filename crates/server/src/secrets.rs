@@ -377,14 +377,17 @@ pub fn renewal_margin(node: NodeId, life: std::time::Duration) -> std::time::Dur
 }
 
 /// Other nodes, each at an address of its own, so that no one machine can open its nodes' successors.
-/// If all share one address, they share a machine anyway.
+/// If all share one address, they share a machine anyway. They are of other zones if there are any,
+/// since a zone's hosts are often discarded together, and may have a root of their own.
 fn openers(topology: &Topology, node: &Node) -> Vec<NodeId> {
     let others = || topology.nodes().filter(|it| it.id != node.id && !topology.is_removed(it.id));
     let is_apart = |it: &&Node| {
         host(&it.client_address) != host(&node.client_address)
             && (it.host_name.is_none() || it.host_name != node.host_name)
     };
-    let apart = others().filter(is_apart).map(|it| (host(&it.client_address), it.id));
+    let has_far = others().filter(is_apart).any(|it| it.zone != node.zone);
+    let apart = others().filter(is_apart).filter(|it| !has_far || it.zone != node.zone);
+    let apart = apart.map(|it| (host(&it.client_address), it.id));
     let mut all = Vec::from_iter(BTreeMap::from_iter(apart).into_values());
     if all.is_empty() {
         all.extend(others().map(|it| it.id));
@@ -500,6 +503,15 @@ mod tests {
         assert!(second.open(&opening_key(&secret, &key, first.due)).is_none());
         assert!(first.open(&opening_key(&secret, &next_hosts_key, first.due)).is_none());
         assert!(first.open(&opening_key(&own.secret, &key, first.due)).is_none());
+    }
+
+    #[test]
+    fn no_zone_can_open_its_own_successors() {
+        let addresses = |node: NodeId| [1, 2].map(|port| format!("machine-{node}:{port}")).into();
+        let topology = Topology::new(TopologyFile::grid([2, 3, 1], |_, _| 40, addresses)).unwrap();
+        let mut chosen = openers(&topology, topology.node(NodeId(0)).unwrap());
+        chosen.sort();
+        assert_eq!(chosen, [3, 4, 5].map(NodeId));
     }
 
     /// A joining node chooses its own host, and that goes into its certificate.

@@ -2,7 +2,7 @@
 //!
 //! No node can sign, and none can open its own successors. Each is opened by a key that any of a few other nodes,
 //! its *openers*, works out from a secret of its own. An opener does so only once the successor is due, and only for
-//! the key that the node shows at its address in the topology. So a host that has been removed or replaced gets no more.
+//! the key that the node shows at its address in the root's topology. So a host that has been removed or replaced gets no more.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use edgeward_api::node_status::Certificate;
 use edgeward_api::node_status::certificate::Kind;
+use edgeward_topology::{NodeId, Topology};
 use time::{Duration, OffsetDateTime};
 
 use crate::SecretsError;
@@ -17,11 +18,13 @@ pub(crate) struct Term {
 }
 
 /// Of the certificates in use.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Terms {
     pub(crate) own: Term,
     pub(crate) authority: Term,
     pub(crate) public: Option<Term>,
+    /// Who could open the successor of the node's own. None do if it has no successor.
+    pub(crate) openers: Vec<NodeId>,
 }
 
 /// How the end of one kind of certificate is announced.
@@ -80,14 +83,16 @@ impl Term {
             _ => String::new(),
         };
         let expires_at_ms = u64::try_from(self.ends.unix_timestamp()).unwrap_or(0) * 1000;
-        Certificate { kind: notice.kind.into(), expires_at_ms, warning }
+        Certificate { kind: notice.kind.into(), expires_at_ms, warning, cannot_renew: false }
     }
 }
 
 impl Terms {
-    pub(crate) fn report(&self, now: OffsetDateTime) -> Vec<Certificate> {
-        let all = [(Some(self.own), OWN), (Some(self.authority), AUTHORITY), (self.public, PUBLIC)];
-        all.iter().filter_map(|(term, notice)| Some((*term)?.report(notice, now))).collect()
+    pub(crate) fn report(&self, topology: &Topology, now: OffsetDateTime) -> Vec<Certificate> {
+        let cannot_renew = self.openers.iter().all(|it| topology.is_removed(*it));
+        let own = Certificate { cannot_renew, ..self.own.report(&OWN, now) };
+        let public = self.public.map(|it| it.report(&PUBLIC, now));
+        [own, self.authority.report(&AUTHORITY, now)].into_iter().chain(public).collect()
     }
 
     /// When clients that trust `ca.pem` begin to refuse the node.
@@ -102,7 +107,22 @@ impl Terms {
 
 #[cfg(test)]
 mod tests {
+    use edgeward_topology::{NodeState, TopologyFile};
+
     use super::*;
+
+    #[test]
+    fn a_certificate_cannot_renew_once_its_last_opener_is_removed() {
+        let file = TopologyFile::grid([1, 4, 1], |_, _| 0, |_| Default::default());
+        let draining = Topology::new(file).unwrap().with_state(&[NodeId(3)], NodeState::Draining);
+        let topology = draining.unwrap().with_state(&[NodeId(3)], NodeState::Removed).unwrap();
+        let now = OffsetDateTime::now_utc();
+        let own = Term { begins: now, ends: now + Duration::days(365) };
+        for (openers, expected) in [(vec![NodeId(2), NodeId(3)], false), (vec![NodeId(3)], true)] {
+            let terms = Terms { own, authority: own, public: None, openers };
+            assert_eq!(terms.report(&topology, now)[0].cannot_renew, expected);
+        }
+    }
 
     #[test]
     fn a_warning_comes_in_good_time_but_spares_a_brief_certificate_that_is_fresh() {

@@ -117,7 +117,10 @@ impl Tls {
 
     pub(crate) fn terms(&self) -> Terms {
         let Identity { own, authority, .. } = *self.current();
-        Terms { own, authority, public: self.public().map(PublicCertificate::term) }
+        let goes_on =
+            |it: &Successors| it.sealed.iter().any(|next| next.ends > own.ends.unix_timestamp());
+        let openers = self.successors().filter(goes_on).map_or(Vec::new(), |it| it.openers);
+        Terms { own, authority, public: self.public().map(PublicCertificate::term), openers }
     }
 
     pub(crate) fn cluster(&self) -> u64 {

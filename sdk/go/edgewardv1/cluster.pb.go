@@ -5082,7 +5082,9 @@ type NodeStatus_Certificate struct {
 	// As a Unix time.
 	ExpiresAtMs uint64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// What to do, if it has ended or should have been renewed by now.
-	Warning       string `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning string `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Whether this is the node's own, and needs `edgeward cluster renew` since it will not renew itself.
+	CannotRenew   bool `protobuf:"varint,4,opt,name=cannot_renew,json=cannotRenew,proto3" json:"cannot_renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5136,6 +5138,13 @@ func (x *NodeStatus_Certificate) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *NodeStatus_Certificate) GetCannotRenew() bool {
+	if x != nil {
+		return x.CannotRenew
+	}
+	return false
 }
 
 // What the directory holds for one partition.
@@ -5869,7 +5878,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xc6\b\n" +
+	"\x10GetStatusRequest\"\xe9\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -5892,11 +5901,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fcertificates\x18# \x03(\v2#.edgeward.v1.NodeStatus.CertificateR\fcertificates\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
-	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xdb\x01\n" +
+	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +
 	"\vCertificate\x12<\n" +
 	"\x04kind\x18\x01 \x01(\x0e2(.edgeward.v1.NodeStatus.Certificate.KindR\x04kind\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"P\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\x12!\n" +
+	"\fcannot_renew\x18\x04 \x01(\bR\vcannotRenew\"P\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_NODE\x10\x01\x12\x12\n" +

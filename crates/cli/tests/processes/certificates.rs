@@ -44,6 +44,15 @@ fn end_certificate(cluster: &TestCluster, node: NodeId, at: SystemTime) {
     }
 }
 
+/// As if their certificates had been issued 345 days ago.
+fn make_due(cluster: &TestCluster, nodes: &[NodeId]) {
+    let authority = cluster.secrets().authority().unwrap().as_of(SystemTime::now() - DAY * 345);
+    for node in nodes {
+        let pem = authority.renew(cluster.topology(), *node, 365).unwrap();
+        cluster.secrets().save_certificate(*node, &pem).unwrap();
+    }
+}
+
 fn authority(cluster: &TestCluster, key: &KeyPair, ends: SystemTime) -> String {
     let mut params = CertificateParams::default();
     let name = format!("{} authority", cluster.topology().file().cluster);
@@ -75,6 +84,7 @@ fn renewal_reaches_the_nodes_that_are_due_and_none_that_was_removed() {
     }
     cluster.start_and_wait();
     until_checked(&cluster, 3, "n0, n1, n3: the node's own certificate expires soon");
+    until_checked(&cluster, 3, "certificates of n0, n1, n3 will not renew themselves until");
     cluster.until_logged(FIRST, "own certificate expires soon");
     assert_eq!(readiness(&cluster), "ready\n200");
     let before = cluster.metric(FIRST, "edgeward_certificate_expiry_seconds").unwrap();
@@ -86,6 +96,7 @@ fn renewal_reaches_the_nodes_that_are_due_and_none_that_was_removed() {
     until("n3 to be missed", || shell(&cluster, "edgeward cluster remove n3").status.success());
     assert_eq!(run(&cluster, 0, RENEW), "No certificate is due.\n");
     until_checked(&cluster, 0, "are serving");
+    assert!(!run(&cluster, 0, "edgeward status").contains("renew"));
     assert_eq!(run(&cluster, 0, &format!("{RENEW} --all --days 400")), "Renewed n0, n1, n2.\n");
 
     cluster.kill(FIRST).unwrap();
@@ -98,11 +109,7 @@ fn renewal_reaches_the_nodes_that_are_due_and_none_that_was_removed() {
 #[test]
 fn nodes_renew_themselves_with_no_authority_but_only_by_another_nodes_word() {
     let cluster = TestCluster::create(grid(1), &[]);
-    let authority = cluster.secrets().authority().unwrap().as_of(SystemTime::now() - DAY * 345);
-    for node in cluster.nodes() {
-        let pem = authority.renew(cluster.topology(), *node, 365).unwrap();
-        cluster.secrets().save_certificate(*node, &pem).unwrap();
-    }
+    make_due(&cluster, cluster.nodes());
     part_the_keys(&cluster);
     let before = secret(&cluster, "n0.pem");
     cluster.start(FIRST).unwrap();
@@ -122,6 +129,26 @@ fn nodes_renew_themselves_with_no_authority_but_only_by_another_nodes_word() {
     let as_admin = r#"curl -s --cacert $EDGEWARD_CA -d '{}' -H 'content-type: application/json' \
         --oauth2-bearer $EDGEWARD_TOKEN https://${EDGEWARD_ADDRESS%%,*}/v1/open-successor"#;
     assert!(run(&cluster, 0, as_admin).contains("only a node may ask"));
+}
+
+#[test]
+fn removed_nodes_that_have_not_heard_of_it_do_not_renew_each_other() {
+    let file = TopologyFile::grid([1, 5, 1], |_, _| 0, edgeward_local::loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 1, ..file }, &[]);
+    cluster.start_and_wait();
+    let removed = [NodeId(3), NodeId(4)];
+    run(&cluster, 0, "edgeward cluster drain n3 n4");
+    removed.iter().for_each(|node| cluster.kill(*node).unwrap());
+    until("the removal", || shell(&cluster, "edgeward cluster remove n3 n4").status.success());
+    cluster.kill_all().unwrap();
+
+    make_due(&cluster, &removed);
+    let files = || removed.map(|node| secret(&cluster, &format!("{node}.pem")));
+    let before = files();
+    removed.iter().for_each(|node| cluster.start(*node).unwrap());
+    let has_refused = |node| cluster.log(node).contains("cannot tell whether a node is still in");
+    until("each to answer the other", || files() != before || removed.into_iter().all(has_refused));
+    assert!(files() == before, "a removed node has renewed its certificate");
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use edgeward_backup::{Admin, Pace, find_vanished};
-use edgeward_client::api::node_status::Phase;
+use edgeward_client::api::node_status::{Certificate, Phase};
 use edgeward_client::api::{GONE_BACK, NodeStatus, Stats, Topology, json, topology};
 use edgeward_client::{Client, Error, Reason};
 use futures_util::{StreamExt, stream};
@@ -25,6 +25,8 @@ const MAX_LISTED_NODES: usize = 60;
 const MAX_NAMED_NODES: usize = 8;
 /// Below the 75% at which the directory begins to refuse players' new names.
 const NEARLY_FULL_PERCENT: u64 = 70;
+/// `cluster renew` leaves a certificate that has more than this left.
+const CERTIFICATE_LIFE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,7 +60,8 @@ impl Run for Args {
             problems.extend(vanished_partitions(client, &reports).await);
         }
         problems.extend(ending_certificates(&reports));
-        let notes = host_notes(&topology);
+        let mut notes = host_notes(&topology);
+        notes.extend(unrenewable_certificates(&reports));
         if output.is_json {
             let nodes: Vec<_> = reports.iter().map(Report::to_json).collect();
             output.line(json!({
@@ -312,6 +315,24 @@ fn ending_certificates(reports: &[Report]) -> Vec<String> {
         format!("{}: {warning} Earliest end: {}.", names(nodes), relative_time(*first_ms))
     });
     lines.collect()
+}
+
+/// It is no problem until the end is near. A node that is alone has nobody to renew with.
+fn unrenewable_certificates(reports: &[Report]) -> Option<String> {
+    let horizon = SystemTime::now() + CERTIFICATE_LIFE;
+    let needs_help = |it: &Certificate| {
+        it.cannot_renew && UNIX_EPOCH + Duration::from_millis(it.expires_at_ms) < horizon
+    };
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let stuck = statuses.filter(|it| it.certificates.iter().any(needs_help));
+    let nodes = Vec::from_iter(stuck.map(|it| it.node));
+    (reports.len() > 1 && !nodes.is_empty()).then(|| {
+        format!(
+            "The certificates of {} will not renew themselves until you run \
+             `edgeward cluster renew --all` once.",
+            names(&nodes)
+        )
+    })
 }
 
 fn nearly_full(reports: &[Report]) -> Option<String> {

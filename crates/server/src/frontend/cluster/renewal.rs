@@ -7,9 +7,10 @@ use edgeward_api::{self as api, Error, Reason};
 use edgeward_topology::Node;
 use time::OffsetDateTime;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::catalog::newest_catalog;
 use crate::frontend::caller::{Caller, Identity};
 use crate::frontend::other_nodes::OtherNodes;
 use crate::successors::opening_key;
@@ -84,10 +85,15 @@ pub(super) async fn open_successor(
     let tls = tls.filter(|_| matches!(caller.identity(), Identity::Node));
     let tls = tls.ok_or_else(|| refuse("only a node may ask this"))?;
     let own = tls.successors().ok_or_else(|| refuse("this node is no opener"))?;
-    let (catalog, due) = (caller.handle.catalog(), (request.due_at_ms / 1000).cast_signed());
+    let due = (request.due_at_ms / 1000).cast_signed();
     if due > OffsetDateTime::now_utc().unix_timestamp() {
         return Err(refuse("it is not yet due"));
     }
+    // This node's own catalog would not do: it may have been removed with the caller, and never have heard.
+    let newest = newest_catalog(&caller.handle, Instant::now() + PATIENCE / 2).await;
+    let (catalog, _) = newest.inspect_err(|error| {
+        tracing::info!(%error, request.node, "cannot tell whether a node is still in the cluster");
+    })?;
     let mut nodes = catalog.topology.nodes().filter(|it| !catalog.topology.is_removed(it.id));
     let node = nodes.find(|it| u32::from(it.id.0) == request.node);
     let node = node.ok_or_else(|| refuse("that node is not in the cluster"))?;

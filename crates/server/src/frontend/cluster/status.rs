@@ -23,7 +23,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         collections, peers_lost; takeovers: counts.handoffs
     }));
     let (node, catalog_version) = (number(handle.me()), catalog.version);
-    let program = handle.program();
+    let (program, now) = (handle.program(), OffsetDateTime::now_utc());
     let known = api::NodeStatus {
         node,
         site,
@@ -33,7 +33,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         release: program.release.into(),
         newest_level: program.level.number(),
         level: catalog.level.number(),
-        certificates: handle.terms().map_or(Vec::new(), |it| it.report(OffsetDateTime::now_utc())),
+        certificates: handle.terms().map_or(Vec::new(), |it| it.report(&catalog.topology, now)),
         ..Default::default()
     };
     let Some(status) = handle.status() else {
