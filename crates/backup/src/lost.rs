@@ -137,8 +137,9 @@ impl Recovery<'_> {
         if let Some(first) = lacking.next().filter(|_| !self.empty_if_missing) {
             let (first, count) = (first.escape_ascii(), lacking.count() + 1);
             bail!(
-                "the backup lacks {count} of the partitions, such as {first}. Nothing was changed: \
-                 use a newer backup, or --empty-if-missing to start them again with no keys"
+                "the backup lacks {count} of the partitions, such as {first}, as it does any that \
+                 were created since. Nothing was changed: add --empty-if-missing to start them again \
+                 with no keys, unless you have a newer backup"
             );
         }
         Ok(())
