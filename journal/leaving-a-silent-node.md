@@ -32,3 +32,14 @@ worse at p99 under loss. We had guessed that it would also shorten recovery, and
 election sets that time, not the client, and the hedged runs were the slower ones, for no reason that
 we found. It stays because the lab's losses cost 7 ms, as on tuned TCP, while the SDK's own sockets were
 then not tuned and would lose 200 ms. It was [measured again with real loss](tcp-or-quic.md).
+
+**Quiet streams.** A player who watched one quiet partition of three nodes cost 18 packets a second, or 4.7 MB an hour. We took that for a fault of
+the TypeScript SDK, but Rust's measured the same: it is the 200 ms ping, which all four share. Servers keep it. TypeScript and C# now wait longer as the gaps between batches grow.
+
+| the wait before a ping is twice | packets a second, from the 4th second to the 24th |
+|---|--:|
+| the last gap between any bytes, up to 3 s | 18.2, since a socket reports bytes just before their message |
+| the last gap between batches, up to 3 s | 2.9, since a progress mark soon after a pong began it all again |
+| **the longest recent gap, up to 5 s** | 1.9, three times. Progress marks then stand in for pings |
+
+Those are of TypeScript. A stream with nothing on it goes up to 16 s. The price is that a quiet watch leaves a silent node after up to 5.1 s, and not 0.3. Any call brings the short wait back at once.

@@ -34,8 +34,23 @@ The authority signs 18 successors with each certificate, half a lifetime apart, 
 so founders can be sealed for before they have joined. The opener hashes that secret with the due time, and with the public key that it finds by dialling the node's address in the topology.
 Trusting the caller's certificate would not do: a discarded host whose number went to another could have renewed for nine years.
 
-It needs no catalog, quorum or new file. A node's `.pem` grows to between 25 and 35 KB. Whoever has the folders of both a node and one of its openers can open that node's successors, but can pass as no third node.
+It needs no new file. A node's `.pem` grows to between 25 and 35 KB. Whoever has the folders of both a node and one of its openers can open that node's successors, but can pass as no third node.
 `cluster renew` stays, for old certificates and for a node whose openers have all been removed.
+
+## Removed nodes
+
+An opener first judged by its own catalog. Two of five real nodes were drained, killed and removed. Started alone, they renewed each other within seconds, and could have done so for nine years.
+Members refuse such a node, but a client that dials it trusts it, and sends it a token.
+
+| option | verdict |
+|---|---|
+| The opener must be serving | A removed zone serves |
+| Several openers must agree | A new stored form, and enough removed nodes still do |
+| **The opener reads the catalog from the root** | One read for each renewal, which is due at least four months early. It also covers a member that is cut off |
+| **Openers are of other zones** | A lost zone of two can come back with the old root, and a zone's disks are discarded together. But if the other zone of two is removed, `cluster renew` must be run |
+
+Only the last two were built. Several zones that are removed while cut off, with a quorum of the old root, can still renew each other.
+`status` names the nodes that have no successor or no opener. That is a note, since failing `--check` would stop an upgrade's scripts with months to spare.
 
 ## Warnings
 

@@ -30,4 +30,4 @@ rules a little later. The tests' support now waits for each of those.
   It still fails on a machine that keeps starving its nodes.
 - The first fix for the forks also answered other reads, and had snapshots sent twice. We had run only the stories that seemed near it.
 
-The C# lane's large values once found no reachable leader, while the audit and four other clusters shared the disk. We did not trace it. The SDKs' and the console's lanes now run after the audit's.
+The C# lane's large values once found no reachable leader, while the audit and four other clusters shared the disk. [Syncs of 2.5 s or more do that](runs/drills-on-hosts.md#no-leader-on-very-slow-disks), in any SDK that we tried. The SDKs' and the console's lanes now run after the audit's.

@@ -29,3 +29,4 @@ What checks and measurements found, each on the commit that it names.
 - [`chaos` on one core, on `7a068ba9`](chaos-on-one-core-on-7a068ba9.md): seven runs of ten left partitions refusing.
 - [`peak` and `zone-loss` on `a107ab5e`](peak-and-zone-loss-on-a107ab5e.md): no gain at peak on a noisy host, and one collapse.
 - [The whole fleet, on separate machines](the-whole-fleet.md): 960 nodes at full load, 6 million partitions, and real power cuts.
+- [The drills of hosts and networks on `22d05d7f`](drills-on-hosts.md), and why very slow disks leave a new partition with no leader.
