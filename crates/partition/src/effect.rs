@@ -156,7 +156,8 @@ pub enum DirectoryTask {
 }
 
 /// Names the partitions that have lost the same leader, and whose only live configuration is the same.
-pub type Cohort = (Member, Configuration);
+/// It names no leader that has restarted, since nobody need be asked whether that still leads.
+pub type Cohort = (Option<Member>, Configuration);
 
 /// The effects of one call. A partition can only append to them.
 #[derive(Debug, Default)]

@@ -29,5 +29,5 @@ pub use incarnations::Incarnations;
 pub(crate) use link::Probe;
 pub use own_pauses::OwnPauses;
 pub use path::Route;
-pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet};
+pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet, was_seen_to_restart};
 pub(crate) use table::Signal;

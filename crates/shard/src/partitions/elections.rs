@@ -76,7 +76,7 @@ impl Elections {
 
     /// `voter` agrees that `leader` has failed.
     pub(crate) fn on_vote(&mut self, voter: Member, leader: Member, view: View) {
-        let is_open = |it: &&mut PreVote| it.cohort.0 == leader && it.won.is_none();
+        let is_open = |it: &&mut PreVote| it.cohort.0 == Some(leader) && it.won.is_none();
         for pre_vote in self.pre_votes.iter_mut().filter(is_open) {
             if pre_vote.count(voter, view) {
                 pre_vote.release(&mut self.turns);
@@ -125,7 +125,7 @@ impl PreVote {
     }
 
     fn ask(&self, traffic: &mut Traffic, view: View) {
-        let (leader, configuration) = &self.cohort;
+        let (Some(leader), configuration) = &self.cohort else { return };
         let is_needed = |it: &&Member| *it != leader && !self.voters.contains(it);
         for member in own_group(configuration, view).iter().filter(is_needed) {
             traffic.send(member.node, PeerMessage::CohortPreVote(*leader), view);
@@ -134,9 +134,10 @@ impl PreVote {
 
     /// Returns whether the pre-vote is won.
     fn count(&mut self, voter: Member, view: View) -> bool {
-        let configuration = &self.cohort.1;
+        let (leader, configuration) = &self.cohort;
         self.voters.push(voter);
-        if is_majority(own_group(configuration, view), |member| self.voters.contains(&member)) {
+        let has_voted = |member| self.voters.contains(&member);
+        if leader.is_none() || is_majority(own_group(configuration, view), has_voted) {
             self.won = regroup(None, configuration, view.voters(configuration), view);
         }
         self.won.is_some()

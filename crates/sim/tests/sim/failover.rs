@@ -83,6 +83,40 @@ fn idle_partitions_share_a_pre_vote_and_are_led_within_ten_seconds() -> Result<(
 }
 
 #[test]
+fn the_followers_of_a_restarted_leader_campaign_as_a_cohort() -> Result<(), Violation> {
+    for (tolerance, away_ms) in [(Tolerance::REGIONAL, 20), (Tolerance::LOCAL, 3000)] {
+        let mut cluster = led_by_one([3, 3, 1], tolerance)?;
+        let before = elections(&cluster);
+        let counts = count_lines(&mut cluster, [" Question {", " Prepare {"]);
+        cluster.inflict_for(Harm::Kill.on(LEADER), away_ms);
+        cluster.wait(away_ms + 2000)?;
+        assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+        assert_eq!(*counts.borrow(), [0, 0], "some partitions asked for themselves");
+        assert!(elections(&cluster) - before <= PARTITIONS as u64 + SYSTEM);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_missed_the_restart_of_its_leader_deposes_no_successor() -> Result<(), Violation>
+{
+    for harm in [Harm::Kill, Harm::Pause] {
+        let mut cluster = led_by_one([3, 3, 1], Tolerance::REGIONAL)?;
+        cluster.inflict_for(harm.on(NodeId(2)), 8000);
+        cluster.wait(1000)?;
+        cluster.inflict_for(Harm::Kill.on(LEADER), 20);
+        cluster.wait(6000)?;
+        assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+        let before = elections(&cluster);
+        cluster.wait(6000)?;
+        assert_eq!(elections(&cluster), before, "{harm:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn with_no_request_a_dead_leaders_keys_expire_and_its_replicas_are_replaced()
 -> Result<(), Violation> {
     let mut cluster = led_by_one([1, 4, 1], Tolerance::LOCAL)?;
