@@ -13,6 +13,10 @@ const (
 	batchBytes = 64 << 10
 	// With this much unwritten, further calls wait as they do for credit.
 	fullBytes = 256 << 10
+	// A partition keeps its turn while its calls have waited this much longer than the next one's.
+	behind = 250 * time.Millisecond
+	// No turn takes more calls, or a flood would keep it.
+	longestTurn = 4
 
 	// Field numbers of CallBatch and Call.
 	fieldCalls, fieldTag, fieldTimeout = 1, 1, 2
@@ -75,9 +79,13 @@ type fairQueue struct {
 	// Each turn holds a partition's lane, which is a list of calls and never empty.
 	turns  list.List
 	turnOf map[uint64]*list.Element
+	// How many calls the present turn has taken.
+	taken int
 }
 
 func lane(turn *list.Element) *list.List { return turn.Value.(*list.List) }
+
+func firstCall(turn *list.Element) *call { return lane(turn).Front().Value.(*call) }
 
 func (q *fairQueue) isEmpty() bool { return q.turns.Len() == 0 }
 
@@ -94,8 +102,14 @@ func (q *fairQueue) push(c *call) {
 func (q *fairQueue) pop() *call {
 	turn := q.turns.Front()
 	q.turns.MoveToBack(turn)
-	c := lane(turn).Front().Value.(*call)
+	c := firstCall(turn)
 	q.remove(c)
+	isBehind := lane(turn).Len() > 0 && firstCall(q.turns.Front()).since.Sub(firstCall(turn).since) > behind
+	if q.taken++; isBehind && q.taken < longestTurn {
+		q.turns.MoveToFront(turn)
+	} else {
+		q.taken = 0
+	}
 	return c
 }
 

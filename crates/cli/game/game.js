@@ -17,7 +17,7 @@ message(5,()=>Ss(s,e.delete)),"scan"in e&&s.message(6,()=>Es(s,e.scan)),"transac
 10,()=>bs(s,e.createPartition)),"deletePartition"in e&&s.message(11,()=>vs(s,e.deletePartition)),"expirePartition"in e&&
 s.message(12,()=>As(s,e.expirePartition)),"locate"in e&&s.message(13,()=>Rs(s,e.locate)),"move"in e&&s.message(14,()=>Ts(
 s,e.move)),"pin"in e&&s.message(15,()=>Is(s,e.pin)),"count"in e&&s.message(20,()=>qs(s,e.count)),"issuePartition"in e&&s.
-message(17,()=>Cs(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Ls(s,e.trade)),s.bool(16,e.trace),s}function xs(s,e){
+message(17,()=>Ls(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Cs(s,e.trade)),s.bool(16,e.trace),s}function xs(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.key),s}function Ms(s,e){return s.text(1,e.keyspace),s.bytes(
 2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Ss(s,e){return s.
 text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Es(s,e){return s.text(1,e.keyspace),
@@ -31,14 +31,14 @@ function vs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
 s.bytes(2,e.partition),s}function Ts(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.
 moveId),s}function Is(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),
 s}function qs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(
-5,e.prefix),s}function Cs(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,
-e.lifetimeMs);for(let t of e.actions??[])s.message(6,()=>dt(s,t));return s}function Ls(s,e){s.bytes(1,e.requestId);for(let t of e.
+5,e.prefix),s}function Ls(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,
+e.lifetimeMs);for(let t of e.actions??[])s.message(6,()=>dt(s,t));return s}function Cs(s,e){s.bytes(1,e.requestId);for(let t of e.
 parts??[])s.message(2,()=>ut(s,t));return s}function Ps(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.
 bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),
 s}function dt(s,e){return"put"in e&&s.message(1,()=>Os(s,e.put)),"delete"in e&&s.message(2,()=>Ns(s,e.delete)),"add"in e&&
-s.message(3,()=>$s(s,e.add)),"get"in e&&s.message(4,()=>Bs(s,e.get)),"max"in e&&s.message(5,()=>Us(s,e.max)),"deleteRang\
+s.message(3,()=>Bs(s,e.add)),"get"in e&&s.message(4,()=>$s(s,e.get)),"max"in e&&s.message(5,()=>Us(s,e.max)),"deleteRang\
 e"in e&&s.message(6,()=>Ds(s,e.deleteRange)),s}function Os(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),
-s}function Ns(s,e){return s.bytes(1,e.key),s}function $s(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function Bs(s,e){
+s}function Ns(s,e){return s.bytes(1,e.key),s}function Bs(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function $s(s,e){
 return s.bytes(1,e.key),s}function Us(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function Ds(s,e){return s.bytes(
 1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function ft(s){let e={replies:[],catalogVersion:0,
 avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,part:N,lastPart:N,error:void 0};
@@ -88,7 +88,7 @@ for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s
 s.uint()));return e}var p=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
 message:n,requestId:i,birthZone:r,retryAfterMs:o,cause:a}){super(n,a===void 0?void 0:{cause:a}),this.reason=e,this.fate=
 t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},w=(s,e)=>({reason:s,fate:"retry",message:e}),y=(s,e)=>({reason:s,
-fate:"refused",message:e}),$=s=>({...w("aborted","the call was aborted"),cause:s.reason});function B(s,e,t){if(!(s instanceof
+fate:"refused",message:e}),B=s=>({...w("aborted","the call was aborted"),cause:s.reason});function $(s,e,t){if(!(s instanceof
 p))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||rn(n))throw s;
 a+="; an earlier call with this request ID may have applied",c=e}let h={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
 cause:o};throw new p({...h,fate:"unknown"})}function rn(s){let e=I[s];return e>=I.unsafe_change&&e<=I.request_id_reused||
@@ -116,7 +116,7 @@ timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){r
 abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placement")){let t=e.fate==="unknown"?"":
 "; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+t,requestId:n}}else e.fate===
 "unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(new p(e))}get#o(){return this.
-serial*Ie+this.#i%Ie}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Ce=s=>({test:"exists",key:s,exists:!0}),Le=s=>({test:"exists",key:s,exists:!1});function wt(s,e,t){return{test:"vers\
+serial*Ie+this.#i%Ie}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Le=s=>({test:"exists",key:s,exists:!0}),Ce=s=>({test:"exists",key:s,exists:!1});function wt(s,e,t){return{test:"vers\
 ion",key:s,is:e,operand:t}}function J(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var Pe=s=>({kind:"remove",key:s}),yt=(s,e)=>({kind:"ad\
 d",key:s,delta:e});var Q=0,fn=1,U=2,ln=5,pn=10,xt=4096,gn=1<<18,mn=/[\ud800-\udfff]/u,R=class{#e=new Uint8Array(xt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
@@ -136,7 +136,7 @@ e}clear(){this.#t=0,this.#e.length>gn&&(this.#e=new Uint8Array(xt))}#s(e,t){if(t
 e,U),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
 this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*pn),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},Oe=new R;function D(s){return Oe.clear(),s(Oe),Oe.take()}var C=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},Oe=new R;function D(s){return Oe.clear(),s(Oe),Oe.take()}var L=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
 e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
@@ -148,19 +148,19 @@ i,this.#s=t,r}packed(e){if(this.#n!==U)return e();this.message(()=>{for(;this.#t
 uint();else if(this.#n===U)this.#o(this.uint());else if(this.#n===fn)this.#o(8);else if(this.#n===ln)this.#o(4);else throw new RangeError(
 "a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
 e,this.#t-e}};function Ne({keyspace:s,name:e,key:t,value:n,version:i}){return D(r=>ht(r,{keyspace:s,partition:e,key:t,value:n??"",version:i}))}
-function Mt(s){let{partition:e,...t}=lt(new C(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",wn={missing:"the item is not in the source, or changed while the transfer bega\
+function Mt(s){let{partition:e,...t}=lt(new L(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",wn={missing:"the item is not in the source, or changed while the transfer bega\
 n",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination's key came\
  into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, so the item\
  may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},_=class extends Error{name="\
 TransferError";reason;constructor(e,t){super(wn[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},ee=class{id;source;destination;key;value;constructor(e,t,n,i,r){
 this.id=e,this.source=t,this.destination=n,this.key=i,this.value=r}async finish({as:e=this.key,...t}={}){let n=ie(t),i=H+
-this.id,r=[Ce(i),Le(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
+this.id,r=[Le(i),Ce(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
 rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new _("blocked");if(await te(this.source.delete(ne+this.id,n)).
 catch(se("interrupted")),!a)throw new _("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
-se("not_begun"));if(!i)throw new _("missing");await(await $e(s,i,t,n)).finish(n)}async function $e(s,e,t,n){let[i,r,o]=[
+se("not_begun"));if(!i)throw new _("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
 s.newRequestId(),S(n.as??e.key),ie(n)],a=Uint8Array.from(e.value),c=Ne({...s,key:e.key,version:e.version});if(!(await t.
-transact([J(H+i,c)],{...o,when:[Le(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let u=Ne({...t,key:r,value:a}),
-f=[Ce(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,u)],{...o,when:f})).
+transact([J(H+i,c)],{...o,when:[Ce(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let u=Ne({...t,key:r,value:a}),
+f=[Le(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,u)],{...o,when:f})).
 applied)return new ee(i,s,t,r,a)}catch(d){if(!(d instanceof p))throw d;if(d.fate==="unknown")throw new _("interrupted",d);
 l=new _("not_begun",d)}throw await t.delete(H+i,o).catch(()=>{}),l}async function Et(s,e){let t=[];for await(let{id:n,record:i}of kt(
 s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function _t(s,e){let t=ie(e),n=0;for await(let{id:i,
@@ -168,12 +168,12 @@ record:r}of kt(s,H,t)){let o=s.sibling(r);(await te(o.get(r.key,t)))?.version!==
 delete(H+i,t),n++))}return n}async function*kt(s,e,t){for await(let{key:n,value:i}of s.scan({...ie(t),prefix:e})){let r;
 try{r=Mt(i)}catch{throw new p(y("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),record:r}}}
 var ie=({signal:s,timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function te(s){return s.catch(e=>W(e,"fini\
-shed")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new _(s,e):e}}var xn=8e3,Mn=200,Sn=1e3,En=3;async function*Be(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:xn});
+shed")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new _(s,e):e}}var xn=8e3,Mn=200,Sn=1e3,En=3;async function*$e(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:xn});
 for(;;){let{through:o,changes:a}=await At(s,n,r);(i===void 0||o>i)&&(i=o),yield{through:i,changes:a}}}async function Ue(s,e,t=n=>n()){
 let{prefix:n,signal:i}=e,r=new Map,o=h=>t(()=>s.step(n,h,{signal:i})),a,c;do{await o();let h=await t(()=>s.page({prefix:n,
 start:c},Sn,i));for(let u of h.items)r.set(u.key,u);for(a??=h.version;a<h.version;){let{through:u,changes:f}=await o(a);
 vt(r,f),u>a&&(a=u)}c=h.next}while(c!==void 0);return{version:a,items:r}}async function*bt(s,e){let{signal:t}=e;for(let n=1;;n++)
-try{let i=await Ue(s,e,r=>At(s,t,r));n=0,yield i;for await(let{through:r,changes:o}of Be(s,{...e,after:i.version}))o.length!==
+try{let i=await Ue(s,e,r=>At(s,t,r));n=0,yield i;for await(let{through:r,changes:o}of $e(s,{...e,after:i.version}))o.length!==
 0&&(i={version:r,items:vt(new Map(i.items),o)},yield i)}catch(i){if(!W(i,"changes_gone")||n===En)throw i}}function vt(s,e){
 for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="deleted"?s.delete(t.key):s.clear();return s}
 async function At(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof p&&n.fate!=="refused")||n.reason==="abo\
@@ -182,14 +182,14 @@ function m(s){let e=D(t=>Y(t,s));if(e.length>kn)throw new p(y("request_too_large
 var Rt=({keyspace:s,name:e},t)=>m({get:{keyspace:s,partition:e,key:t}}),De=({keyspace:s,name:e},t,n,i)=>m({scan:{keyspace:s,
 partition:e,limit:n,reverse:i,...ze(t)}}),Tt=({keyspace:s,name:e},t)=>m({count:{keyspace:s,partition:e,...ze(t)}}),It=({
 keyspace:s,name:e},t)=>m({outcome:{keyspace:s,partition:e,requestId:t}}),qt=({keyspace:s,name:e},t="",n)=>m({watch:{keyspace:s,
-partition:e,prefix:t,after:n}}),Ct=({keyspace:s,name:e},t,n,i,r)=>m({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,
-ttlMs:re(r)}}),Lt=({keyspace:s,name:e},t,n)=>m({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Pt({keyspace:s,
+partition:e,prefix:t,after:n}}),Lt=({keyspace:s,name:e},t,n,i,r)=>m({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,
+ttlMs:re(r)}}),Ct=({keyspace:s,name:e},t,n)=>m({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Pt({keyspace:s,
 name:e},t,n,i){Ge(n.length+i.length);let[r,o]=[n.map(Kt),i.map(Fe)];return m({transact:{keyspace:s,partition:e,requestId:t,
 conditions:r,actions:o}})}function Ot(s,e){let t=e.map(n=>({keyspace:n.in.keyspace,partition:n.in.name,requestId:"",conditions:(n.
 when??[]).map(Kt),actions:(n.do??[]).map(Fe)}));return Ge(t.reduce((n,i)=>n+1+i.conditions.length+i.actions.length,0)),m(
 {trade:{requestId:s,parts:t}})}function Nt({keyspace:s,name:e},t,n,i,r){Ge(r.length);let[o,a]=[re(i),r.map(Fe)];return m(
-{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var $t=({keyspace:s,name:e},t)=>m({deletePartition:{
-keyspace:s,partition:e,requestId:t}}),Bt=({keyspace:s,name:e},t,n)=>m({expirePartition:{keyspace:s,partition:e,requestId:t,
+{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Bt=({keyspace:s,name:e},t)=>m({deletePartition:{
+keyspace:s,partition:e,requestId:t}}),$t=({keyspace:s,name:e},t,n)=>m({expirePartition:{keyspace:s,partition:e,requestId:t,
 ttlMs:re(n)}}),Ut=({keyspace:s,name:e},t)=>m({createPartition:{keyspace:s,partition:e,site:t}}),Dt=({keyspace:s,name:e})=>m(
 {locate:{keyspace:s,partition:e}}),He=()=>1+Math.floor(Math.random()*2**52),Ht=({keyspace:s,name:e},t)=>m({move:{keyspace:s,
 partition:e,site:t,moveId:He()}}),zt=({keyspace:s,name:e},t)=>m({pin:{keyspace:s,partition:e,site:t,moveId:He()}}),Ft=({
@@ -208,19 +208,19 @@ return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async loo
 t)}scan(e={}){return this.#s(z(e))}async*#s(e){let{limit:t=1/0,start:n,end:i}=e;for(;t>0;){let r=Math.min(t,Rn),{items:o,
 next:a}=await this.page({...e,start:n,end:i,limit:r});if(yield*o,a===void 0)return;t-=o.length,e.reverse?i=a:n=a}}async page(e={}){
 let t=De(this,e,e.limit,e.reverse);return this.#n("read",t,e)}async count(e={}){return(await this.#n("read",Tt(this,e),e)).
-count}async put(e,t,n){return this.#r(n,i=>Ct(this,i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Lt(this,i,
+count}async put(e,t,n){return this.#r(n,i=>Lt(this,i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Ct(this,i,
 e));return n.applied&&n.results[0]===!0}async add(e,t,n){return(await this.transact([yt(e,t)],n)).results[0]}async transact(e,t){
 return this.#r(t,n=>Pt(this,n,t?.when??[],e))}async outcome(e,t){let n=It(this,e),{written:i,rejected:r}=await this.#n("\
-read",n,t);return r?{applied:!1,rejection:new p(r)}:i}async destroy(e){return this.#r(e,t=>$t(this,t))}async expireIn(e,t){
-return this.#r(t,n=>Bt(this,n,e??void 0))}watch(e){return Tn(this.updates(e))}updates(e={}){return Be(this.#i,z(e))}snapshot(e={}){
+read",n,t);return r?{applied:!1,rejection:new p(r)}:i}async destroy(e){return this.#r(e,t=>Bt(this,t))}async expireIn(e,t){
+return this.#r(t,n=>$t(this,n,e??void 0))}watch(e){return Tn(this.updates(e))}updates(e={}){return $e(this.#i,z(e))}snapshot(e={}){
 return Ue(this.#i,z(e))}mirror(e={}){return bt(this.#i,z(e))}async create(e=this.#e.dispatcher.identity.site,t){return this.#n(
 "placement",Ut(this,e),t)}async locate(e){return this.#n("read",Dt(this),e)}async moveTo(e,t){return this.#n("placement",
 Ht(this,e),t)}async pin(e,t){return this.#n("placement",zt(this,e),t)}async unpin(e){return this.#n("placement",Ft(this),
-e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return $e(this,e,t,n)}unfinishedTransfers(e={}){return Et(
+e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return Et(
 this,e)}sweepTickets(e={}){return _t(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
 newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",De(this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("\
 watch",qt(this,e,t),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,
-i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>B(o,n)):r}};function z(s){let e=d=>d instanceof
+i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>$(o,n)):r}};function z(s){let e=d=>d instanceof
 Uint8Array?S(d):d,{prefix:t,start:n,end:i,as:r,reverse:o,limit:a,after:c,signal:h,timeoutMs:u,onTrace:f}=s;return{...{prefix:e(
 t),start:e(n),end:e(i),as:e(r)},reverse:o,limit:a,after:c,signal:h,timeoutMs:u,onTrace:f}}async function*Tn(s){for await(let{
 changes:e}of s)yield*e}var ae=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
@@ -228,25 +228,25 @@ zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.to
 stats}}partition(e,t){return new oe(this.#e,e,S(t))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&
 !n.birthZone){let b="with a requestId, give the birthZone of its first attempt";throw new p(y("malformed",b))}let a=n.birthZone||
 this.zone,c=o||this.newRequestId(),h={keyspace:e,name:S(r)},u=Nt(h,c,a,i,t),f=q(e,c),{name:l,...d}=await this.#e.call("w\
-rite",f,u,n,c).catch(b=>B(b,o,a));d.leader!==void 0&&this.#e.dispatcher.noteLeader(q(e,l),d.leader);let g=d.results;return{
+rite",f,u,n,c).catch(b=>$(b,o,a));d.leader!==void 0&&this.#e.dispatcher.noteLeader(q(e,l),d.leader);let g=d.results;return{
 ...d,results:g,partition:this.partition(e,l)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=q(e[0]?.
-in.keyspace??"",e[0]?.in.name??""),o=this.#e.call("write",r,Ot(i,e),t,i);return n?o.catch(a=>B(a,n)):o}newRequestId(){return this.#e.
+in.keyspace??"",e[0]?.in.name??""),o=this.#e.call("write",r,Ot(i,e),t,i);return n?o.catch(a=>$(a,n)):o}newRequestId(){return this.#e.
 newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.site},this.topology)}setSite(e){let{
 dispatcher:t}=this.#e;e!==this.site&&t.setIdentity({...t.identity,site:e},this.topology)}close(){this.#e.close()}[Symbol.
 dispose](){this.close()}};var Xt={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},v=(s,e)=>e*
-(1+s.random())/2;function L(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
+(1+s.random())/2;function C(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
 "abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var Zt="7400";function Jt(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
 ess of at least one node");return e.map(t=>{let n=Qt(t.includes("://")?t:`https://${In(t)}`);if(n&&/^https?:$/.test(n.protocol)&&
 !n.username&&!t.endsWith(":"))return n.origin;throw new TypeError(`"${t}" is not an address: write HOST, HOST:PORT, [IPV\
 6]:PORT or a URL`)})}function In(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!je(e)||je(t)&&
 n===Zt),[r,o]=i?[t,n]:[e,Zt];return je(r)?`[${r}]:${o}`:`${r}:${o}`}var je=s=>Qt(`https://[${s}]`)!==void 0;function Qt(s){
-try{return new URL(s)}catch{return}}var qn=200,Cn=2e3;async function F(s,e){let{urls:t,signal:n,timeoutMs:i}=e,r=s.now();s.lookUp&&await s.lookUp(t,n);let o=new AbortController,
+try{return new URL(s)}catch{return}}var qn=200,Ln=2e3;async function F(s,e){let{urls:t,signal:n,timeoutMs:i}=e,r=s.now();s.lookUp&&await s.lookUp(t,n);let o=new AbortController,
 a=w("unreachable",`none of these answered: ${t.join(", ")}`),c,h=()=>o.abort(),u=s.setTimer(i,h);n?.addEventListener("ab\
-ort",h),n?.aborted&&h();let f=new Map,l=async d=>{f.set(d,s.now()+Cn);try{let g=await s.get(`${d}/v1/get-topology`,e.token,
-o.signal);c??={...Ln(JSON.parse(g),e),url:d,tookMs:s.now()-r},h()}catch(g){if(o.signal.aborted)return;a=g instanceof p?g:
+ort",h),n?.aborted&&h();let f=new Map,l=async d=>{f.set(d,s.now()+Ln);try{let g=await s.get(`${d}/v1/get-topology`,e.token,
+o.signal);c??={...Cn(JSON.parse(g),e),url:d,tookMs:s.now()-r},h()}catch(g){if(o.signal.aborted)return;a=g instanceof p?g:
 {...w("unreachable",`${d}: ${g}`),cause:g},a.fate==="refused"&&h()}f.delete(d)};for(let d=0;!o.signal.aborted;d++){let g=t[d%
-t.length],b=L(s,qn,o.signal),ws=s.now()<(f.get(g)??0)?b:l(g);await(d+1<t.length?Promise.race([ws,b]):b)}if(u(),n?.removeEventListener(
-"abort",h),c)return c;throw new p(n?.aborted?$(n):a)}function Ln(s,{urlOf:e}){if(s.error){let{reason:a="unspecified",fate:c,
+t.length],b=C(s,qn,o.signal),ws=s.now()<(f.get(g)??0)?b:l(g);await(d+1<t.length?Promise.race([ws,b]):b)}if(u(),n?.removeEventListener(
+"abort",h),c)return c;throw new p(n?.aborted?B(n):a)}function Cn(s,{urlOf:e}){if(s.error){let{reason:a="unspecified",fate:c,
 message:h=""}=s.error;throw new p({reason:a,message:h,fate:c==="refused"?c:"retry"})}let t=new Map;for(let a of s.zones)
 for(let c of a.sites)for(let{id:h=0,client_address:u,public_url:f}of c.nodes??[]){let l=e(u,f||void 0);t.set(h,{id:h,url:l,
 site:c.name,zone:a.name})}let n=s.zones.map(({name:a,sites:c,round_trips_ms:h=[]})=>({name:a,sites:c.map(u=>u.name),roundTripsMs:h})),
@@ -255,19 +255,19 @@ sites.includes(o)),h=a.filter(d=>d.zone===c?.name),u=h.find(d=>d===n)??h[0];if(!
 ...new Set([n??u,...h.slice(0,On)])].map(d=>d.url);try{return await F(s,{...e,urls:l,timeoutMs:Pn+2*r}),d=>d}catch(d){if(!(d instanceof
 p)||e.signal?.aborted)throw d;return g=>({...g,nodes:new Map(g.nodes).set(u.id,{...u,url:i})})}}var Nn={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
-Nn[e]+1;return t&&this.#e--,t}};var $n={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
-Bn=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
+Nn[e]+1;return t&&this.#e--,t}};var Bn={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
+$n=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
 this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#a*1e-4}isStarved(e){
 return e<this.#h}isInSlowMessage(e){return e-(this.#c??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
 e+this.#d(n,"batch"))}onHeard(e,t,n){if(this.#c=t==="part"?this.#c??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
 e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#h=e+5e3),t!=="part"&&(this.#o=Math.
-max(e-this.#r,Bn*this.#o),this.#r=e),this.#s=e+this.#d(n,t),this.#n=void 0,this.#a=0,this.#t=M.None}takePing(e){return this.#n||
+max(e-this.#r,$n*this.#o),this.#r=e),this.#s=e+this.#d(n,t),this.#n=void 0,this.#a=0,this.#t=M.None}takePing(e){return this.#n||
 e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},!0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=
 Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=M.None;return i>=2e3+r?o=M.Dead:i>=120+r?o=M.Silent:i>=4+this.#e/
 2&&(o=M.Stalled),o>this.#t?this.#t=o:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#d(e,t){if(t===
-"part")return 100;let{least:n,most:i}=$n[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Un=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Dn=ss(I),Hn=ss(ot),ue=class{#e;read(e){
+"part")return 100;let{least:n,most:i}=Bn[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Un=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Dn=ss(I),Hn=ss(ot),ue=class{#e;read(e){
 let t=ts(e);if(!t.part)return t;let n=(this.#e??=new R).raw(t.part.bytes);if(n.length>Un)throw new RangeError("a batch i\
-s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new C(s)),{callLimit:t,destinationLimit:n,
+s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new L(s)),{callLimit:t,destinationLimit:n,
 maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:h,receiving:u}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
 minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(zn),advice:f,catalogVersion:c,pong:h,receiving:u};return e.part.length>
 0&&(l.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(l.part={bytes:e.lastPart,isLast:!0}),e.error&&(l.error=We(e.error)),
@@ -286,11 +286,13 @@ kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case j.put:return{kin
 expiresAtMs:i})};case j.deleted:return{kind:"deleted",key:e,expired:n};case j.partition_deleted:return{kind:"partition_d\
 eleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Wn({partition:s,endsAtMs:e,
 write:t}){let n=t&&Ye(t);if(!n?.applied)throw new RangeError("a new partition comes without its first write");return{...n,
-name:s,endsAt:new Date(e)}}var fe=class{#e=[];#t=[];push(e){this.#e.push(e)}shift(){return this.#t.length===0&&([this.#t,this.#e]=[this.#e.reverse(),
-this.#t]),this.#t.pop()}},P=class{#e;#t=new Map;#s=new fe;#i=0;constructor(e){this.#e=e}get size(){return this.#i}push(e){
-let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){for(let e;(e=this.#s.
-shift())!==void 0;){let t=this.#t.get(e),[n]=t;if(t.size>1?this.#s.push(e):this.#t.delete(e),n!==void 0)return t.delete(
-n),this.#i--,n}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new fe)}leading(e){
+name:s,endsAt:new Date(e)}}var fe=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
+this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},P=class{#e;#t=new Map;#s=new fe;#i=0;#n=0;constructor(e){this.#e=e}get size(){
+return this.#i}push(e){let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){
+let e=this.#r();if(e===void 0)return;let t=this.#s.shift(),n=this.#t.get(t);n.delete(e),this.#i--;let[i]=n,r=this.#r(),o=i&&
+r&&r.waitingSince-i.waitingSince>250;return this.#n=o?(this.#n+1)%4:0,i===void 0?this.#t.delete(t):this.#n>0?this.#s.unshift(
+t):this.#s.push(t),e}#r(){for(let e;(e=this.#s.shift())!==void 0;){let[t]=this.#t.get(e);if(t!==void 0)return this.#s.unshift(
+e),t;this.#t.delete(e)}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new fe)}leading(e){
 let t=[];for(let n of this.#t.values())for(let i of n){if(!e(i))break;t.push(i)}return t}},le=class{#e=new Map;#t=new Map;#s;constructor(e){
 this.#s=Math.floor(e)}set(e,t){this.clear(e);let n=Math.max(Math.ceil(t),this.#s);this.#e.set(e,n),this.#t.get(n)?.add(e)||
 this.#t.set(n,new Set([e]))}clear(e){let t=this.#e.get(e);if(t===void 0)return;this.#e.delete(e);let n=this.#t.get(t);n.
@@ -406,16 +408,16 @@ Ve===Me.length&&(crypto.getRandomValues(Me),Ve=0);let e=()=>Me[Ve++],t=()=>O[e()
 12,"0"),i=O[112|e()&15]+O[e()],r=O[128|e()&63]+O[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var oi=5e3,ai=2e5,ci=250,hi=500,cs=10,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
 let{addresses:i,signal:r,timeoutMs:o=oi}=t,a=t.token.trim(),c={urls:Jt(i),token:a,timeoutMs:o,signal:r,urlOf:n},h=await F(
 e,c),u=t.site??h.node?.site??"",f=await es(e,c,h,u),l=f(h.topology),d=new s(e,c,f,l,{...t,token:a,site:u}),g=e.now()+ci;
-for(;!d.dispatcher.isSettled&&e.now()<g;)await L(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ai,now:c=Date.
+for(;!d.dispatcher.isSettled&&e.now()<g;)await C(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ai,now:c=Date.
 now}){this.dispatcher=new xe(e,i,{token:r,site:o},a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},
 this.#s=n,this.#i=c,this.#o=i,this.#c()}get topology(){return this.#o}newRequestId(){return as(this.#i())}call(e,t,n,{signal:i,
 timeoutMs:r=this.timeoutMs,onTrace:o,isPatient:a=e==="watch"}={},c){return new Promise((h,u)=>{if(!(r>0&&r<1/0))throw new RangeError(
-"timeoutMs is not a time");if(i?.aborted)throw new p($(i));let f={kind:e,route:t,request:n,requestId:c,timeoutMs:r,isPatient:a,
-onTrace:o,resolve:h,reject:u};i?this.#a(f,i):this.dispatcher.start(f)})}pause(e,t){return L(this.#e,v(this.#e,e),t)}close(){
-this.#n.abort(),this.dispatcher.close()}#a(e,t){let n=this.#r.get(t)??this.#h(t),i=()=>this.dispatcher.abandon(r,$(t));n.
+"timeoutMs is not a time");if(i?.aborted)throw new p(B(i));let f={kind:e,route:t,request:n,requestId:c,timeoutMs:r,isPatient:a,
+onTrace:o,resolve:h,reject:u};i?this.#a(f,i):this.dispatcher.start(f)})}pause(e,t){return C(this.#e,v(this.#e,e),t)}close(){
+this.#n.abort(),this.dispatcher.close()}#a(e,t){let n=this.#r.get(t)??this.#h(t),i=()=>this.dispatcher.abandon(r,B(t));n.
 add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#h(e){
 let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#c(){let{signal:e}=this.#n;
-for(let t=0;!e.aborted;){await L(this.#e,hi,e);let{newestCatalog:n,nearestNode:i,identity:r}=this.dispatcher;t=i===void 0?
+for(let t=0;!e.aborted;){await C(this.#e,hi,e);let{newestCatalog:n,nearestNode:i,identity:r}=this.dispatcher;t=i===void 0?
 t+1:0;let o=t%cs===cs-1;if(n.version<=this.#o.catalogVersion&&!o)continue;let c=[...[n.node,i??-1].map(h=>this.#o.nodes.
 get(h)).flatMap(h=>h?.url??[]),...this.#t.urls];try{let h={...this.#t,urls:c,token:r.token},u=this.#s((await F(this.#e,h)).
 topology);if(e.aborted||u.catalogVersion<=this.#o.catalogVersion)continue;this.dispatcher.setTopology(u),this.#o=u}catch(h){

@@ -7,6 +7,8 @@ use rustc_hash::FxHashMap;
 
 /// An empty queue keeps room for this many lines.
 const SPARE_LINES: usize = 256;
+/// No turn takes more items, or a flood would keep it.
+const LONGEST_TURN: u8 = 4;
 
 /// A first-in, first-out line for each key that has something waiting. Its owner bounds it.
 ///
@@ -15,11 +17,13 @@ const SPARE_LINES: usize = 256;
 pub struct FairQueue<T> {
     lines: FxHashMap<u64, VecDeque<T>>,
     ring: VecDeque<u64>,
+    /// How many items the present turn has taken.
+    taken: u8,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { lines: FxHashMap::default(), ring: VecDeque::new() }
+        Self { lines: FxHashMap::default(), ring: VecDeque::new(), taken: 0 }
     }
 }
 
@@ -53,6 +57,20 @@ impl<T> FairQueue<T> {
         if self.is_empty() {
             self.lines.shrink_to(SPARE_LINES);
             self.ring.shrink_to(SPARE_LINES);
+        }
+        item
+    }
+
+    /// Pops, but lets the key keep its turn for a few items while its next one `is_behind` the next key's.
+    pub fn pop_catching_up(&mut self, is_behind: impl Fn(&T, &T) -> bool) -> Option<T> {
+        let (key, item) = (*self.ring.front()?, self.pop());
+        let first = |key| self.lines.get(key)?.front();
+        let pair = first(&key).zip(self.ring.front().and_then(first));
+        self.taken += 1;
+        if self.taken < LONGEST_TURN && pair.is_some_and(|(own, next)| is_behind(own, next)) {
+            self.ring.rotate_right(1);
+        } else {
+            self.taken = 0;
         }
         item
     }

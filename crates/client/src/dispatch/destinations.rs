@@ -67,10 +67,10 @@ impl<T> Destinations<T> {
     }
 
     /// The next held call of the destinations that await fewer than `limit`.
-    pub(super) fn release(&mut self, limit: u32) -> Option<T> {
+    pub(super) fn release(&mut self, limit: u32, is_behind: impl Fn(&T, &T) -> bool) -> Option<T> {
         let at = self.held.iter().position(|(to, _)| self.awaited(*to) < limit)?;
         let (to, mut queue) = self.held.remove(at)?;
-        let call = queue.pop();
+        let call = queue.pop_catching_up(is_behind);
         self.held.extend((!queue.is_empty()).then_some((to, queue)));
         call
     }

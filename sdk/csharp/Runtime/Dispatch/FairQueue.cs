@@ -6,9 +6,16 @@ namespace Edgeward.Dispatch
     /// <summary>Waiting calls, which leave in turns by partition, and in order within each partition.</summary>
     internal sealed class FairQueue
     {
+        /// <summary>A partition keeps its turn while its calls have waited this much longer than the next one's.</summary>
+        private const double BehindMs = 250;
+        /// <summary>No turn takes more calls, or a flood would keep it.</summary>
+        private const int LongestTurn = 4;
+
         /// <summary>No lane is empty.</summary>
         private readonly LinkedList<LinkedList<Call>> _turns = new LinkedList<LinkedList<Call>>();
         private readonly Dictionary<Route, LinkedListNode<LinkedList<Call>>> _lanes = new Dictionary<Route, LinkedListNode<LinkedList<Call>>>();
+        /// <summary>How many calls the present turn has taken.</summary>
+        private int _taken;
 
         public bool IsEmpty => _turns.Count == 0;
 
@@ -29,6 +36,14 @@ namespace Edgeward.Dispatch
             _turns.AddLast(lane);
             Call call = lane.Value.First.Value;
             Remove(call);
+            bool isBehind = lane.Value.Count > 0
+                && _turns.First.Value.First.Value.WaitingSince - lane.Value.First.Value.WaitingSince > BehindMs;
+            _taken = isBehind ? (_taken + 1) % LongestTurn : 0;
+            if (_taken > 0)
+            {
+                _turns.Remove(lane);
+                _turns.AddFirst(lane);
+            }
             return call;
         }
 

@@ -1,5 +1,10 @@
 // The collections in which calls wait.
 
+/** A lane keeps its turn while its values have waited this much longer than the next one's. */
+const BEHIND_MS = 250;
+/** No turn takes more values, or a flood would keep it. */
+const LONGEST_TURN = 4;
+
 /** First in, first out. The `shift` of a long array takes time in proportion to its length. */
 class Queue<Value> {
   #incoming: Value[] = [];
@@ -8,6 +13,10 @@ class Queue<Value> {
 
   push(value: Value): void {
     this.#incoming.push(value);
+  }
+
+  unshift(value: Value): void {
+    this.#outgoing.push(value);
   }
 
   shift(): Value | undefined {
@@ -19,12 +28,14 @@ class Queue<Value> {
 }
 
 /** Its lanes take turns, and each is first in, first out. Values may be deleted from anywhere. */
-export class FairQueue<Value> {
+export class FairQueue<Value extends { readonly waitingSince: number }> {
   readonly #laneOf: (value: Value) => string;
   /** Invariant: each of these is in `#turns` once. Only its turn removes a lane that is empty. */
   readonly #lanes = new Map<string, Set<Value>>();
   #turns = new Queue<string>();
   #size = 0;
+  /** How many values the present turn has taken. */
+  #taken = 0;
 
   constructor(laneOf: (value: Value) => string) {
     this.#laneOf = laneOf;
@@ -44,15 +55,31 @@ export class FairQueue<Value> {
   }
 
   shift(): Value | undefined {
+    const value = this.#peek();
+    if (value === undefined) return undefined;
+    const name = this.#turns.shift()!;
+    const lane = this.#lanes.get(name)!;
+    lane.delete(value);
+    this.#size--;
+    const [own] = lane;
+    const next = this.#peek();
+    const isBehind = own && next && next.waitingSince - own.waitingSince > BEHIND_MS;
+    this.#taken = isBehind ? (this.#taken + 1) % LONGEST_TURN : 0;
+    if (own === undefined) this.#lanes.delete(name);
+    else if (this.#taken > 0) this.#turns.unshift(name);
+    else this.#turns.push(name);
+    return value;
+  }
+
+  /** The first value of the lane whose turn it is. */
+  #peek(): Value | undefined {
     for (let name; (name = this.#turns.shift()) !== undefined;) {
-      const lane = this.#lanes.get(name)!;
-      const [value] = lane;
-      if (lane.size > 1) this.#turns.push(name);
-      else this.#lanes.delete(name);
-      if (value === undefined) continue;
-      lane.delete(value);
-      this.#size--;
-      return value;
+      const [value] = this.#lanes.get(name)!;
+      if (value !== undefined) {
+        this.#turns.unshift(name);
+        return value;
+      }
+      this.#lanes.delete(name);
     }
     return undefined;
   }
