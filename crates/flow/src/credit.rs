@@ -19,6 +19,8 @@ const EPOCH_US: u64 = 1_000_000;
 const MAX_WAIT_MS: u32 = 200;
 /// A starved node reads this much within the half second that the oldest held calls have left.
 const CAUTIOUS_STEP: u32 = 128;
+/// A node that has lost its core seems timely whenever its clients hold back, so it asks for at least this.
+const LEAST_TIME_MS: u32 = 2000;
 /// The most that all of a stream's destinations may cost together: twice the largest window.
 const MOST_HELD: u32 = 32_768;
 /// The mean cost is taken over about this many calls.
@@ -111,6 +113,15 @@ impl Credit {
     pub fn window(&self, window: u32, lateness: impl FnOnce() -> Lateness) -> u32 {
         let is_cautious = self.excess.has_old_backlog() && lateness().may_be_starved();
         if is_cautious { window.min(self.held[0] + self.held[1] + CAUTIOUS_STEP) } else { window }
+    }
+
+    /// The least time that a call should have left when the client sends it, or zero if any will do.
+    /// A node whose turns are long only because they are full asks for no more than those take.
+    pub fn min_time_ms(&self, lateness: Lateness) -> u32 {
+        match lateness.min_time_ms() {
+            needed_ms @ 1.. if !self.excess.keeps_pace() => needed_ms.max(LEAST_TIME_MS),
+            needed_ms => needed_ms,
+        }
     }
 
     /// Whether the client is running out of calls and could be given more, which is worth a batch
@@ -207,6 +218,22 @@ mod tests {
             credit.window(500, || lateness)
         });
         assert_eq!(windows, [128, 328, 500]);
+    }
+
+    #[test]
+    fn a_late_node_asks_for_seconds_only_if_it_serves_far_less_than_usual() {
+        let min_time_ms = |served_lately| {
+            let (mut credit, mut lateness) = (Credit::new(0), Lateness::default());
+            for period in 1..=40 {
+                let served = if period > 32 { served_lately } else { 100 };
+                credit.on_batch(served, period * 100, period * 250_000);
+                credit.grant(500, period * 250_000);
+            }
+            assert_eq!(credit.min_time_ms(lateness), 0);
+            lateness.on_turn(9_940_000, 10_000_000);
+            credit.min_time_ms(lateness)
+        };
+        assert_eq!([100, 70, 35].map(min_time_ms), [480, 480, LEAST_TIME_MS]);
     }
 
     #[test]

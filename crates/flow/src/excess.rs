@@ -26,6 +26,12 @@ const SLOWED_SHARE: f32 = 0.8;
 const RECOVERED_SHARE: f32 = 0.95;
 /// It has also slowed down if it serves fewer calls than this in a period, which is a quarter of the least window.
 const SLOWED_RATE: f32 = 32.0;
+/// A node that still serves this share is at most busy. One that has lost its core serves far less.
+const BUSY_SHARE: f32 = 0.5;
+/// That is judged over about this many periods, since a busy node has only a few turns in each.
+const RECENT_PERIODS: f32 = 4.0;
+/// The calls that piled up while it served less have ended after this long.
+const SLUMP_LASTS_US: u64 = 5_000_000;
 /// Demand of this many times the usual rate is a spike, for which a slowdown is no excuse.
 const SPIKE_FACTOR: f32 = 4.0;
 /// Demand must outrun service by this factor, since a few calls are always on their way.
@@ -42,6 +48,9 @@ pub(crate) struct Excess {
     was_waiting: bool,
     /// In calls a period.
     usual_rate: f32,
+    recent_rate: f32,
+    /// The end of the last period by which the stream was served too little to show that its node is only busy.
+    slumped_us: u64,
     /// The end of the last period in which the node kept up.
     kept_up_us: u64,
     /// A node that has slowed down gets as long again to catch up, until this time.
@@ -59,7 +68,7 @@ pub(crate) struct Excess {
 
 impl Excess {
     pub(crate) fn new(now_us: u64) -> Self {
-        Self { period_start_us: now_us, kept_up_us: now_us, ..Self::default() }
+        Self { period_start_us: now_us, kept_up_us: now_us, slumped_us: now_us, ..Self::default() }
     }
 
     /// The node counts as slowed in this period, whatever the rates are. A failure or a return moves
@@ -114,6 +123,11 @@ impl Excess {
         self.excused_until_us > self.period_start_us + OLD_BACKLOG_US
     }
 
+    /// Whether the node has for some seconds served many calls, at not much under the usual rate.
+    pub(crate) fn keeps_pace(&self) -> bool {
+        self.period_start_us >= self.slumped_us + SLUMP_LASTS_US
+    }
+
     fn end_period(&mut self, demand_rate: f32, rate: f32, now_us: u64) {
         let is_behind = demand_rate > rate * BEHIND_FACTOR;
         let was_slowed = self.period_start_us <= self.excused_until_us;
@@ -125,6 +139,10 @@ impl Excess {
         // has not read the client's demand either.
         let elapsed_us = now_us - self.period_start_us;
         let stood_still = self.was_waiting && elapsed_us > 2 * PERIOD_US;
+        self.recent_rate += (rate - self.recent_rate) / RECENT_PERIODS;
+        if stood_still || self.recent_rate < SLOWED_RATE.max(self.usual_rate * BUSY_SHARE) {
+            self.slumped_us = now_us;
+        }
         let is_recovering = std::mem::take(&mut self.is_recovering) && is_behind;
         if stood_still || (has_slowed && !is_spike || is_recovering) && !self.is_in_excess() {
             let slowed_us = if stood_still { elapsed_us } else { PERIOD_US };

@@ -9,7 +9,6 @@ const PROBATION_US: u64 = 1_000_000;
 /// A call waits for a turn at each step: to be read, to be refused or timed out, and to be answered.
 /// The next of those may also be far later than any so far.
 const WAITS_PER_CALL: u64 = 8;
-const LEAST_TIME_MS: u32 = 2000;
 
 /// How late a node's turns have lately been. It fades by half of the time that passes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,11 +35,11 @@ impl Lateness {
         timeout_ms - (2 * self.late_us / 1000).min((timeout_ms / 4 * 3).into()) as u32
     }
 
-    /// The least time that a call should have left when its client sends it, or zero if any will do.
-    pub fn min_time_ms(&self) -> u32 {
+    /// The time that a call needs at this lateness. It is zero only if the node is not starved.
+    pub(crate) fn min_time_ms(&self) -> u32 {
         let is_starved = self.updated_us < self.starved_until_us;
         let needed_ms = (WAITS_PER_CALL * self.late_us / 1000).try_into().unwrap_or(u32::MAX);
-        if is_starved { needed_ms.max(LEAST_TIME_MS) } else { 0 }
+        if is_starved { needed_ms.max(1) } else { 0 }
     }
 
     /// Whether the node is starved, or has been so lately that it may still be.

@@ -137,7 +137,7 @@ impl Stream {
             self.credit.on_recovering();
         }
         let (window, min_time_ms) =
-            (self.credit.window(window, || lateness), lateness.min_time_ms());
+            (self.credit.window(window, || lateness), self.credit.min_time_ms(lateness));
         let (is_owed, pong) =
             (std::mem::take(&mut self.owes_batch), std::mem::take(&mut self.owes_pong));
         (is_owed || pong || !self.replies.is_empty() || self.credit.is_grant_due(window)).then(

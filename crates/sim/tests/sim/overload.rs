@@ -287,25 +287,19 @@ fn a_starved_leader_fails_no_request_although_its_followers_have_little_to_spare
 
 /// The zone serves the same load and the same surge in full if its neighbour stays up. It only
 /// just does, so that one seed in six fails a few requests even then.
-fn check_a_return_with_nothing_to_spare(seeds: std::ops::Range<u64>) {
+#[test]
+fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
     let run = |seed, outage_ms| {
         let story = Overload { seed, ..outage(5000, 4400, outage_ms) };
         Story(Overload { surge_per_s: 4000, after_ms: 7000, ..story }, USUAL).run()
     };
     // The return is to blame only for what a seed does not fail without the outage too.
-    let without = Vec::from_iter(seeds.clone().map(|seed| run(seed, 0).failed()));
-    let served = without.iter().filter(|it| **it == 0).count();
-    assert!(2 * served >= without.len(), "the load alone is too much");
-    for (seed, anyway) in seeds.zip(without) {
+    let without = Vec::from_iter((0..6).map(|seed| run(seed, 0).failed()));
+    assert!(without.iter().filter(|it| **it == 0).count() >= 3, "the load alone is too much");
+    for (seed, anyway) in (0..).zip(without) {
         let refused: u64 = run(seed, 9000).seconds[9..].iter().map(|it| it.overloaded).sum();
         assert!(refused <= anyway, "{refused} requests were refused after the return");
     }
-}
-
-/// The next seed is among the [`known_issues`].
-#[test]
-fn a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns() {
-    check_a_return_with_nothing_to_spare(0..5);
 }
 
 /// The load is light, but each disk stands still for up to 2.5 s every few seconds.
@@ -334,12 +328,6 @@ fn the_answer_at_a_calls_timeout_waits_for_no_disk() {
 /// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "were refused after the return")]
-    fn a_zone_with_nothing_to_spare_never_refuses_when_its_neighbour_returns() {
-        check_a_return_with_nothing_to_spare(5..6);
-    }
 
     #[test]
     #[should_panic(expected = "ms after its timeout")]
