@@ -138,7 +138,7 @@ impl Census {
         &self.lost_disks
     }
 
-    /// Whether a repair must give way to nothing. A member that stays silent may well have lost its disk.
+    /// Whether repairs may be as many as after a lost disk. A member that stays silent may well have lost its own.
     pub(super) fn has_urgent_repairs(&self) -> bool {
         self.has_found_lost_disks() || self.tallies().any(Tally::has_urgent_repairs)
     }
