@@ -89,6 +89,12 @@ The story that made 120 lookups allows 12.
 The elections after a zone's return had a cause of their own. Its replicas still believed in their old leaders, took the return for a fresh start, and asked only their own group. They then outbid their successors whenever
 their node's number was higher. A replica that has been cut off now asks every zone.
 
+## A leader that restarts
+
+A leader that was back within the idle wait had not failed, so its partitions formed no cohort: 63,000 held single pre-votes in one run of `dense`. A higher boot count proves what the cohort's pre-vote would ask, so they now campaign without one.
+That holds only if this process has heard the earlier boot. A node that started later may have missed an election, and asks for each partition as before.
+In the simulator, 1,016 such partitions sent no single pre-vote or Prepare, and 1,017 elections were won. We have not run `dense` since.
+
 ## What is left
 
 The sweep over every partition has [since gone](cohort-repairs.md). A member that has missed writes can still be the first successor, and must then fetch a snapshot.

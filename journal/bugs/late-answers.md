@@ -22,7 +22,7 @@ unless the node recovers first. [Flow control](../../docs/internals/flow-control
 **Tests.** `overload::a_long_dip_leaves_no_request_unanswered`, its counterpart with the mistake `SendingLate`, and `nor_does_a_milder_dip_that_lasts_longer`; the cases `starved: …` in `sdk/cases.json`; and
 `a_starved_node_asks_for_time_and_allows_for_the_wait_in_its_socket`.
 
-**Cost.** `ReplyBatch` has a new field. More calls fail retryably in a dip: about 7,000 against 4,800 in the simulator's. Real dips on a crowded machine failed 29,000 to 56,000, where a quiet one had failed 19,000 to 25,000 before. While a node is starved, a call that has waited for credit until it has under 2 s left is not sent.
+**Cost.** `ReplyBatch` has a new field. More calls fail retryably in a dip: about 7,000 against 4,800 in the simulator's. Real dips on a crowded machine failed 29,000 to 56,000, where a quiet one had failed 19,000 to 25,000 before. While a node is starved, a call that has waited for credit until it has under 2 s left is not sent. That [no longer holds](returning-zone.md#the-fifth-attempt) for a node that is only busy.
 
 **What no fix can do.** A process that is not scheduled cannot answer. A call that reaches a node just before the node stops running for longer than the call has left still ends by its SDK's own deadline, with the fate `unknown`.
 

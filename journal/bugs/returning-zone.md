@@ -181,10 +181,41 @@ That does not show that the failures have ended. The hypervisor took under 1% of
 We did not run `b41a581b` beside them, so we cannot tell how much is the fix, and how much the host. Bystanders' writes still had a p99 of 1.8 to 3.1 s, and latency was not back to normal in the 9 s after the return.
 Recovery from the zone's loss had a p99 of 999 ms against 860.
 
+## The fifth attempt
+
+Seed 5 of the story with nothing to spare refused 0 to 83 requests, as each change of timing fell, and `54644105` made it an expected failure. That is undone. We counted each node's time and messages, and each call that an SDK kept back.
+
+**Causes.** At its worst the zone was only 5,052 calls behind, which is 1.1 s of its load. Two things turned that into a wait of 4.5 s.
+
+- Held calls left in strict turns by partition. All lines then drain at one rate, so a line that chance has made longer stays longer until the whole backlog is gone. The slowest call waited twice as long as in one queue.
+- Full turns of 40 to 70 ms made a node count as starved, so it asked for calls with 2 s left. All 28 refusals were calls that had waited for 3 s, and were then kept back while younger ones passed them.
+
+**Fix.** In all four SDKs a partition that is behind keeps its turn for up to four calls. A node asks for those 2 s only if it has served the stream at under half its usual rate.
+The margin is what the slowest call leaves of 4,500 ms. Each cell is one run of seed 5.
+
+| | refused | slowest, ms |
+|---|---|---|
+| before | 28 | 4,501 |
+| a small share for urgent repairs, and short turns in the first storm | 36 | 4,501 |
+| no least time for a node that keeps pace | 0 | 3,763 |
+| that, and a leader that was cut off waits 6 s to hear of its successor | 0 | 3,618 |
+| those two, and one queue for all partitions, in which a flood delays all | 0 | 1,910 |
+| catching up, with the small share. Calls would still be kept back at 3,000 | 0 | 2,878 |
+| **that, and no least time** | 0 | 2,878 |
+| 4,600 requests a second for 4,400: before | 200 | 4,501 |
+| the same, now | 0 | 2,958 |
+
+In seeds 0 to 7 the slowest call now takes 979 to 2,878 ms. We guessed wrong that the pre-votes after the return come from the old leaders: their wait saved only a sixth of those, and was dropped.
+
+**Urgent repairs** gave way to nothing, since a node that has been silent for 40 s may well have lost its disk. They now keep the small share of a turn that they had until then, while another zone is dark or has just returned,
+clients are held back, and no disk is known to be lost. With 7,500 partitions and no least time, two seeds refused 318 and 1,040 requests without that, and none with it: the slowest took 2,785 and 2,877 ms.
+On earlier code, 48 or 16 handoffs at once in place of 256 refused 551 and 44, against 421.
+
+**Cost.** Such a busy node repairs at half the pace: 1,929 begun against 3,757, on that earlier code. Beside a flood that has waited for long, a calm partition gets one call in five, and not one in two.
+
+**Tests.** Both `overload::a_zone_with_nothing_to_spare_…`, the case `credit: a partition that is behind…`, and `a_late_node_asks_for_seconds_only_if_it_serves_far_less_than_usual`.
+
 ## What is left
 
-An urgent repair gives way to nothing, since a node that has been silent for 40 s may well have lost its disk. If the nodes have no time for both, clients fail. To slow that repair would risk data for the sake of requests that can be retried, so we did not.
-`overload::known_issues` shows it with 7,500 partitions and no return at all: no request fails until the repairs become urgent, and then hundreds do each second.
-
-**One of the six seeds of the story with nothing to spare fails again,** and is now expected to: seed 5 refuses 28 requests after the return. It passed just after `37c779b7`, and refused 32 at `31d240cc`.
-We did not find the change or the cause. That seed has failed before, with calls that waited in the SDK until their cutoff.
+Elections are due within 10 s, and the repair of a lost disk gives way to nothing. If the nodes have no time for those and for their clients, clients fail.
+After a return, pre-votes and `Collect`s still take about a quarter of the busiest nodes' time for 3 s.
