@@ -26,7 +26,8 @@ An operator's word lifts the condemnation. The rule for leaving needed more care
 - So an old disk goes before a damaged one, whichever is lower. Otherwise two in a zone of three would wait for each other.
 - A forked replica keeps its disk, since it may be the only copy of confirmed writes.
 
-The stories are in `healing.rs`. The simulator's operator now vouches only beside another old disk, or for a birth that has lost one.
+The stories are in `healing.rs`. The simulator's operator no longer vouches for a zone's only old disk, if its groups are of three.
+We first dropped that condition too, and six of 2,500 seeds stuck. A group of one always needs its disk, and a group of five in a zone of five first waits 45 s for a spare node.
 
 ## What it costs
 

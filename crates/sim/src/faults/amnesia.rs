@@ -212,16 +212,18 @@ impl Cluster {
         }
     }
 
-    /// Does an operator's part for the old disks that have caught up, but can neither heal nor be replaced,
-    /// because another disk of their zone is old too, or one of a birth is lost.
+    /// Does an operator's part for the old disks that have caught up, but cannot heal because some other disk was
+    /// old or lost too. A zone's only old disk must be replaced unaided, if its groups are of three: one of one
+    /// always needs it, and one of five may wait for a spare node for longer than a recovery may take.
     pub(crate) fn vouch_for_stranded_disks(&mut self) -> Result<(), Violation> {
-        let is_stranded = |node: &NodeId| {
-            let has_old_neighbour = !(self.old_nodes() & self.neighbours_of(*node)).is_empty();
-            self.node(*node).is_some_and(|it| {
-                has_old_neighbour && it.has_caught_up()
-                    || (has_old_neighbour || self.has_lost_neighbour(*node))
-                        && self.is_behind_only_in_births(it)
-            })
+        let has_threes = self.plan.partitions.iter().all(|it| it.tolerance.f_d == 1);
+        let is_stranded = |id: &NodeId| {
+            let Some(node) = self.node(*id) else { return false };
+            let is_only_old_one = (self.nemesis.rewound & self.neighbours_of(*id)).is_empty();
+            let must_be_replaced = is_only_old_one && has_threes;
+            (!is_only_old_one || self.has_lost_neighbour(*id))
+                && (!must_be_replaced && node.has_caught_up()
+                    || self.is_behind_only_in_births(node))
         };
         self.vouch(Nodes::from_iter((self.old_nodes() & self.well()).iter().filter(is_stranded)))
     }
