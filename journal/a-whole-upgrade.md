@@ -41,4 +41,5 @@ Where the writes of over 30 ms were, in thousands:
 ## The lab
 
 It restarted the next node as soon as the last one served, and never asked `can-stop`. Now each zone has a loop of its own that asks, as in the runbook.
-The planned times and the targets are the same, but a slow zone no longer makes the next one late. `rolling-restart` still does not ask.
+The planned times and the targets are the same. A slow zone no longer makes the next one late, so the lateness of every restart now counts, and not only that of the roll's end.
+The runs above are of the lab before this change. `rolling-restart` still does not ask.

@@ -39,9 +39,12 @@ struct Log<'scope> {
     incidents: Vec<String>,
     starvation: Option<Starvation>,
     waits: Vec<(Measure, thread::ScopedJoinHandle<'scope, Option<u64>>)>,
-    /// The last step of each zone's upgrade, which gives the restarts of the earlier ones too.
-    rolls: BTreeMap<ZoneId, thread::ScopedJoinHandle<'scope, Result<Vec<Restart>>>>,
+    /// The last step of each zone's upgrade, which gives the earlier ones too.
+    rolls: BTreeMap<ZoneId, thread::ScopedJoinHandle<'scope, Result<Roll>>>,
 }
+
+/// How many microseconds late each restart began, and how it went.
+type Roll = Vec<(u64, Restart)>;
 
 /// How a gentle stop and the start after it went.
 struct Restart {
@@ -57,8 +60,10 @@ impl Log<'_> {
 
     fn await_rolls(&mut self) -> Result<()> {
         while let Some((_, roll)) = self.rolls.pop_first() {
-            let restarts = roll.join().expect("it does not panic")?;
-            restarts.into_iter().for_each(|it| self.note_restart(it));
+            for (lateness_us, restart) in roll.join().expect("it does not panic")? {
+                self.tally.note_worst(Worst::FaultLatenessUs, lateness_us);
+                self.note_restart(restart);
+            }
         }
         Ok(())
     }
@@ -192,9 +197,8 @@ impl<'a> Injector<'a> {
                     log.note_restart(self.restart(node, &[])?);
                 }
             }
-            Harm::Upgraded => nodes.into_iter().for_each(|it| self.roll(it, &[], scope, log)),
-            Harm::Downgraded => {
-                nodes.into_iter().for_each(|it| self.roll(it, upgrade::OLD_RELEASE, scope, log));
+            Harm::Upgraded | Harm::Downgraded => {
+                nodes.into_iter().for_each(|node| self.roll(node, episode, scope, log));
             }
             Harm::Finalized => {
                 log.await_rolls()?;
@@ -261,19 +265,21 @@ impl<'a> Injector<'a> {
     fn roll<'scope>(
         self,
         node: NodeId,
-        flags: &'static [&str],
+        episode: &Episode,
         scope: &'scope Scope<'scope, '_>,
         log: &mut Log<'scope>,
     ) where
         'a: 'scope,
     {
         let zone = self.plan.zone_of(self.plan.topology.node(node).expect("it is planned").site);
-        let before = log.rolls.remove(&zone);
+        let flags = if episode.harm == Harm::Downgraded { upgrade::OLD_RELEASE } else { &[] };
+        let (before, due_us) = (log.rolls.remove(&zone), episode.during.start);
         let step = move || {
             let before = before.map(|it| it.join().expect("it does not panic"));
             let mut restarts = before.transpose()?.unwrap_or_default();
             upgrade::await_can_stop(self.cluster, node)?;
-            restarts.push(self.restart(node, flags)?);
+            let lateness_us = self.clock.now_us().saturating_sub(due_us);
+            restarts.push((lateness_us, self.restart(node, flags)?));
             Ok(restarts)
         };
         log.rolls.insert(zone, scope.spawn(step));
