@@ -20,10 +20,34 @@ a node sheds at most 128 a second, and followers change only after 30 s. So we t
 
 | | verdict |
 |---|---|
-| A second thread for the connections, under load | It would give the third row with no flag, and change nothing that an operator or a peer sees. The node's thread stays the limit. Not shipped, and its switching is not measured. |
+| A second thread for the connections, under load | It would give the third row with no flag, and change nothing that an operator or a peer sees. The node's thread stays the limit. Not shipped: see below. |
 | A whole node for each core, in one process | The only one that might reach the target and leaves the proofs alone. Not shipped: see below. |
 | Several shards under one `Cluster` | Reopens the restart rule, which needs news of runs to be taken in before any vote counts. The simulator would have to interleave threads. |
 | A fixed number of lanes, each a cluster of its own, chosen by a partition's hash | Every host pays for every lane's heartbeats and thin batches at any load, and stored partitions would have to change lanes. |
+
+## A second thread under load
+
+`7cb2c57b` moves the connections to a second thread while the node's runs over 70% of the time, hardly waits for a core, and takes 15,000 requests and messages a second.
+`d4d416bb` adds switches to turn that off, and to drop naps while they are apart. These are three runs each of that one build, in turn, on the quiet machine. `capacity` had its disks in memory, and steps of 3 s.
+
+| | one thread | the second under load | that, with no naps |
+|---|---|---|---|
+| `capacity`, thousands sustained | 61, 83, 61 | **124, 124, 138** | 112, 152, 101 |
+| p50 at 101,000, ms | 8.6, 9.0, 10.0 | 7.9, 8.0, 7.5 | 6.3, 6.2, 6.4 |
+| p99 there | 15.5, 15.9, 17.4 | 10.4, 11.1, 10.5 | 8.8, 8.4, 9.3 |
+| p99 at 152,000 | 348, 168, 70 | 18, 19, 21 | 115, 14, 342 |
+| CPU a write at 45,000; at 101,000, µs | 62; 31 | 99; 43 | 124; 58 |
+| on two cores, one run: thousands sustained | 92 | 74 | |
+| `peak`, 15 s: p99 | 19.6, 16.9, 12.9 | 15.6, **471**, 16.8 | |
+| nodes of its 54 that had two threads | 0 | 4 to 6 | |
+
+In another call, `22d05d7f` sustained 91,000 and 75,000 with its defaults, and 152,000 with `--io-threads 1`.
+
+- **The switch fires from real load, but too early.** It had fired at 45,000 a second, where one thread has a p99 of 9 ms, and cost 60% more CPU there.
+  We had guessed that naps hold a thread under 70% until it is nearly full, and that the city's threads wait too long for a core ever to qualify. Both guesses were wrong.
+- **The 471 is not traced.** The shared disk [stalls like that](the-tail-at-peak.md) without the change too.
+- **Two cores gain nothing.**
+- **No naps** help below the knee, but cost a third more CPU and fell over at 152,000 in two runs of three. They also make `busy_us` read under half as much, and placement goes by that.
 
 ## What a node for each core needs
 

@@ -71,7 +71,7 @@ Three nodes of four cores, each with one thread and its log in memory, took 110,
 | no checkpoints, as a bound | 8.46 | 15.5 | 11.1 |
 | no naps | 7.30 | 13.1 | 13.9 |
 
-A full thread with a core of its own should therefore not nap. We have not built that, since a node's measure of how busy it is rests on its naps.
+A full thread with a core of its own should therefore not nap. We have not built that, since a node's measure of how busy it is rests on its naps. ([A later trial](every-core.md#a-second-thread-under-load) overturns this near the knee.)
 At 125,000 a second, huge pages, larger caches in the allocator and slower purging each left the time inside turns within 2%. The lab added 0.3 ms there, so its generator is not yet the limit.
 
 ## Wrong guesses
