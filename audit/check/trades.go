@@ -15,8 +15,8 @@ func amountIn(item *pb.Item) int64 {
 	return amount
 }
 
-// Books requires the accounts' gold to add up, and each deal to be in all of its accounts once, or in none.
-// It tells whether they could all be read.
+// Books requires the accounts' gold to add up, and each deal to be in all of its accounts once, or in none, and before
+// its sequel. It tells whether they could all be read.
 func Books(verdict *Verdict, promise Promise, deals []*record.Deal, accounts []*record.Partition) bool {
 	var total int64
 	for _, account := range accounts {
@@ -31,7 +31,12 @@ func Books(verdict *Verdict, promise Promise, deals []*record.Deal, accounts []*
 	for _, deal := range deals {
 		var times []int64
 		for _, account := range deal.Accounts {
-			times = append(times, amountIn(accounts[account].Last.Items[deal.Receipt]))
+			items := accounts[account].Last.Items
+			times = append(times, amountIn(items[deal.Receipt]))
+			if receipt, sequel := items[deal.Receipt], items[deal.Sequel()]; sequel != nil {
+				// A restore gives all keys one version.
+				verdict.Require(promise, receipt != nil && receipt.Version <= sequel.Version, "%v has %v, which was written after %v", accounts[account], sequel, receipt)
+			}
 		}
 		verdict.Require(promise, slices.Min(times) == slices.Max(times) && times[0] <= 1, "%s applied %v times", deal.Receipt, times)
 	}

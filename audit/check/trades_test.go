@@ -54,6 +54,10 @@ func TestTrades(t *testing.T) {
 		{"a read is stale", Trades, func(b *books) { b.read.Reply = seen() }},
 		{"a read sees half", Trades, func(b *books) { b.read.Start, b.read.Reply = 1, seen(1, -5) }},
 		{"a part is lost", Trades, func(b *books) { delete(b.accounts[1].Last.Items, "r/1") }},
+		{"a later write comes later", sound, func(b *books) { b.accounts[1].Last.Items["after/r/1"] = &pb.Item{Version: 2} }},
+		{"a later write comes first", Trades, func(b *books) {
+			b.accounts[1].Last.Items["r/1"].Version, b.accounts[1].Last.Items["after/r/1"] = 2, &pb.Item{Version: 1}
+		}},
 		{"gold is made", Trades, func(b *books) { b.accounts[1].Last.Items[record.Gold] = item(6) }},
 		{"a repeat gets another result", Trades, func(b *books) { b.repeats = []*record.Attempt{{Reply: answer(false, 2, -10, 2, 2, 10, 2)}} }},
 		{"what was refused applies", Trades, func(b *books) {

@@ -2,6 +2,7 @@ package features
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"edgeward.dev/audit/check"
@@ -74,6 +75,10 @@ func (b *bank) deal(rng *rand.Rand) {
 	for range 1 + rng.IntN(4) {
 		call := &pb.Call{TimeoutMs: load.Pick(rng, []uint32{60, 2000, 2000}), Request: &pb.Call_Trade{Trade: request}}
 		attempt := load.Pick(rng, ways)(load.Pick(rng, b.Nodes), call)
+		if deal.Receipt != "" && attempt.Reply.GetWrite().GetApplied() && !slices.ContainsFunc(deal.Attempts, (*record.Attempt).Succeeded) {
+			p := b.accounts[load.Pick(rng, deal.Accounts)]
+			b.SendAnywhere(p, transaction(p, b.NewID(), nil, []*pb.Action{add(deal.Sequel())}), rng)
+		}
 		if deal.Attempts = append(deal.Attempts, attempt); attempt.Succeeded() && (deal.Receipt == "" || rng.IntN(4) > 0) {
 			return
 		}

@@ -31,6 +31,9 @@ type Deal struct {
 	Attempts []*Attempt
 }
 
+// Sequel is a key that no trade holds. The deal's caller writes it in one account once the deal has applied.
+func (d *Deal) Sequel() string { return "after/" + d.Receipt }
+
 // Restored is a partition as it was read after a backup of it had been restored elsewhere.
 type Restored struct {
 	*Snapshot
