@@ -245,21 +245,56 @@ func (d *Director) foundedTwice() {
 	time.Sleep(8 * time.Second)
 }
 
+// certificateOf is the one that a node shows to a new client, which must trust it.
+func (d *Director) certificateOf(node cluster.Node) ([]byte, error) {
+	trust, err := d.Cluster.Trust()
+	cluster.Must(err)
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.ClientAddress, trust)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return conn.ConnectionState().PeerCertificates[0].Raw, nil
+}
+
+// renewAll sends every node a new certificate. Each must show it at once, and still after a power cut.
+func (d *Director) renewAll() {
+	shown := func() (all [][]byte) {
+		all = make([][]byte, len(d.Cluster.Nodes))
+		load.Each(d.Cluster.Nodes, func(node cluster.Node) {
+			d.insist(check.Certificates, func() (err error) {
+				all[node.ID], err = d.certificateOf(node)
+				return err
+			})
+		})
+		return all
+	}
+	old := shown()
+	var renewed [][]byte
+	d.undisturbed(check.Certificates, "all certificates were renewed", d.Cluster.All(), func() {
+		d.operate(check.Certificates, "cluster", "renew", "--all", "--secrets", d.Cluster.Path("secrets"))
+		renewed = shown()
+	})
+	d.blackout()
+	d.Cluster.StartStopped()
+	for id, kept := range shown() {
+		d.Verdict.Require(check.Certificates, !bytes.Equal(old[id], renewed[id]), "n%d did not show its new certificate", id)
+		d.Verdict.Require(check.Certificates, bytes.Equal(kept, renewed[id]), "n%d lost its new certificate in a power cut", id)
+	}
+}
+
 // certificates renews a node's, and then spoils the file. The new one must be in force throughout.
 func (d *Director) certificates() {
 	node := d.Cluster.Nodes[d.leader(d.zone())]
 	d.say("node %d", node.ID)
-	trust, err := d.Cluster.Trust()
-	cluster.Must(err)
 	path := d.Cluster.Path("secrets", fmt.Sprintf("n%d.pem", node.ID))
 	var renewed []byte
 	showsRenewed := func() error {
-		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.ClientAddress, trust)
+		shown, err := d.certificateOf(node)
 		if err != nil {
 			return err
 		}
-		defer conn.Close()
-		if block, _ := pem.Decode(renewed); !bytes.Equal(conn.ConnectionState().PeerCertificates[0].Raw, block.Bytes) {
+		if block, _ := pem.Decode(renewed); !bytes.Equal(shown, block.Bytes) {
 			return fmt.Errorf("n%d does not show its new certificate", node.ID)
 		}
 		return nil

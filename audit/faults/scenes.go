@@ -108,6 +108,8 @@ var scenes = []scene{
 	{"former-group", (*Director).formerGroup},
 	{"cut-off-restart", (*Director).cutOffRestart},
 	{"shared-host", (*Director).sharedHost},
+	{"keyspace-drop", (*Director).keyspaceDrop},
+	{"renew-all", (*Director).renewAll},
 }
 
 // These are played only when they are named, since each needs a run that is set up for it.
