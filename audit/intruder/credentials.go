@@ -304,6 +304,8 @@ func listensTo(conn net.Conn) bool {
 	if read, err := conn.Read(make([]byte, 1)); read > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 		return true
 	}
+	// The read may have used nearly all the time, and a write that meets the deadline shows no rejection.
+	cluster.Must(conn.SetDeadline(time.Now().Add(10 * time.Second)))
 	for _, b := range append(binary.LittleEndian.AppendUint32(nil, 4096), 0, 0, 0, 0) {
 		if _, err := conn.Write([]byte{b}); err != nil {
 			return false
