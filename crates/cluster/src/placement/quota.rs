@@ -8,7 +8,9 @@ use edgeward_schema::Load;
 use edgeward_topology::NodeId;
 
 use super::groups::may_be_given_more;
-use super::room::{BUSY_US, SATURATED_US, has_room, is_crowded, is_full, lacks_cpu};
+use super::room::{
+    BUSY_US, SATURATED_US, fit_on_one_thread, has_room, is_crowded, is_full, lacks_cpu,
+};
 use super::rule::Rule;
 use crate::view::View;
 
@@ -130,10 +132,13 @@ type Share = (NodeId, f32);
 fn relieve_thread(own: Load, view: View) -> Option<Share> {
     let topology = view.topology();
     let site = &topology.site(view.site()).nodes;
-    let is_site_full =
-        own.busy_us > SATURATED_US && takers(site, view).all(|node| is_full(view.load(node)));
+    let is_saturated = own.busy_us > SATURATED_US;
+    let is_site_full = is_saturated && takers(site, view).all(|node| is_full(view.load(node)));
     let nodes = if is_site_full { &topology.zone(view.zone()).nodes } else { site };
-    even_out(nodes, |load| load.busy_us.into(), view).filter(|_| own.busy_us > BUSY_US)
+    // Between two nodes that lack room, a smaller difference is as likely to be a swing.
+    let may_take = |load: Load| is_saturated || has_room(load) || load.busy_us < own.busy_us / 2;
+    let takers = takers(nodes, view).filter(|node| may_take(view.load(*node)));
+    even_out(takers, |load| load.busy_us.into(), view).filter(|_| own.busy_us > BUSY_US)
 }
 
 /// A crowded node sheds within its site, but not to a busy node, which would send the leaders back.
@@ -141,23 +146,29 @@ fn relieve_memory(own: Load, view: View) -> Option<Share> {
     let site = &view.topology().site(view.site()).nodes;
     let count = |load: Load| if load.busy_us > BUSY_US { u32::MAX } else { load.partitions };
     let may_shed = is_crowded(own) && own.busy_us <= BUSY_US && own.partitions > LEAST_COUNT_GAP;
-    even_out(site, count, view).filter(|_| may_shed)
+    even_out(takers(site, view), count, view).filter(|_| may_shed)
 }
 
-/// A node gives its leaders to an earlier node of its site for as long as that has room.
+/// A node gives its leaders to an earlier node of its site, if that could do all its work. Giving only
+/// some would save no frame or sync, and would leave the other node on the point of shedding.
 fn pack(own: Load, view: View) -> Option<Share> {
     let site = &view.topology().site(view.site()).nodes;
     let earlier = &site[..site.iter().position(|node| *node == view.me().node)?];
-    let to = takers(earlier, view).find(|node| has_room(view.load(*node)))?;
+    let may_take = |load| has_room(load) && fit_on_one_thread(own, load);
+    let to = takers(earlier, view).find(|node| may_take(view.load(*node)))?;
     let share = f32::from(BUSY_US - view.load(to).busy_us) / f32::from(own.busy_us.max(1));
     has_room(own).then_some((to, share))
 }
 
-/// Chooses the first of `nodes` with room, or else the least loaded by `measure`, if this node has
+/// Chooses the first of `takers` with room, or else the least loaded by `measure`, if this node has
 /// over half as much again.
-fn even_out(nodes: &[NodeId], measure: impl Fn(Load) -> u32, view: View) -> Option<Share> {
+fn even_out(
+    takers: impl Iterator<Item = NodeId>,
+    measure: impl Fn(Load) -> u32,
+    view: View,
+) -> Option<Share> {
     let own = measure(view.load(view.me().node));
-    let lighter = takers(nodes, view).map(|node| (node, view.load(node)));
+    let lighter = takers.map(|node| (node, view.load(node)));
     let lighter = lighter.filter(|(_, load)| measure(*load) < own / 3 * 2);
     let (to, load) = lighter.min_by_key(|(_, it)| (!has_room(*it)).then(|| measure(*it)))?;
     Some((to, (own - measure(load)) as f32 / own as f32 / 2.0))

@@ -2,7 +2,7 @@
 //!
 //! A site's leaders are packed onto its first nodes, because each frame and each sync then carries
 //! more writes. A node is given leaders while it has room, and sheds them only once it is busy or
-//! crowded. The gap between those limits keeps a leader from going back and forth.
+//! crowded.
 
 use edgeward_schema::Load;
 use edgeward_topology::NodeId;
@@ -24,6 +24,13 @@ pub(super) fn has_room(load: Load) -> bool {
     load.busy_us < ROOMY_US
         && is_well_under(load.partitions, MOST_LEADERS)
         && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
+}
+
+/// Whether one node could do the work of both without being busy. The wait is a thread's running share
+/// times the length of its turns, and each of those grows with its work. So it is the roots that add up.
+pub(super) fn fit_on_one_thread(one: Load, other: Load) -> bool {
+    let work = |busy_us: u16| f32::from(busy_us).sqrt();
+    work(one.busy_us) + work(other.busy_us) < work(BUSY_US)
 }
 
 /// Whether its thread has more to do than batching absorbs.

@@ -7,7 +7,7 @@ use edgeward_schema::{Address, Catalog, Failure, Header, Health, IncarnationReco
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
-use super::{Profile, Quota, Rule, Target, Wish, place};
+use super::{Busyness, Profile, Quota, Rule, Target, Wish, place};
 use crate::marks::Marks;
 use crate::peers::Route;
 use crate::settings::Settings;
@@ -484,6 +484,67 @@ fn run_second(partitions: &mut [(Placed, u32)], trouble: &[Given]) -> usize {
         })
     };
     (0..NODES).map(NodeId).map(run_node).sum()
+}
+
+/// The three nodes of site 0 with a thousand leaders between them. As on real nodes, a thread's wait grows
+/// with the square of its work, swings widely for seconds at a time, and falls in full only once the
+/// followers have changed too.
+struct Site {
+    /// What each node has led in each second.
+    led: Vec<[u32; 3]>,
+    threads: [(Busyness, f32); 3],
+    rng: SmallRng,
+}
+
+impl Site {
+    fn new(seed: u64) -> Self {
+        let (led, rng) = (vec![[1000, 0, 0]; 30], SmallRng::seed_from_u64(seed));
+        Self { led, threads: Default::default(), rng }
+    }
+
+    /// Counts the handoffs. A `work` of 1 is what makes one node busy.
+    fn run(&mut self, work: f32, seconds: u32) -> u32 {
+        (0..seconds).map(|_| self.run_second(work)).sum()
+    }
+
+    fn run_second(&mut self, work: f32) -> u32 {
+        let [led, earlier] = [1, 30].map(|ago| self.led[self.led.len() - ago]);
+        let mut givens = Vec::new();
+        for (node, (busyness, swing)) in self.threads.iter_mut().enumerate() {
+            *swing = 0.7 * *swing + self.rng.random_range(-0.5..0.5);
+            let work = work * (led[node] + earlier[node]) as f32 / 2000.0;
+            let least_us = 10.0 + led[node].min(60) as f32;
+            let busy_us = busyness.on_second((least_us + 700.0 * work * work * swing.exp()) as u16);
+            givens.push(Given::Serves(node as u16, (u32::from(busy_us) * 200).div_ceil(7)));
+            givens.push(Given::Leads(node as u16, led[node]));
+        }
+        let (mut next, mut handoffs) = (led, 0);
+        for node in 0..3 {
+            let mut quota = at(NodeId(node as u16), &givens, |quota, _| *quota);
+            for _ in 0..led[node] {
+                let Some((to, rule)) = quota.shed_to(0.0) else { break };
+                quota.spend(rule, 0.0);
+                next[node] -= 1;
+                next[usize::from(to.0)] += 1;
+                handoffs += 1;
+            }
+        }
+        self.led.push(next);
+        handoffs
+    }
+}
+
+#[test]
+fn a_site_whose_threads_swing_rests_under_any_steady_load_and_is_packed_once_that_ends() {
+    let handoffs = [0.7, 0.85, 1.0, 1.3, 2.0, 3.0].map(|work| {
+        let mut site = Site::new(1);
+        site.run(work, 180);
+        let handoffs = site.run(work, 600);
+        site.run(0.4, 300);
+        assert_eq!(site.led.last(), Some(&[1000, 0, 0]), "after a load of {work}");
+        handoffs
+    });
+    assert!(handoffs.iter().all(|it| *it < 500), "{handoffs:?} handoffs in ten minutes");
 }
 
 mod known_issues {

@@ -161,7 +161,8 @@ fn a_sites_leaders_spread_as_its_load_grows_and_are_packed_again_as_it_falls()
     assert_eq!(town.sites(), [HOME].into());
     assert_eq!(town.play(&[(HOME, 240)], MINUTE / 3)?, [0; 150], "and then they rest");
 
-    town.play(&[(HOME, 60)], MINUTE)?;
+    // A node remembers for minutes that it was busy.
+    town.play(&[(HOME, 12)], 4 * MINUTE)?;
     assert_eq!(town.most_led_by_one(), 150);
     town.cluster.finish()
 }
