@@ -138,7 +138,7 @@ impl<'a> Injector<'a> {
             let rules = self.plan.rules_at(at_us, |node| self.leaders.get(node));
             self.shaper.inspect(|shaper| shaper.set_rules(rules.clone()));
             self.cluster.set_rules(&rules)?;
-            tally.note_worst(Worst::FaultLatenessUs, self.clock.now_us().saturating_sub(at_us));
+            self.note_lateness(at_us, &mut tally);
             for outage in self.plan.outages.iter().filter(|it| it.during.start == at_us) {
                 let mut nodes = self.cluster.nodes().to_vec();
                 nodes.retain(|&node| outage.takes(node, &self.plan.topology));
@@ -146,6 +146,10 @@ impl<'a> Injector<'a> {
             }
         }
         Ok(tally)
+    }
+
+    fn note_lateness(self, due_us: u64, tally: &mut Tally) {
+        tally.note_worst(Worst::FaultLatenessUs, self.clock.now_us().saturating_sub(due_us));
     }
 
     /// A crashed node is started again, as a supervisor would, so that the rest of the run counts.
@@ -179,6 +183,8 @@ impl<'a> Injector<'a> {
         self.note_struck(episode.during.start, &episode.label, &nodes, &mut log.tally);
         match episode.harm {
             Harm::Down(meddling) => {
+                // A slow restart before it can push it past its grace.
+                self.note_lateness(episode.during.start, &mut log.tally);
                 // All are frozen first, so that none sees another die.
                 nodes.iter().for_each(|&node| _ = cluster.pause(node));
                 nodes.iter().try_for_each(|&node| cluster.kill(node))?;
@@ -203,8 +209,7 @@ impl<'a> Injector<'a> {
             Harm::Finalized => {
                 log.await_rolls()?;
                 // Slow restarts can push the end of the roll past the end of the load.
-                let lateness_us = self.clock.now_us().saturating_sub(episode.during.start);
-                log.tally.note_worst(Worst::FaultLatenessUs, lateness_us);
+                self.note_lateness(episode.during.start, &mut log.tally);
                 nodes.iter().try_for_each(|&it| upgrade::finalize(cluster, it))?;
             }
             Harm::Starved { .. } | Harm::Cuts(_) | Harm::Ailing(_) => {}
