@@ -42,6 +42,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One placement function](one-placement-function.md): nine rules in one order, in place of six mechanisms.
 - [Hosts](hosts.md): keeping a quorum off one machine, and how a node learns which machine it is on.
 - [Packing leaders](packing-leaders.md): a site is led from as few nodes as its load needs, and how a node measures that.
+- [Leaders that come to rest](leaders-at-rest.md): why shedding and packing undid each other, and how much of the fleet's balancing that was.
 - [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.
 - [Resting links](resting-links.md): what grew with the cluster, founding without asking everybody, and an idle node's heartbeats.
 - [Lone messages](lone-messages.md): why 960 nodes on one machine could not create their partitions, and what a frame with no company costs.

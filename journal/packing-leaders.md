@@ -1,5 +1,7 @@
 # Packing a site's leaders
 
+Its rule for relapses, and its rule for when leaders come back, are overturned by [Leaders that come to rest](leaders-at-rest.md).
+
 ## The problem
 
 A site's leaders were spread over its nodes, so each node sent thin frames and synced few writes at a time. The city's 54 busy nodes drove

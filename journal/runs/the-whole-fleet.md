@@ -63,7 +63,7 @@ An earlier run of the same had at least one such answer. It was never judged, si
 - We guessed that a machine for each site would stay under half busy. From outside the median was at 74%, and at most 256 machines could be had. The nodes used 2.0 cores of each, and the load 0.4. The rest went to tunnels, the kernel and the hypervisor.
 - Latency went with the machine. The sites' own p99s ran from 18 ms to 627, with a median of 42, and their steal from 0 to 48%. Even at the p50, 12 of a write's 16 ms were on links and in replication, where the network accounts for 4.
 - Nodes took a peer for dead 709 times a minute before any fault, and 132 of the sites held elections then.
-- Leaders were still balanced 184,000 times a minute, six times for each move of the players, and snapshots came to 169 MB/s. That is the first thing to mend.
+- Leaders were still balanced 184,000 times a minute, six times for each move of the players, and snapshots came to 169 MB/s. That was [traced later](../leaders-at-rest.md).
 - Of the 180,538 requests that failed while the zone was dark, 177,490 were the busiest site's, which is in another zone and has the hot partition. Most failures in the run were `overloaded`.
 - An election in the zone's outage touched 1.94 zones on average. The report does not give the most.
 
