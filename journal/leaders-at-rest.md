@@ -42,6 +42,17 @@ The highs rise by at most 24 µs a second, so a burst of a few seconds is not re
 
 The same model, with the real rules and 1,000 leaders, is now a test. Over six loads, its handoffs in ten minutes fell from 12,878 to 793.
 
+Nine real nodes with 4,500 partitions, on eight cores of a quiet machine, made these handoffs in each 15 s. There was one run of each, and no moves.
+
+| writes a second | | | | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 70,000, before | 1,220 | 1,668 | 1,175 | 2,222 | 615 | 420 | 493 | 199 | 225 | 26 |
+| after | 1,231 | 1,620 | 1,174 | 1,814 | 29 | 922 | 0 | 0 | 0 | 0 |
+| 100,000, before | 1,239 | 1,977 | 1,907 | 2,389 | 1,321 | 784 | 563 | 196 | 225 | 231 |
+| after | 1,238 | 1,917 | 1,669 | 2,262 | 1,082 | 610 | 14 | 463 | 105 | 559 |
+
+**At 100,000 it had not come to rest in 150 s, and did no better than before.** Those cores could not carry that load, and writes took seconds.
+
 `peak` ran for 20 s, three times each way, by a switch in one build on 32 cores. Cells are the p50 / p99 of `local` writes in ms, the CPU for a write in µs, and the hypervisor's percentage.
 
 | before | after |

@@ -47,4 +47,4 @@ The run was stopped after 350 s, past its faults but before its checks, so it ha
 In the simulator a quarter of its frames are the sentry's heartbeats, and a tenth are listings with keepers. The injected delay costs one more wake-up for each turn that sends.
 
 `disrepair` failed no request and broke no promise in 10.6 million operations. Its `degraded_write_p99_ms` was 129, against 15. The 2.5 s before any fault had 14.9, on a machine three quarters busy over the run.
-A few writes took just over a second, well after the fault, in four of six phases. That has not been explained, and 15 nodes on two cores did not show it.
+A few writes took just over a second, well after the fault, in four of six phases. 15 nodes on two cores did not show it. Both were [traced later](runs/disrepair.md).

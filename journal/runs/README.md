@@ -31,3 +31,4 @@ What checks and measurements found, each on the commit that it names.
 - [`peak` and `zone-loss` on `a107ab5e`](peak-and-zone-loss-on-a107ab5e.md): no gain at peak on a noisy host, and one collapse.
 - [The whole fleet, on separate machines](the-whole-fleet.md): 960 nodes at full load, 6 million partitions, and real power cuts.
 - [The drills of hosts and networks on `22d05d7f`](drills-on-hosts.md), and why very slow disks leave a new partition with no leader.
+- [Why `disrepair` misses its p99](disrepair.md): the one disk, teams that scatter, and visitors that wait for a dead node.

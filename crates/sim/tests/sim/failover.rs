@@ -269,3 +269,35 @@ fn requests_for_a_dark_zone_wait_without_asking_the_directory() -> Result<(), Vi
     cluster.heal();
     cluster.finish()
 }
+
+/// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
+mod known_issues {
+    use super::*;
+
+    /// How long a write from another zone takes, long after the leader that its node last heard of `has_died`.
+    fn time_of_a_rare_visit(has_died: bool) -> Result<u64, Violation> {
+        let (leader, visitor) = (NodeId(3), NodeId(17));
+        let mut cluster = Cluster::start(Plan::calm([2, 9, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, leader)?;
+        cluster.try_put(visitor, 0)?.expect("nothing is wrong");
+        cluster.wait(60_000)?;
+        if has_died {
+            cluster.inflict(Harm::Kill.on(leader));
+        }
+        cluster.wait(30_000)?;
+        let began_ms = cluster.now_ms();
+        cluster.try_put(visitor, 0)?.expect("the partition has a leader");
+        Ok(cluster.now_ms() - began_ms)
+    }
+
+    #[test]
+    #[should_panic(expected = "it waited for the dead node")]
+    fn a_visitor_does_not_wait_for_a_leader_that_was_replaced_long_ago() {
+        let [usual_ms, after_ms] = [false, true].map(|it| time_of_a_rare_visit(it).unwrap());
+        assert!(
+            after_ms < 4 * usual_ms,
+            "it waited for the dead node: {after_ms} ms, not {usual_ms}"
+        );
+    }
+}
