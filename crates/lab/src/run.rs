@@ -293,7 +293,8 @@ impl<'a> Run<'a> {
     fn wind_down(&mut self, crew: &Crew) -> Result<u64> {
         let scenario = &self.plan.scenario;
         self.exchange.swap(Round::Healed, |_| Ok(Vec::new()))?;
-        if !scenario.faults.is_empty() || self.options.external_nodes {
+        let had_faults = !scenario.faults.is_empty() || self.options.external_nodes;
+        if had_faults {
             crew.each(load::probe_after_heal)?;
         }
         // If the clock has drifted steadily, it was never further off than at one end of the run.
@@ -316,6 +317,11 @@ impl<'a> Run<'a> {
         if scenario.moves.tour {
             thread::sleep(SETTLING);
             crew.each(load::inspect_settled)?;
+        }
+        if had_faults {
+            crew.each(load::revisit_matches)?;
+            self.summary.tally.leaderless_after_heal =
+                self.cluster.as_ref().map_or(0, machine::count_leaderless);
         }
         crew.flush()?;
         self.summary.tally = mem::take(&mut self.summary.tally).merge(crew.tally(mem::take)?);

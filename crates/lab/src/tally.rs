@@ -185,6 +185,7 @@ pub(crate) struct Tally {
     pub(crate) breakdowns: BTreeMap<(u16, Series), Breakdown>,
     pub(crate) worst: BTreeMap<Worst, u64>,
     pub(crate) unavailable_after_heal: u64,
+    pub(crate) leaderless_after_heal: u64,
     /// What is wrong with each market whose items do not add up, and each match that gave a wrong
     /// answer. Each is a violation.
     pub(crate) complaints: Vec<String>,
@@ -256,6 +257,7 @@ impl Tally {
         self.unanswered.1.extend(other.unanswered.1);
         self.unanswered.1.truncate(UNANSWERED_LISTED);
         self.unavailable_after_heal += other.unavailable_after_heal;
+        self.leaderless_after_heal += other.leaderless_after_heal;
         self.complaints.extend(other.complaints);
         self
     }

@@ -8,7 +8,7 @@ use edgeward_api::{CreatePartitionRequest, Error, Fate, Reason, call::Request};
 use edgeward_history::Key;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::generator::{Generator, PendingWrite, RETRY_PAUSE};
+use super::generator::{Generator, HEAL_PATIENCE, PendingWrite, RETRY_PAUSE};
 use super::wire;
 use super::workload::{self, Draft, Query};
 use crate::plan::Class;
@@ -22,8 +22,6 @@ const BULKY_AT_ONCE: usize = 48;
 const FEW_SITES: usize = 24;
 const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
-/// A partition that takes no write for this long after the faults have ended is unavailable.
-const HEAL_PATIENCE: Duration = Duration::from_secs(30);
 const PAGE_KEYS: u32 = 1000;
 
 /// Creates the partitions whose players begin at this site, fills them, and brings back any whose

@@ -262,6 +262,7 @@ async fn take(
         desk,
         stays,
         watchers,
+        played: RefCell::default(),
         rng,
     }))
 }

@@ -3,20 +3,24 @@
 //! A match makes one request at a time, and each of its writes adds one to a counter. So its task knows
 //! what every answer must be, and judges them itself. A million matches would not fit in the history.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use edgeward_api::action_result::Kind;
 use edgeward_api::{Error, Fate, Keyspace, Reason, RequestId, WriteResponse};
 use edgeward_client::{Client, Issued, Partition, Transaction};
 use edgeward_link::Alarm;
+use futures_util::{StreamExt, stream};
 use rand::prelude::*;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::generator::{Generator, RETRY_PAUSE, poisson_gap_us};
+use super::generator::{Generator, HEAL_PATIENCE, RETRY_PAUSE, poisson_gap_us};
+use super::played::{CLOCK_ERROR_MS, Deletion, Played};
 use crate::bins::second;
 use crate::plan::{Class, micros};
 use crate::scenario::Matches;
@@ -26,12 +30,11 @@ const COUNTER: &str = "turns";
 /// How long a request is repeated under its ID. A match that outlasts this in a fault is abandoned.
 const PATIENCE: Duration = Duration::from_secs(20);
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
-/// The agreed time may be this far ahead of the lab's clock.
-const CLOCK_ERROR_MS: u64 = 1000;
 /// The lifetime that is asked for, beyond the time for which the match is played.
 const SPARE_LIFETIME: Duration = Duration::from_secs(2);
 /// One match in this many repeats its creating call from another zone.
 const REPEATED_ONE_IN: u32 = 20;
+const REVISITED_AT_ONCE: usize = 32;
 
 struct Match {
     generator: Rc<Generator>,
@@ -39,6 +42,7 @@ struct Match {
     class: Class,
     /// What the counter may be. It is a range after a write whose outcome stayed unknown.
     turns: RangeInclusive<i64>,
+    deletion: Deletion,
 }
 
 /// Issues one name of each class, which creates the registries of this client's zone.
@@ -73,13 +77,44 @@ pub(super) async fn host(generator: Rc<Generator>) -> Result<()> {
         clock.wait(&mut alarm, due_us).await;
         let class = rates(matches).choose_weighted(&mut rng, |it| it.1)?.0;
         let (generator, own) = (Rc::clone(&generator), SmallRng::from_rng(&mut rng));
-        tasks.spawn_local(Match { generator, rng: own, class, turns: 0..=0 }.run(due_us));
+        let new = Match { generator, rng: own, class, turns: 0..=0, deletion: Deletion::Unasked };
+        tasks.spawn_local(new.run(due_us));
         while let Some(result) = tasks.try_join_next() {
             result?;
         }
         due_us += poisson_gap_us(per_s, &mut rng);
     }
     tasks.join_all().await;
+    Ok(())
+}
+
+/// Reads every match that this client began. One that has finished must say so, which takes a quorum too.
+pub(crate) async fn revisit_matches(generator: Rc<Generator>) -> Result<()> {
+    let generator = &*generator;
+    let (played, patience) = (generator.played.take(), &Cell::new(HEAL_PATIENCE));
+    let read = |played: Played| async move {
+        let matches = generator.plan.scenario.matches.as_ref().expect("the scenario has matches");
+        let partition =
+            generator.client.partition(keyspace(matches, played.class), played.name.clone());
+        let found = insist(patience.get(), || partition.get(COUNTER).into_future()).await;
+        let mut tally = generator.desk.tally.borrow_mut();
+        let is_right = match &found {
+            Ok(found) => found.item.as_ref().is_some_and(|it| played.may_count(&it.value)),
+            Err(error) if error.reason() == Reason::Finished => played.may_have_finished(unix_ms()),
+            Err(error) => {
+                // The others have had that time too.
+                if !patience.take().is_zero() {
+                    eprintln!("the match {played:?} still refuses: {error}");
+                }
+                tally.unavailable_after_heal += 1;
+                return;
+            }
+        };
+        if !is_right {
+            tally.complain(format!("the match {played:?}: after the faults a read gave {found:?}"));
+        }
+    };
+    stream::iter(played).for_each_concurrent(REVISITED_AT_ONCE, read).await;
     Ok(())
 }
 
@@ -98,6 +133,10 @@ impl Match {
         {
             self.complain(&issued.partition, "it finished before its time");
         }
+        let (Self { class, turns, deletion, .. }, name) = (self, issued.partition.name());
+        // The name would keep the whole buffer that it was received in.
+        let (name, ends_at_ms) = (Bytes::copy_from_slice(name), issued.ends_at_ms);
+        generator.played.borrow_mut().push(Played { class, name, turns, deletion, ends_at_ms });
     }
 
     /// Asks for the name, and times that from when it was due.
@@ -168,7 +207,9 @@ impl Match {
             return Ok(());
         }
         let id = RequestId::generate();
+        self.deletion = Deletion::InDoubt;
         insist(PATIENCE, || home.delete_partition().request_id(id).into_future()).await?;
+        self.deletion = Deletion::Confirmed;
         if let Ok(found) = away.as_ref().filter(|_| is_joined).unwrap_or(&home).get(COUNTER).await {
             self.complain(&home, &format!("after its deletion a read gave {found:?}"));
         }

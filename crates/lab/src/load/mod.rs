@@ -13,6 +13,7 @@ mod open_loop;
 mod orders;
 mod outage;
 mod pace;
+mod played;
 mod saturate;
 mod swap;
 mod trade;
@@ -25,7 +26,7 @@ pub(crate) use before_and_after::{
 };
 pub(crate) use crew::{Access, Crew};
 pub(crate) use generator::poisson_gap_us;
-pub(crate) use matches::prepare_matches;
+pub(crate) use matches::{prepare_matches, revisit_matches};
 pub(crate) use open_loop::play;
 pub(crate) use orders::{filling_orders, timed_orders};
 pub(crate) use pace::Pace;

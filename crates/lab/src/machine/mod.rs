@@ -16,5 +16,5 @@ pub(crate) use cores::{
 pub(crate) use injector::Injector;
 pub(crate) use leaders::Leaders;
 pub(crate) use process::{raise_file_limit, usage};
-pub(crate) use sampler::{count_leaders, sample};
+pub(crate) use sampler::{count_leaderless, count_leaders, sample};
 pub(crate) use upgrade::OLD_RELEASE;

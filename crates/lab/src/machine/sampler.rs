@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use edgeward_local::Cluster;
 use edgeward_topology::NodeId;
@@ -20,7 +21,12 @@ const STAGGER_US: u64 = 5000;
 /// With more nodes than this, each is read less often, or reading would be much of their work.
 const NODES_A_SECOND: usize = 100;
 
+/// After the faults, how long idle partitions have to elect, and how often the nodes are asked meanwhile.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(60);
+const ELECTION_POLL: Duration = Duration::from_secs(1);
+
 const LEADING: &str = "edgeward_partitions_leading";
+const LEADERLESS: &str = "edgeward_partitions_leaderless";
 
 const COUNTERS: [(Count, &str); 16] = [
     (Count::Elections, "edgeward_elections_total"),
@@ -60,6 +66,22 @@ pub(crate) fn count_leaders(cluster: &Cluster, leaders: &Leaders) {
     for &node in cluster.nodes() {
         let partitions = cluster.metrics(node).ok().and_then(|text| total(&text, LEADING));
         leaders.set(node, partitions.unwrap_or(0));
+    }
+}
+
+/// The replicas that stay without a leader once the faults are over. Only they show the partitions that no client
+/// asks for: the directory, the registries, and births that were never confirmed.
+pub(crate) fn count_leaderless(cluster: &Cluster) -> u64 {
+    let give_up = Instant::now() + ELECTION_PATIENCE;
+    // A node that runs and does not say must not pass for none.
+    let read = |node: &NodeId| cluster.metric(*node, LEADERLESS).map_or(1, |it| it as u64);
+    loop {
+        let runs = |node: &&NodeId| cluster.pid(**node).is_some();
+        let count = cluster.nodes().iter().filter(runs).map(read).sum();
+        if count == 0 || Instant::now() >= give_up {
+            return count;
+        }
+        thread::sleep(ELECTION_POLL);
     }
 }
 

@@ -262,6 +262,7 @@ impl Figures {
             ("porcupine_ops", verdict.porcupine_operations),
             ("porcupine_undecided_partitions", verdict.porcupine_undecided),
             ("unavailable_after_heal", summary.tally.unavailable_after_heal),
+            ("leaderless_after_heal", summary.tally.leaderless_after_heal),
             ("violations", summary.violation_count()),
         ];
         for (name, count) in counts {

@@ -91,7 +91,10 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     details.extend(targets.iter().map(ToString::to_string));
     details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
     if let count @ 1.. = summary.tally.unavailable_after_heal {
-        details.push(format!("UNAVAILABLE {count} partitions took no write after the faults"));
+        details.push(format!("UNAVAILABLE {count} partitions still refused after the faults"));
+    }
+    if let count @ 1.. = summary.tally.leaderless_after_heal {
+        details.push(format!("LEADERLESS {count} replicas found no leader after the faults"));
     }
     let names = HEADLINE.into_iter().chain(targets.iter().map(|target| target.name));
     let mut names: Vec<_> = names.filter(|&name| name != "violations").collect();

@@ -124,6 +124,8 @@ impl Summary {
     }
 
     pub(crate) fn passed(&self) -> bool {
-        self.violation_count() == 0 && self.tally.unavailable_after_heal == 0
+        self.violation_count() == 0
+            && self.tally.unavailable_after_heal == 0
+            && self.tally.leaderless_after_heal == 0
     }
 }
