@@ -202,7 +202,7 @@ pub struct AtRisk {
     pub needed: BTreeSet<NodeId>,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
-    /// Those of them that have a lost disk to replace, and still can.
+    /// Replicas that have a lost disk to replace, or an old one's debt to pay, and still can.
     pub endangered: u64,
     /// For each such disk, those of them that lead or have no leader. The others may merely have missed the repair.
     pub mending: BTreeMap<Member, u64>,

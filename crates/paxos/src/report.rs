@@ -61,6 +61,13 @@ impl Report {
     }
 }
 
+impl Debt {
+    /// Who holds the slots.
+    pub fn creditor(self) -> Member {
+        self.creditor
+    }
+}
+
 impl Extent {
     pub(crate) fn of(log: &Log) -> Self {
         let open = log.from(log.matched().next()).filter(|entry| entry.ballot == log.stamp());

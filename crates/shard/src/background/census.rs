@@ -312,7 +312,7 @@ impl Census {
         let unrepaired = self.last.take_unrepaired();
         self.lost_disks.on_pass(
             unrepaired,
-            |it, disk| has_replaced(it, disk, partitions),
+            |it, disk| is_repaired(it, disk, partitions),
             view.now(),
         );
         // A follower's members change with no notice, and somebody waits for this count.
@@ -509,8 +509,12 @@ fn wind_up(
 }
 
 /// Whether the partition goes on without `disk`. One that has been deleted, or has retired, does not.
-fn has_replaced(index: Index, disk: Member, partitions: &Partitions) -> bool {
-    let intents = partitions.table()[index].replica().acceptor().intents();
-    !is_directory_tombstone(&intents.floor().configuration)
-        && intents.live().all(|it| !it.members().contains(&disk))
+/// This node's own disk need only have paid its debts.
+fn is_repaired(index: Index, disk: Member, partitions: &Partitions) -> bool {
+    let acceptor = partitions.table()[index].replica().acceptor();
+    !is_directory_tombstone(&acceptor.intents().floor().configuration)
+        && match disk == partitions.neighbours().me() {
+            true => acceptor.carried_debts().next().is_none(),
+            false => acceptor.intents().live().all(|it| !it.members().contains(&disk)),
+        }
 }

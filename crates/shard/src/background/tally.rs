@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use edgeward_cluster::{Stats, View, is_disk_lost, is_repair_urgent, shares_host};
 use edgeward_partition::{Partition, is_endangered};
-use edgeward_paxos::{Configuration, Intents, Member, Neighbours, Reach, Replica};
+use edgeward_paxos::{Acceptor, Configuration, Intents, Member, Neighbours, Reach, Replica};
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Address, Descriptor, GroupMask};
 use edgeward_topology::NodeId;
@@ -143,12 +143,12 @@ impl Tally {
             let members = || intents.live().flat_map(|live| live.members());
             stats.at_risk.exposed +=
                 count * u64::from(!members().all(|member| view.is_up(*member)));
-            if is_endangered(intents, view) {
-                stats.at_risk.endangered += count;
-                let lost = || members().filter(|it| is_disk_lost(**it, view));
-                lost().for_each(|disk| self.unrepaired.entry(*disk).or_default().extend(all));
-                for member in BTreeSet::from_iter(lost().filter(|_| !partition.is_following())) {
-                    *stats.at_risk.mending.entry(*member).or_default() += count;
+            let unrepaired = disks_to_repair(partition.replica().acceptor(), view);
+            stats.at_risk.endangered += count * u64::from(!unrepaired.is_empty());
+            for disk in unrepaired {
+                self.unrepaired.entry(disk).or_default().extend(all);
+                if !partition.is_following() || disk == view.me() {
+                    *stats.at_risk.mending.entry(disk).or_default() += count;
                 }
             }
             for member in members()
@@ -166,6 +166,20 @@ impl Tally {
             *stats.at_risk.forked.entry(keyspace.into()).or_default() += count;
         }
     }
+}
+
+/// The lost disks that a replica can still replace, and its own while that carries a debt which can still be paid.
+/// Either way its group cannot spare another disk.
+fn disks_to_repair(acceptor: &Acceptor, view: View) -> BTreeSet<Member> {
+    let mut disks = BTreeSet::new();
+    if is_endangered(acceptor.intents(), view) {
+        let members = acceptor.intents().live().flat_map(|live| live.members());
+        disks.extend(members.filter(|it| is_disk_lost(**it, view)));
+    }
+    if acceptor.carried_debts().any(|debt| !is_disk_lost(debt.creditor(), view)) {
+        disks.insert(view.me());
+    }
+    disks
 }
 
 /// Returns whether what it has counted may change with no event to say so.

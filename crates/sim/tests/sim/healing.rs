@@ -1,11 +1,12 @@
 //! No one partition keeps an old disk from healing, so none costs the others when the next disk is lost.
 
-use edgeward_node::Operation;
+use edgeward_node::{Failure, Operation};
 use edgeward_paxos::Member;
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 use crate::links::count_arrivals;
+use crate::starvation::starve;
 
 const A: NodeId = NodeId(0);
 const B: NodeId = NodeId(1);
@@ -50,6 +51,28 @@ fn a_replica_that_carries_a_debt_does_not_back_off() -> Result<(), Violation> {
     cluster.inflict(Harm::Kill.on(A));
     cluster.wait(30_000)?;
     assert!(questions.get() > 20, "only {} were asked", questions.get());
+    Ok(())
+}
+
+#[test]
+fn starved_nodes_put_a_carried_debt_before_their_clients_until_it_is_paid() -> Result<(), Violation>
+{
+    let (mut cluster, large) = with_an_early_copy_of_b()?;
+    let is_in_debt = |it: &Cluster| {
+        it.replica(B, large).is_some_and(|it| it.acceptor().carried_debts().next().is_some())
+    };
+    cluster.put_back();
+    cluster.heal();
+    cluster.wait_until(is_in_debt)?;
+    [C, B].repeat(6).into_iter().try_for_each(|node| starve(&mut cluster, node.into()))?;
+    for asked in [B, C] {
+        starve(&mut cluster, B.into())?;
+        assert_eq!(cluster.try_put(asked, BYSTANDER)?, Err(Failure::Overloaded), "{asked}");
+    }
+    cluster.wait(70_000)?;
+    assert!(!is_in_debt(&cluster));
+    (0..6).try_for_each(|_| starve(&mut cluster, B.into()))?;
+    assert!(cluster.try_put(B, BYSTANDER)?.is_ok());
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, Tolerance, ZoneId};
 pub(crate) const PARTITIONS: usize = 30;
 
 /// Gives each of `nodes` a second, for half of which it stands still.
-fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
+pub(crate) fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
     for node in nodes.iter() {
         cluster.inflict_for(Harm::Pause.on(node), 500);
         cluster.wait(1000)?;
