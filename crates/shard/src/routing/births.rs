@@ -23,6 +23,7 @@ use edgeward_schema::{Address, Answer, Descriptor, Failure, Fate, Health, Operat
 use edgeward_store::{Finding, Found, Item, Read, Rejection};
 
 use super::directory;
+use crate::partitions::Partitions;
 use crate::requests::DirectoryRequest;
 use crate::traffic::Traffic;
 
@@ -169,6 +170,7 @@ impl Births {
         &mut self,
         id: PartitionId,
         answer: Result<Answer, Failure>,
+        partitions: &Partitions,
         view: View,
     ) {
         self.asking -= 1;
@@ -179,7 +181,9 @@ impl Births {
         match answer {
             Ok(Answer::Found(Found { finding: Finding::Items { items, next }, .. })) => {
                 let needy = items.iter().filter_map(|item| needs_repair(item, view));
-                walk.names = needy.filter(|name| !self.led.contains(&name.id())).collect();
+                let is_seen_to =
+                    |id| self.led.contains(&id) || repairs_itself(id, partitions, view);
+                walk.names = needy.filter(|name| !is_seen_to(name.id())).collect();
                 walk.next = next;
             }
             Ok(_) | Err(Failure::Finished) => {}
@@ -209,6 +213,15 @@ fn losses(view: View) -> Vec<Loss> {
 /// Whether a leader would replace this member, because it is lost or is being drained.
 fn must_go(member: Member, view: View) -> bool {
     is_lost(member, view) || !view.topology().is_active(member.node)
+}
+
+/// Whether this node's own record shows that the name needs no request: it holds the data, or the birth is over.
+/// Asking for all those could take a starved node longer than it leads the registry.
+fn repairs_itself(id: PartitionId, partitions: &Partitions, view: View) -> bool {
+    partitions.table().get(id).is_some_and(|partition| {
+        let floor = partition.replica().acceptor().intents().floor();
+        !is_birth(floor) || floor.configuration.holds_data(view.me())
+    })
 }
 
 /// The name in a registry's entry, if its first floor has a member to replace, and still can. Asking for

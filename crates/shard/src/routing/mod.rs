@@ -458,7 +458,7 @@ impl Router {
                 partitions.on_recalled(id, answer.map(directory_tasks::live_floor), traffic, view);
             }
             DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
-            DirectoryRequest::Walk => self.births.on_answer(id, answer, view),
+            DirectoryRequest::Walk => self.births.on_answer(id, answer, partitions, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
             | DirectoryRequest::BeforePublishing
