@@ -52,6 +52,35 @@ Neither failure was a second lost disk. Both were an old disk beside a lost one,
 - **331:** a node found its corrupt disk late, and set it aside just as the lab copied a neighbour's folder. That copy had not logged the loss, so it never healed. The zone's next lost disk, five minutes later, stopped their partitions. Such a disk [is now replaced](disks-that-cannot-heal.md).
 - **1:** a partition was in the middle of a move between zones. It had no leader in the 70 s between a disk's healing and its mate's loss, and so never paid its debt. A replica that carries a debt now hurries its election.
 
+## What the lab did not count
+
+The lab probed only the scenario's 2,000 partitions. We made five runs of `22d05d7f`, kept their disks, and started those again on a build that lists leaderless replicas.
+The machine's load was about 300, and builds that had begun earlier could still use these cores.
+
+| run | what was left | cause |
+|---|---|---|
+| passed | One match with seven slots | A healed disk carried a debt for a minute, and its creditor was then lost |
+| 1 refusing | That partition, and matches with at most one slot | The same debt for the partition. The matches were births whose creator's disk was lost, and a second disk 72 s later |
+| 6 refusing | Those, a zone's registry, and so hundreds of matches | Those two disks, before the last repairs had ended |
+| one request unanswered | Nothing | Not traced |
+| a node got SIGKILL | Nothing | Not from the lab. We did not find the sender |
+
+So a match with confirmed turns could lose its quorum unnoticed. Its lifetime was over by then, but only because `chaos` gives none more than 22 s.
+The lab now reads every match whose birth was confirmed, and fails a run if any replica stays leaderless.
+
+| mended | before | story |
+|---|---|---|
+| A carried debt counts as a repair, so starved nodes put it before their clients | Only its election was hurried. The log of one run shows 50 s in which the node had its whole zone up and no lost disk to replace, and so took the whole overload | `healing.rs` |
+| The search for abandoned births skips the names that its node holds | Starved nodes publish no floors, so it asked for every live match, and began again with each leader. It reached one birth after about 60 s | `births.rs`: 84 messages became 2 |
+
+With the stricter check, each run on a core of its own:
+
+| code | refusing | leaderless replicas | unanswered requests |
+|---|---|---|---|
+| [old disks are replaced](disks-that-cannot-heal.md), with the logging and neither mend. Load 100 to 290 | 0, 0, 0, 0, 0 | **4, 3**, 0, 0, 0 | 0, 0, 0, 0, **20** |
+
+That build read the matches while it still probed the partitions, which may have cost the 20. They now come last.
+
 ## What is left
 
 - The last partitions of a slow repair are those in the middle of a move between zones. They need both zones up at once, and get no priority over `regional` ones, which have more disks to spare.
