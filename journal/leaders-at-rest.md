@@ -12,7 +12,7 @@ Under a steady load [the fleet](runs/the-whole-fleet.md) made 184,000 handoffs a
 
 `stadium`'s 1,500 a second are probably mostly the first two. Its 50,000 arrivals join copysets at up to 830 a second until 30 s after the last, and it was measured in that time.
 
-Nine real nodes on four shared cores showed the bug with no moves at all: 4,500 partitions made about 5,000 handoffs in 135 s, and were not slowing down. Their metrics gave the cause.
+Nine real nodes on four shared cores showed the bug with no moves at all: 4,500 partitions made about 5,000 handoffs in 135 s, and were not slowing down. The lab fell behind there, so the rate varied by a quarter. Their metrics gave the cause.
 **The rules took a thread's wait for a steady figure that adds up, and it is neither.**
 
 - With the same leaders, a node's wait went from 131 to 872 µs. It shed at the highs, and claimed room at the lows. The gap between 525 and 700 µs was no defence.
@@ -33,9 +33,10 @@ A model of three nodes with 1,700 leaders, whose waits swing as those did, gave 
 | B, with room to spare | 144 | 4 | 65 | 109 | 896 |
 | A and B | 6 | 4 | 4 | 29 | 495 |
 | A over 64 s, and B | 21 | 4 | 9 | 45 | 508 |
-| the same, and C: a node without room is given leaders only by one that waits twice as long | 21 | 4 | 9 | 50 | 6 |
+| the same, and C: a node without room is given leaders only by a saturated one | 21 | 4 | 9 | 50 | 6 |
 
-We kept A, B and C, and removed the relapses. We had hoped that A or B would do alone. B with room to spare needs no memory, but would hardly ever pack a site of the city, whose packed nodes wait 210 to 370 µs.
+We kept A, B and C, and removed the relapses. C also allows a giver that waits twice as long, so that nobody waits 3 ms beside a node at 0.6.
+We had hoped that A or B would do alone. B with room to spare needs no memory, but would hardly ever pack a site of the city, whose packed nodes wait 210 to 370 µs.
 The highs rise by at most 24 µs a second, so a burst of a few seconds is not remembered. A saturated node sheds as it did.
 
 ## The result
