@@ -46,3 +46,14 @@ These are from the story of bystanders, one run each. Neither change is in the c
 | the majority, and **a quantum of 4 ms for 3 s after a zone goes dark** | 113 | 1,338 |
 
 With that quantum for the whole outage, only 4,471 of 5,000 idle partitions elected in time. The last row still fails `a_zone_with_nothing_to_spare_fails_no_request_when_its_neighbour_returns`, with 8 refusals.
+
+That story's refusals had [other causes](bugs/returning-zone.md#the-fifth-attempt). With those mended, each change gives this, in one simulated run with an outage of 3 s:
+
+| | slowest bystander, ms | slowest recovery, ms |
+|---|---|---|
+| neither | 352 | 1,583 |
+| the majority alone | 265 | 1,358 |
+| the quantum alone | 145 | 1,611 |
+| both | 113 | 1,338 |
+
+With both, the six seeds of that story refuse nothing, and their slowest call takes 2,926 ms. They are still not in the code: open bugs came before any speed work, and the city has run neither.

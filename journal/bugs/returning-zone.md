@@ -213,6 +213,8 @@ On earlier code, 48 or 16 handoffs at once in place of 256 refused 551 and 44, a
 
 **Cost.** Such a busy node repairs at half the pace: 1,929 begun against 3,757, on that earlier code. Beside a flood that has waited for long, a calm partition gets one call in five, and not one in two.
 
+**Not confirmed in the city.** We gave three runs of `zone-loss` on each of `035eda9f` and `ff3e69b0` only 80 s, and none of the six ended in that time.
+
 **Tests.** Both `overload::a_zone_with_nothing_to_spare_…`, the case `credit: a partition that is behind…`, and `a_late_node_asks_for_seconds_only_if_it_serves_far_less_than_usual`.
 
 ## What is left
