@@ -152,7 +152,10 @@ fn a_zone_with_no_agreed_time_goes_on_reading_in_transactions() -> Result<(), Vi
 fn a_zone_with_no_agreed_time_forgets_large_results_that_no_write_follows() -> Result<(), Violation>
 {
     let mut cluster = without_agreed_time(604_800_000, 100)?;
-    assert!(cluster.try_put(LEADER, 0)?.is_ok());
+    // A random put could replace the large value.
+    let put = Action::Put { key: "k01".into(), value: "small".into(), ttl_ms: None };
+    let put = transaction(&mut cluster, put);
+    assert!(cluster.ask(LEADER, 0, put)?.is_ok());
     start_reading(&mut cluster, 0, 24);
     cluster.wait(RESULT_TTL_MS - 1000)?;
     assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 24);
