@@ -7,7 +7,7 @@ pub struct LogLimits {
     pub window_slots: usize,
     /// The same in bytes.
     pub window_bytes: usize,
-    /// How much is resent to one member at a time.
+    /// How much is resent to one member at a time, at least.
     pub resend_bytes: usize,
     /// A member with a hole stops taking later slots at this size, which keeps its memory and its
     /// promises bounded. Commits that need it then wait for its snapshot.
@@ -29,4 +29,10 @@ impl LogLimits {
         retained_slots: 4096,
         retained_bytes: 4 << 20,
     };
+
+    /// How much to resend at a time while `open_bytes` are uncommitted. Each piece costs those commits
+    /// a round trip, so pieces must not be small beside the window.
+    pub(crate) fn piece_bytes(&self, open_bytes: usize) -> usize {
+        self.resend_bytes.max(open_bytes.min(self.window_bytes) / 8)
+    }
 }

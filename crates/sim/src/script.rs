@@ -29,9 +29,6 @@ const SETTLE_AFTER_SNAPSHOTS: Micros = 10 * SECOND;
 /// No attempt has a longer timeout.
 const LONGEST_CALL: Micros = 6 * SECOND;
 
-/// For the collection that follows the last of the inherited slots.
-const AFTER_SMALL_PIECES: Micros = 2 * SECOND;
-
 impl Cluster {
     /// Starts a cluster, and creates its keyspaces.
     pub fn start(plan: Plan) -> Result<Self, Violation> {
@@ -66,11 +63,9 @@ impl Cluster {
             |it: &Self| Nodes::from_iter(it.all().iter().filter(|node| !has_caught_up(it, *node)));
         let chunks = |it: &Self| it.tally.get(Rare::ChunkedSnapshot);
         let (mut seen, mut last_at) = (chunks(self), 0);
-        let began = self.agenda.now();
-        let (mut limit, mut latest) = (began + COMMIT_WITHIN, None);
+        let (mut limit, mut latest) = (self.agenda.now() + COMMIT_WITHIN, None);
         while self.agenda.now() < limit {
             self.vouch_for_stranded_disks()?;
-            let open = self.inherited_slots_in_small_pieces();
             self.advance(SECOND.min(limit - self.agenda.now()), |it| {
                 all_have(it) || chunks(it) > seen
             })?;
@@ -80,12 +75,6 @@ impl Cluster {
             let now = self.agenda.now();
             if chunks(self) > seen {
                 (seen, last_at) = (chunks(self), now);
-            }
-            if (behind(self) | self.old_nodes())
-                .iter()
-                .all(|node| self.awaits_only_small_pieces(node, &open))
-            {
-                limit = limit.max((now + AFTER_SMALL_PIECES).min(began + 2 * COMMIT_WITHIN));
             }
             // Only a snapshot may pay a debt, so a low bandwidth excuses it as it does in settling.
             if now >= limit {

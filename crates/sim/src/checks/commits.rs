@@ -2,10 +2,8 @@
 //!
 //! A member with a hole takes only so much above it, and no snapshot may be sent faster than the plan allows.
 
-use std::collections::BTreeMap;
-
-use edgeward_node::{ASSURED_SNAPSHOT_RATE, Settings, lagging_replicas};
-use edgeward_paxos::{Ballot, Member};
+use edgeward_node::ASSURED_SNAPSHOT_RATE;
+use edgeward_paxos::Member;
 use edgeward_topology::NodeId;
 
 use crate::Cluster;
@@ -45,36 +43,6 @@ impl Excuse {
 }
 
 impl Cluster {
-    /// For each partition and ballot, the inherited slots that its leader has yet to commit,
-    /// if the plan has them sent a few to a round trip.
-    /// With the usual pieces a whole window takes eight round trips.
-    pub(crate) fn inherited_slots_in_small_pieces(&self) -> BTreeMap<(usize, Ballot), usize> {
-        let piece = |settings: &Settings| settings.limits.log.resend_bytes;
-        let open = |partition| {
-            let replica = self.replica(self.leader(partition)?, partition)?;
-            let (leader, commit) = (replica.leader()?, replica.acceptor().log().commit());
-            Some(((partition, leader.ballot()), leader.inherited().since(commit)))
-        };
-        let is_small = piece(&self.plan.settings) < piece(&Settings::new(NodeId(0)));
-        (0..self.plan.partitions.len()).filter(|_| is_small).filter_map(open).collect()
-    }
-
-    /// Whether all that `node` lacks is in partitions whose leaders have committed more of what they inherited,
-    /// since [`Self::inherited_slots_in_small_pieces`] gave `before`.
-    pub(crate) fn awaits_only_small_pieces(
-        &self,
-        node: NodeId,
-        before: &BTreeMap<(usize, Ballot), usize>,
-    ) -> bool {
-        let left = self.inherited_slots_in_small_pieces();
-        let advances = |id| {
-            let mut of_it = left.iter().filter(|((it, _), _)| self.addresses[*it].id() == id);
-            of_it.any(|(leader, left)| before.get(leader).is_some_and(|it| left < it))
-        };
-        let lagging = self.node(node).and_then(lagging_replicas);
-        lagging.is_some_and(|lagging| !lagging.is_empty() && lagging.into_iter().all(advances))
-    }
-
     /// The leader, if every quorum of its well members has one that may take no more above its hole.
     fn leader_that_awaits_a_snapshot(&self, partition: usize) -> Option<NodeId> {
         let node = self.leader(partition)?;
