@@ -226,3 +226,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A replica that had lost its values campaigned](a-deaf-candidate.md)
 - [An old disk was set aside after it had caught up](old-disks-found-late.md)
 - [The seeds never reached a limit](small-limits.md).
+- [Small pieces and a large window](small-pieces-and-a-large-window.md): a hole held commits up for hundreds of round trips.
