@@ -78,11 +78,15 @@ With the stricter check, each run on a core of its own:
 | code | refusing | leaderless replicas | unanswered requests |
 |---|---|---|---|
 | [old disks are replaced](disks-that-cannot-heal.md), with the logging and neither mend. Load 100 to 290 | 0, 0, 0, 0, 0 | **4, 3**, 0, 0, 0 | 0, 0, 0, 0, **20** |
+| `5bf97465`, with both mends. Load about 220 | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 |
 
-That build read the matches while it still probed the partitions, which may have cost the 20. They now come last.
+The first build read the matches while it still probed the partitions, which may have cost the 20. They now come last. Its leaderless replicas were of matches, and every confirmed one answered.
+Five runs cannot show what either mend gains, and `5bf97465` has other changes to elections too. Just before them we stopped ten runs part-way, with no result, because two had been started on each core by mistake.
 
 ## What is left
 
 - The last partitions of a slow repair are those in the middle of a move between zones. They need both zones up at once, and get no priority over `regional` ones, which have more disks to spare.
+- Nothing has mended the run with 6. A node with `local` repairs takes one to four turns a second, since it shares the core evenly with those that have only `regional` ones.
+- A lost registry stops its zone's matches that are in doubt, and so their repairs. It gets no priority over other partitions.
 - A few repairs still take over a minute, when the same node goes down three times in it. For any pace of lost disks there is a machine too slow.
 - Just after a power cut, a node can spend all its time on reports: 11,000 rows in 4 s. First reports are still not sent by configuration.

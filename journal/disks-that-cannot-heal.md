@@ -31,7 +31,7 @@ We first dropped that condition too, and six of 2,500 seeds stuck. A group of on
 
 ## What it costs
 
-- A whole refill, with the remains on the same volume until they are pruned.
+- A whole refill, with the remains on the same volume until they are pruned. The one that we saw in `chaos` on one core was set aside after 170 s, and nothing refused.
 - In a zone of three, the groups have no copy to spare during that refill. They had no vote to spare before.
 - One group with both the old disk and the lost one keeps the old disk until an operator acts. In a zone of three, its other groups then stay as they were.
 - Two old disks in a zone that has lost none still wait for an operator.
