@@ -35,3 +35,5 @@ We first dropped that condition too, and six of 2,500 seeds stuck. A group of on
 - In a zone of three, the groups have no copy to spare during that refill. They had no vote to spare before.
 - One group with both the old disk and the lost one keeps the old disk until an operator acts. In a zone of three, its other groups then stay as they were.
 - Two old disks in a zone that has lost none still wait for an operator.
+- A sound disk counts as old too if five of its six keepers have lost their marks, since nothing then shows that it is current. Beside f_d lost mates, too few can clear it, and its groups need it,
+  so it waits for an operator as it did before. Seed 83002014 did that on `5bf97465`, with eight disks of fifteen lost in nine seconds.

@@ -472,3 +472,26 @@ fn a_pin_whose_move_cannot_be_listed_is_not_tried_for_ever() -> Result<(), Viola
     cluster.heal();
     cluster.await_leader(0, home).map(drop)
 }
+
+mod known_issues {
+    use super::*;
+
+    /// One zone loses three disks, and the others two each, which the partition is to survive.
+    #[test]
+    #[should_panic(expected = "it refused until an operator vouched")]
+    fn a_sound_disk_votes_after_five_keepers_and_two_mates_have_lost_theirs() {
+        let plan = Plan::calm([3, 5, 1], &[Tolerance { f_d: 2, f_z: 1 }]);
+        let mut cluster = Cluster::start(plan).unwrap();
+        cluster.put(0).unwrap();
+        cluster.settle().unwrap();
+        cluster.wait(5000).unwrap();
+        let keepers = keepers_of(A, &cluster);
+        cluster.inflict_for(Harm::Kill.on(A), 1000);
+        keepers.iter().take(5).chain([NodeId(1), NodeId(2)]).for_each(|it| cluster.wipe(it));
+        cluster.wait(20_000).unwrap();
+        let serves = cluster.try_put(A, 0).unwrap().is_ok();
+        cluster.vouch(A).unwrap();
+        cluster.put(0).unwrap();
+        assert!(serves, "it refused until an operator vouched");
+    }
+}
