@@ -33,3 +33,4 @@ What checks and measurements found, each on the commit that it names.
 - [The drills of hosts and networks on `22d05d7f`](drills-on-hosts.md), and why very slow disks leave a new partition with no leader.
 - [Why `disrepair` misses its p99](disrepair.md): the one disk, teams that scatter, and visitors that wait for a dead node.
 - [The safety drills on `22d05d7f`](safety-drills-on-22d05d7f.md): nothing lost, eleven runs too slow, and attempts to break two later fixes.
+- [The checks of the promises on `5bf97465` and `22d05d7f`](the-check-of-5bf97465.md): nothing lost, but late answers, slow retirement, and restarts beside a dead node.

@@ -30,10 +30,11 @@ Begun, with no verdict yet: `failing-volumes` (757839498), `five-zones` (1536039
 | Six finished matches did not retire within a minute | They had been backed up just after every node crashed, which fits [a known issue](../bugs/slow-to-retire.md#what-is-left) |
 | Calls to remove three nodes timed out | The removal took effect |
 | Requests failed during a rolling restart | The first was `not_serving` from another node, which fits [a stalled disk](../bugs/refusals-on-an-overloaded-host.md) |
+| In `five-zones`, a write timed out as a zone returned, and the cluster was not whole a minute later | Its start had taken three minutes. The count of idle partitions that were not whole went from 148 to 0 and back to 188. Not traced |
 | Late answers | Those printed were 1.0 to 1.9 s late, [as before](../bugs/calls-that-waited-unread.md#what-is-left) |
 
 This is worse than the last check, but that had its data in memory, and at least 27 cores. **Overload may explain it, and a regression is not ruled out.**
-To tell, run `harmed-disks` and `tumults` with these seeds on a quiet machine, with both builds.
+[Later runs of these seeds](the-check-of-5bf97465.md#22d05d7f), in memory and on cores of their own, had none of these slow repairs.
 
 ## What it does not cover
 
