@@ -5,15 +5,17 @@
 //! if a double cannot hold them. Fields keep their names, and an enum's values are lower case
 //! without their prefix: `"not_equal"`.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use prost::{Message, Name};
 use prost_reflect::{
-    DescriptorPool, DynamicMessage, EnumValueDescriptor, FieldDescriptor, Kind, MapKey,
-    MessageDescriptor, ReflectMessage, Value,
+    DescriptorPool, DynamicMessage, EnumValueDescriptor, FieldDescriptor, Kind, MessageDescriptor,
+    ReflectMessage, Value,
 };
+use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::{Map, Value as Json, json};
 
 use crate::{DESCRIPTORS, Error, Reason};
@@ -34,7 +36,7 @@ pub fn descriptors() -> &'static DescriptorPool {
 pub fn to_json<M: Message + Name>(message: &M) -> Json {
     let mut dynamic = DynamicMessage::new(descriptor::<M>());
     dynamic.transcode_from(message).expect("a message fits its own descriptor");
-    write_message(&dynamic)
+    json!(Object(&dynamic))
 }
 
 /// Reads a message. Unknown fields are an error, so that a misspelt condition is never skipped.
@@ -45,21 +47,13 @@ pub fn from_json<M: Message + Name + Default>(json: &Json) -> Result<M, Error> {
 
 /// Writes a key, a value or a name.
 pub fn write_bytes(bytes: &[u8]) -> Json {
-    match str::from_utf8(bytes) {
-        Ok(text) => text.into(),
-        Err(_) => json!({ "base64": BASE64_STANDARD.encode(bytes) }),
-    }
+    json!(Text(bytes))
 }
 
-/// Writes a message whose type is known only at run time.
-pub fn write_message(message: &DynamicMessage) -> Json {
-    let descriptor = message.descriptor();
-    let fields = descriptor.fields();
-    let present = fields.filter(|field| !field.supports_presence() || message.has_field(field));
-    let write = |field: FieldDescriptor| {
-        (field.name().to_owned(), write_value(&field.kind(), &message.get_field(&field)))
-    };
-    Json::Object(present.map(write).collect())
+/// Writes a message whose type is known only at run time. It builds no tree, since a node's
+/// other requests wait meanwhile.
+pub fn write_message(message: &DynamicMessage) -> String {
+    serde_json::to_string(&Object(message)).expect("every map's key is a string or an integer")
 }
 
 /// Reads a message whose type is known only at run time.
@@ -72,33 +66,66 @@ pub fn descriptor<M: Name>() -> MessageDescriptor {
     POOL.get_message_by_name(&M::full_name()).expect("only the API's messages have a JSON form")
 }
 
-fn write_value(kind: &Kind, value: &Value) -> Json {
-    match value {
-        Value::Bool(value) => json!(value),
-        Value::I32(value) => json!(value),
-        Value::I64(value) if value.unsigned_abs() > MAX_SAFE_INTEGER => value.to_string().into(),
-        Value::I64(value) => json!(value),
-        Value::U32(value) => json!(value),
-        Value::U64(value) if *value > MAX_SAFE_INTEGER => value.to_string().into(),
-        Value::U64(value) => json!(value),
-        Value::F32(value) => json!(value),
-        Value::F64(value) => json!(value),
-        Value::String(value) => json!(value),
-        Value::Bytes(value) => write_bytes(value),
-        Value::EnumNumber(number) => {
-            let known = kind.as_enum().and_then(|values| values.get_value(*number));
-            known.map_or(json!(number), |value| short_name(&value).into())
+struct Text<'a>(&'a [u8]);
+
+impl Serialize for Text<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match str::from_utf8(self.0) {
+            Ok(text) => to.serialize_str(text),
+            Err(_) => to.collect_map([("base64", BASE64_STANDARD.encode(self.0))]),
         }
-        Value::Message(message) => write_message(message),
-        Value::List(values) => values.iter().map(|value| write_value(kind, value)).collect(),
-        Value::Map(entries) => {
-            let entry = kind.as_message().expect("a map is a list of messages");
-            let write = |(key, value): (&MapKey, _)| {
-                let key = write_value(kind, &key.clone().into());
-                let name = key.as_str().map_or_else(|| key.to_string(), str::to_owned);
-                (name, write_value(&entry.map_entry_value_field().kind(), value))
-            };
-            Json::Object(entries.iter().map(write).collect())
+    }
+}
+
+struct Object<'a>(&'a DynamicMessage);
+
+impl Serialize for Object<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let (message, mut object) = (self.0, to.serialize_map(None)?);
+        for field in message.descriptor().fields() {
+            if !field.supports_presence() || message.has_field(&field) {
+                object.serialize_entry(field.name(), &Field(&field, &message.get_field(&field)))?;
+            }
+        }
+        object.end()
+    }
+}
+
+struct Field<'a>(&'a FieldDescriptor, &'a Value);
+
+impl Serialize for Field<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self(field, value) = *self;
+        match value {
+            Value::Bool(value) => value.serialize(to),
+            Value::I32(value) => value.serialize(to),
+            Value::I64(value) if value.unsigned_abs() > MAX_SAFE_INTEGER => to.collect_str(value),
+            Value::I64(value) => value.serialize(to),
+            Value::U32(value) => value.serialize(to),
+            Value::U64(value) if *value > MAX_SAFE_INTEGER => to.collect_str(value),
+            Value::U64(value) => value.serialize(to),
+            Value::F32(value) => f64::from(*value).serialize(to),
+            Value::F64(value) => value.serialize(to),
+            Value::String(value) => value.serialize(to),
+            Value::Bytes(value) => Text(value).serialize(to),
+            Value::EnumNumber(number) => {
+                match field.kind().as_enum().and_then(|values| values.get_value(*number)) {
+                    Some(known) => short_name(&known).serialize(to),
+                    None => number.serialize(to),
+                }
+            }
+            Value::Message(message) => Object(message).serialize(to),
+            Value::List(values) => to.collect_seq(values.iter().map(|value| Field(field, value))),
+            Value::Map(entries) => {
+                let kind = field.kind();
+                let entry = kind.as_message().expect("a map is a list of messages");
+                let (values, mut object) = (entry.map_entry_value_field(), to.serialize_map(None)?);
+                for (key, value) in BTreeMap::from_iter(entries) {
+                    let key = key.clone().into();
+                    object.serialize_entry(&Field(field, &key), &Field(&values, value))?;
+                }
+                object.end()
+            }
         }
     }
 }
@@ -199,6 +226,11 @@ mod tests {
     use crate::action::Add;
     use crate::{CallBatch, Item, TransactRequest};
 
+    fn text<M: Message + Name>(message: &M) -> String {
+        let bytes = message.encode_to_vec();
+        write_message(&DynamicMessage::decode(descriptor::<M>(), &*bytes).unwrap())
+    }
+
     #[test]
     fn a_transaction_reads_as_it_is_typed() {
         let typed = json!({
@@ -224,6 +256,7 @@ mod tests {
         let zones = [(7, "europe".to_owned())].into();
         let response = crate::InspectPartitionsResponse { zones, ..Default::default() };
         assert_eq!(to_json(&response)["zones"], json!({ "7": "europe" }));
+        assert_eq!(text(&response), to_json(&response).to_string());
     }
 
     #[test]
@@ -260,6 +293,7 @@ mod tests {
         #[test]
         fn any_bytes_survive(key: Vec<u8>, value: String, version: u64, expires_at_ms: Option<u64>) {
             let item = Item { key: key.into(), value: value.into(), version, expires_at_ms };
+            prop_assert_eq!(text(&item), to_json(&item).to_string());
             prop_assert_eq!(from_json(&to_json(&item)), Ok(item));
         }
 

@@ -15,8 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use bytes::Bytes;
 use edgeward_api::{
-    Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, ScanResponse,
-    WriteResponse, json,
+    Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, WriteResponse, json,
 };
 use futures_util::{StreamExt, stream};
 use heck::ToKebabCase;
@@ -58,7 +57,7 @@ async fn index() -> Response {
     routes.insert("GET, PUT or DELETE /v1/kv/{keyspace}/{partition}/{key}".into(), json!([]));
     routes.insert("GET /v1/kv/{keyspace}/{partition}".into(), json!([]));
     routes.insert("WebSocket /v1/stream".into(), json!([]));
-    json_response(StatusCode::OK, &routes.into())
+    json_response(StatusCode::OK, &Json::from(routes))
 }
 
 async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
@@ -117,8 +116,9 @@ async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
 
 async fn scan_keys(call: Call, grpc: Router) -> Result<Response, Error> {
     Preconditions::read(&call.headers, false)?.require_none()?;
-    let page: ScanResponse = call.make_unary(grpc, "scan").await?;
-    Ok(json_response(StatusCode::OK, &json::to_json(&page)))
+    let method = method_named("scan").expect("the API has that method");
+    let page = first(&mut call.make(grpc, &method).await?).await?;
+    Ok(json_response(StatusCode::OK, &json::write_message(&page)))
 }
 
 async fn get_key(mut call: Call, grpc: Router) -> Result<Response, Error> {
@@ -273,12 +273,12 @@ async fn first(answers: &mut Answers) -> Result<DynamicMessage, Error> {
 }
 
 /// One line for each message, and a last one for the error that ends them.
-fn lines(first: Json, rest: Answers) -> Response {
+fn lines(first: String, rest: Answers) -> Response {
     let rest = stream::unfold(Some(rest), async |rest| {
         let mut rest = rest?;
         Some(match rest.next().await.transpose()? {
             Ok(message) => (json::write_message(&message), Some(rest)),
-            Err(error) => (error_json(&error), None),
+            Err(error) => (error_json(&error).to_string(), None),
         })
     });
     let lines = stream::iter([first]).chain(rest.fuse());

@@ -63,7 +63,7 @@ pub(super) fn failure(error: &Error) -> Response {
     json_response(status, &error_json(error))
 }
 
-pub(super) fn json_response(status: StatusCode, json: &Json) -> Response {
+pub(super) fn json_response(status: StatusCode, json: &impl std::fmt::Display) -> Response {
     (status, [(header::CONTENT_TYPE, "application/json")], format!("{json}\n")).into_response()
 }
 

@@ -200,7 +200,7 @@ impl Writer {
         }
         let batch = DynamicMessage::decode(json::descriptor::<ReplyBatch>(), batch);
         let batch = batch.expect("this process has just encoded it");
-        Message::text(json::write_message(&batch).to_string())
+        Message::text(json::write_message(&batch))
     }
 
     async fn write(&mut self, message: Message) -> Result<(), Ending> {
