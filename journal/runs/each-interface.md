@@ -13,9 +13,22 @@ that was busy with other work, so only the large ratios mean anything.
 | HTTP, with the reply left unparsed | 1.4 | 5.0 | 1.7 | 66 | 1.5 | 3.8 | 8.4 | 1.9 | 3.4 |
 | WebSocket with JSON, and no TLS | 1.4 | 12 | 1.5 | 82 | 1.4 | 3.7 | 17 | 2.0 | 3.9 |
 
-Two gaps stand out, and neither is mended, because [one-core `chaos`](../crowded-repairs.md) came first.
+Two gaps stand out.
 
-- **A large scan in JSON takes six times as long as in protobuf.** This matters most, since that time is spent on the node's thread, where other players' writes wait for it.
-  By reading, not by a profile: `/v1/kv` decodes the reply to a `DynamicMessage`, transcodes that to a typed message and back, builds a `serde_json::Value` with a map for each key,
-  and prints it through `Display`. One decode, and a `Serialize` for the dynamic message that writes straight to bytes, would remove all but the first.
+- **A large scan in JSON took six times as long as in protobuf.** This matters most, since that time is spent on the node's thread, where other players' writes wait for it.
+  `/v1/kv` decoded the reply to a `DynamicMessage`, transcoded that to a typed message and back, built a `serde_json::Value` with a map for each key,
+  and printed it through `Display`.
 - **C# takes six to twelve times as long as Rust for a megabyte.** We did not find out whether that is Mono's TLS or the SDK's own copies.
+
+## Writing JSON with no tree
+
+A reply is now decoded once, and a `Serialize` for the dynamic message writes straight to text. These are three runs in turn, by the same method.
+A set of replies with odd bytes, large integers and errors came out the same, byte for byte. The other cells did not change beyond their noise.
+
+| scan 10,000, ms | before | after |
+|---|---|---|
+| HTTP | 46, 65, 59 | 19, 21, 19 |
+| WebSocket with JSON, parsing included | 42, 39, 30 | 27, 28, 27 |
+| Rust, for comparison | 9, 10, 9 | 11, 9, 8 |
+
+What is left is probably the dynamic message. Walking the protobuf bytes ourselves would save that, at the price of a decoder of our own. We did not build it.
