@@ -149,9 +149,17 @@ async fn an_old_disk_is_found_out_and_catches_up() {
 }
 
 pub(crate) fn snapshot_volume(cluster: &TestCluster, node: NodeId) {
-    cluster.pause(node).unwrap();
-    copy(&cluster.data_folder(node).join("disk"), &cluster.folder().join(format!("backup-{node}")));
-    cluster.resume(node).unwrap();
+    snapshot_together(cluster, &[node]);
+}
+
+/// Takes the snapshots at one moment, so that none of them shows another to be old.
+fn snapshot_together(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| cluster.pause(*node).unwrap());
+    for node in nodes {
+        let backup = cluster.folder().join(format!("backup-{node}"));
+        copy(&cluster.data_folder(*node).join("disk"), &backup);
+    }
+    nodes.iter().for_each(|node| cluster.resume(*node).unwrap());
 }
 
 /// The label is left alone, as by a restored volume, so the disk cannot tell that it is old.
@@ -200,7 +208,7 @@ async fn a_zone_of_old_volumes_waits_for_the_zone_that_saw_more_and_says_so() {
     run(&cluster, 0, "edgeward put regional/ada gold 100");
     until_well(&cluster);
     away.iter().for_each(|node| cluster.kill(*node).unwrap());
-    old.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    snapshot_together(&cluster, &old);
     until("a write", || shell(&cluster, "edgeward put regional/ada gold 200").status.success());
     home.iter().for_each(|node| cluster.pause(*node).unwrap());
     old.iter().for_each(|node| put_back_volume(&cluster, *node));
