@@ -87,7 +87,7 @@ Cells give the runs in order, and [the lab's page](../../docs/internals/lab.md) 
 | `follow_p99_s` | 13.17; 10.42; 6.23 | 8.03; 6.72; infinite |
 
 - **Missed:** a write's p99 (15 ms), a write after a far move (15 over the round trip), and a far move (3.5 round trips). Following a player (10 s) was missed once: over 1% were not followed within 15 s.
-- **Far moves, and the writes just after them, are slower than in `0579043e`** in every run. We have not traced that. Far moves already took 5.5 round trips at `2654c434`.
+- **Far moves, and the writes just after them, are slower than in `0579043e`** in every run. We have not traced that. Far moves took 5.5 round trips at `2654c434`, but the hypervisor took 2 to 6% then.
 
 ## `node-loss`
 
