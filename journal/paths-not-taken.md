@@ -1,0 +1,12 @@
+# Code that is kept but not shipped
+
+These designs were built, and are not in the product. Their commits are in main's history, as the further parents of one merge that takes none of their changes.
+
+| last commit | design | why it is not shipped |
+|---|---|---|
+| `7cb2c57b`, and `d4d416bb` with switches | [A second thread under load](every-core.md#a-second-thread-under-load) | It doubles `capacity` on four cores, but starts too early, and loses on two |
+| `135f7397` | [A node for each core](every-core.md) | It is not whole: each core takes the whole memory budget, and the SDKs cannot address one |
+| `54432db2` | [One measure of pressure](pressure.md), with fixed shares | It lost partitions in `chaos`, and was not tried again after the later changes to starved nodes |
+| `14bf0eb8` | [Short turns in an outage, and an earlier cohort](one-promise.md) | It gains in the simulator, and was never timed on real nodes |
+| `db324ea8` | No hints for a new disk | It was never timed |
+| `ccba71db` | Sharing a busy partition's configurations | It was never merged, and has no figures on today's code |
