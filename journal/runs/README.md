@@ -34,5 +34,5 @@ What checks and measurements found, each on the commit that it names.
 - [The drills of hosts and networks on `22d05d7f`](drills-on-hosts.md), and why very slow disks leave a new partition with no leader.
 - [Why `disrepair` misses its p99](disrepair.md): the one disk, teams that scatter, and visitors that wait for a dead node.
 - [The safety drills on `22d05d7f`](safety-drills-on-22d05d7f.md): nothing lost, eleven runs too slow, and attempts to break two later fixes.
-- [The checks of the promises on `5bf97465` and `22d05d7f`](the-check-of-5bf97465.md): nothing lost, but late answers, slow retirement, and restarts beside a dead node.
+- [The checks of the promises on `5bf97465`, `22d05d7f` and `12b04d30`](the-check-of-5bf97465.md): nothing lost, but late answers, slow retirement, and restarts beside a dead node.
 - [The record of `5bf97465`](the-record-of-5bf97465.md), beside `0579043e`, the baseline and etcd: every scenario passes its checks, and misses a target.

@@ -1,7 +1,8 @@
-# The checks of the promises on `5bf97465` and `22d05d7f`
+# The checks of the promises on `5bf97465`, `22d05d7f` and `12b04d30`
 
 A model that wrote none of the product made every run of `scripts/check-promises` once on each release build. Each run had four or five cores that nothing else used, though the rest of the machine was busy.
 The data was in memory, so neither check says how a real disk slows things. `0579043e` was the other release.
+The last check, [of `12b04d30`](#12b04d30-after-the-last-change), was made otherwise.
 
 ## `5bf97465`
 
@@ -112,3 +113,46 @@ The logs do not name the two partitions. So it is not ruled out that a node put 
 A second model read the last two, and found them as strict as before.
 
 Besides [its lasting limits](what-holds-each-promise.md#the-audits-limits), the audit does not try `cluster finalize`, a node that renews its own certificate, or trades with matches, expiring keys, range deletes or players' tokens.
+
+## `12b04d30`, after the last change
+
+**It failed: 10 of the 20 runs kept every promise, and ten did not.** Another model that wrote none of the product made each run once, with fresh seeds. All ended, and all 88 rows were tried.
+No write was lost and no read was wrong, in 1,073,005 checks that nothing acknowledged is lost and 1,467,322 operations for linearizability.
+
+The data was again in memory, and the other builds were `0579043e` and `22d05d7f`. But seven runs at a time shared 28 cores, partly with a seed search at idle priority, and the load reached 256.
+Most runs took longer than on `5bf97465`. Crowding may explain the new failures, but no quiet run has confirmed that.
+
+| run | seed | took | what was broken |
+|---|--:|--:|---|
+| `crashes` | 252332249 | 448 s | 5. Answered by its timeout (×3) |
+| `old-zones` | 39386265 | 281 s | 5. Answered by its timeout (×2) |
+| `old-volumes` | 666023827 | 253 s | nothing |
+| `damage` | 173509672 | 314 s | 5. Answered by its timeout (×5) |
+| `lost-zones` | 834901785 | 664 s | 5. Answered by its timeout (×1); Matches outlast a lost zone (×2) |
+| `ends` | 125877764 | 828 s | Nodes join and leave safely (×2); One call issues one name (×1); 5. Answered by its timeout (×20) |
+| `restarts` | 215769742 | 554 s | 5. Answered by its timeout (×9); A trade is whole, once and in order (×1) |
+| `tumults` | 43403044 | 412 s | 5. Answered by its timeout (×1) |
+| `failing-volumes` | 431613856 | 275 s | nothing |
+| `starved` | 576254066 | 130 s | nothing |
+| `harmed-disks` | 138206135 | 276 s | 5. Answered by its timeout (×45) |
+| `five-zones` | 893998263 | 264 s | nothing |
+| `placement` | 503460482 | 486 s | Partitions go where they should (×4) |
+| `absences` | 977876853 | 321 s | nothing |
+| `membership` | 892842276 | 277 s | nothing |
+| `clocks` | 597095738 | 223 s | nothing |
+| `former-groups` | 745388605 | 359 s | nothing |
+| `upkeep` | 825662775 | 142 s | nothing |
+| `hostile` | 15367121 | 147 s | 5. Answered by its timeout (×25) |
+| `most-clocks` | 532179705 | 167 s | nothing |
+
+| what broke | what is known |
+|---|---|
+| 111 answers of 3,224,236 came 1.0 to 2.1 s after their timeout | 63 came in two bursts, each from one node. We did not trace them |
+| One write that followed a trade got an earlier version than it | It was made during `mixed-releases`, while nodes ran `22d05d7f`, which has that fault |
+| A finished match did not retire, at two looks | Both fell within 370 s of a crash of every node, [as before](#a-backup-counts-as-a-watch) |
+| New: twice, the removal of a dead zone with a match's only copies got no refusal for a minute | Calls outlasted the audit's 5 s, and none was granted. By reading, the survey can spend 3 s on locating the dead match alone |
+| New: a match with a life of 12 s ended before the audit had written to it | Its name was issued within a second, and the retries that succeeded got the same one. But the attempts that the audit waited for timed out or found no leader |
+| New: three of twelve partitions in `commute` did not follow their writer within two minutes | They went on taking writes. An overloaded node draws nothing, but we did not confirm that these were overloaded |
+
+The same model read two changes. `d0d225d3` alters replies only in that a map's entries are now sorted.
+`12b04d30` mends a test that was wrong, since one of its snapshots could show another to be old, and leaves it as strict.
