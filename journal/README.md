@@ -75,6 +75,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One disk for 54 logs](one-disk-for-many-logs.md): the tail of `peak` was a saturated disk, and its interrupts.
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
 - [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
+- [Using a host's cores](every-core.md): a second thread under load, and what a node for each core needs.
 - [Overload](overload.md): refusing early, and taking turns.
 - [One flow control](flow-control.md): credit for each stream in place of that, and telling a stall from excess load.
 - [Credit for each destination](credit-for-each-destination.md): calls for a dark zone or a dead leader hold up no others.
