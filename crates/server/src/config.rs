@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use edgeward_node::Settings;
@@ -35,8 +36,8 @@ pub struct Config {
     pub listen_host: Option<IpAddr>,
     /// Where to serve the monitoring routes in plain HTTP, besides the client address.
     pub metrics_address: Option<String>,
-    /// Threads for connections. With none, they share the node's thread.
-    pub io_threads: usize,
+    /// When the connections do not share the node's thread.
+    pub connection_threads: ConnectionThreads,
     /// The most connections of clients that have shown a token.
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.
@@ -45,6 +46,17 @@ pub struct Config {
     pub vm_clock: PathBuf,
     /// A file of [`edgeward_link::Rules`]. Without one, no fault can be injected.
     pub faults: Option<PathBuf>,
+}
+
+/// When a node's connections, TLS and encoding have threads of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ConnectionThreads {
+    /// They have one while the node's is full, if a core is free.
+    ByLoad,
+    /// They have so many at any load.
+    Always(NonZeroU8),
+    /// They gain one and lose it many times a second, for tests.
+    Restless,
 }
 
 /// What the client port offers to clients that do not trust the cluster's authority.

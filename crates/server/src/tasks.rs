@@ -14,7 +14,7 @@ pub(crate) fn rethrow<T>(ended: Result<T, JoinError>) -> T {
 pub(crate) fn block<T>(work: impl FnOnce() -> T) -> T {
     match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
         Ok(RuntimeFlavor::MultiThread) => block_in_place(work),
-        // The connections have threads of their own, or this one has no other tasks.
+        // This thread has no connections.
         _ => work(),
     }
 }

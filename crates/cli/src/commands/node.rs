@@ -2,13 +2,14 @@
 
 use std::io::{IsTerminal, stderr};
 use std::net::IpAddr;
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use edgeward_node::{Level, MemoryBudget, PlacementSettings, Settings};
 use edgeward_server::{
-    AllowedOrigin, Birth, Config, LEAST_MEMORY_MB, PublicAccess, PublicCertificateFiles,
-    default_memory_budget,
+    AllowedOrigin, Birth, Config, ConnectionThreads, LEAST_MEMORY_MB, PublicAccess,
+    PublicCertificateFiles, default_memory_budget,
 };
 use edgeward_topology::METRICS_PORT;
 use edgeward_topology::NodeId;
@@ -64,8 +65,8 @@ struct Public {
 
 #[derive(clap::Args)]
 struct Tuning {
-    /// Threads for connections, TLS and encoding. With none, the node's own thread does that work,
-    /// which costs the least CPU; add some when that thread nears a full core
+    /// Always keep so many threads for connections, TLS and encoding. With 0 the node starts one
+    /// whenever its load needs it, which costs less CPU
     #[arg(long, env = "EDGEWARD_IO_THREADS", value_name = "COUNT", default_value_t = 0)]
     io_threads: u8,
     /// The node's memory budget [default: its cgroup's limit, or else 4096]
@@ -120,6 +121,9 @@ struct Testing {
     /// Inject the faults in this JSON file, which is read again on SIGHUP
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Move the connections to another thread and back many times a second
+    #[arg(long)]
+    restless_threads: bool,
     /// Never collect old intents, to show how elections then creep outward
     #[arg(long)]
     no_collect: bool,
@@ -165,7 +169,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         public: args.public.into(),
         listen_host: args.listen_host,
         metrics_address: args.metrics_address,
-        io_threads: tuning.io_threads.into(),
+        connection_threads: match NonZeroU8::new(tuning.io_threads) {
+            _ if testing.restless_threads => ConnectionThreads::Restless,
+            Some(count) => ConnectionThreads::Always(count),
+            None => ConnectionThreads::ByLoad,
+        },
         max_connections: tuning.max_connections,
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         vm_clock: tuning.vm_clock,

@@ -22,6 +22,13 @@ pub(super) struct ThreadTimes {
     waiting_us: u64,
 }
 
+/// How it has spent a stretch of time.
+#[derive(Clone, Copy)]
+pub(super) struct Shares {
+    pub(super) running_percent: u64,
+    pub(super) waiting_percent: u64,
+}
+
 impl ThreadTimes {
     /// `None` if the kernel keeps no such account.
     pub(super) fn of_this_thread() -> Option<Self> {
@@ -29,6 +36,14 @@ impl ThreadTimes {
         let mut times_us = text.split(' ').map(|ns| Some(ns.parse::<u64>().ok()? / 1000));
         let (running_us, waiting_us) = (times_us.next()??, times_us.next()??);
         Some(Self { thread: thread::current().id(), running_us, waiting_us })
+    }
+
+    /// `None` if `earlier` is another thread's.
+    pub(super) fn shares_since(self, earlier: Self, elapsed_us: u64) -> Option<Shares> {
+        (self.thread == earlier.thread).then(|| Shares {
+            running_percent: 100 * self.running_us.saturating_sub(earlier.running_us) / elapsed_us,
+            waiting_percent: 100 * self.waiting_us.saturating_sub(earlier.waiting_us) / elapsed_us,
+        })
     }
 
     /// Whether the thread was busy during the `turns` that it has made in the `elapsed_us` since
