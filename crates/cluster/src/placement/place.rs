@@ -139,6 +139,11 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         let keeps_pin = partition.pinned.is_some() && partition.pinned == view.site_of(leader);
         let is_worth_it = rule == Rule::Shed || partition.is_small;
         let target = ((is_free || keeps_pin) && is_worth_it).then(|| led_by(leader, rule))?;
+        let with_copyset = *super::quota::X_COPY && partition.is_small && partition.is_fully_replicated && view.site_of(leader) == Some(view.site());
+        let target = target.map(|it| match placer.by_copysets().configure(leader).filter(|_| with_copyset) {
+            Some(configuration) => Target { configuration, ..it },
+            None => it,
+        });
         target.filter(|it| !could_delay_repair(present, &it.configuration, view))
     };
     let followers = || improve_followers(partition, &placer, quota, view);

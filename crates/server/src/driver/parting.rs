@@ -105,7 +105,7 @@ impl Parting {
 
 /// This allows for a cgroup's quota, which can change, as can the affinity.
 fn has_several_cores() -> bool {
-    std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1)
+    std::env::var("X_NOPART").is_err() && std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1)
 }
 
 #[cfg(test)]
