@@ -20,6 +20,8 @@ pub use codec::decode_request;
 pub use generated::*;
 pub use request_id::RequestId;
 
+/// With a number after it, the ALPN name by which a client asks for one of the nodes at an address.
+pub const NODE_PROTOCOL: &str = "edgeward-node/";
 /// The API's encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 

@@ -164,7 +164,9 @@ impl Dialer {
         let tls = if node.is_some() { &trust.node } else { &trust.seed };
         let host = Address::parse(address, CLIENT_PORT).map_err(io::Error::other)?.host;
         let name = ServerName::try_from(host).map_err(io::Error::other)?;
-        Ok(Box::new(tls.connect(name, stream).await?))
+        let mut protocols = tls.config().alpn_protocols.clone();
+        protocols.extend(node.map(|it| format!("{}{it}", edgeward_api::NODE_PROTOCOL).into()));
+        Ok(Box::new(tls.with_alpn(protocols).connect(name, stream).await?))
     }
 
     pub(crate) async fn cluster(

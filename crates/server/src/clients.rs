@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::task::Poll;
 use std::time::Duration;
 
 use edgeward_topology::NodeId;
@@ -13,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::NodeHandle;
+use crate::doors::Port;
 use crate::frontend::{Frontend, Inflow};
 use crate::listener::{Throttle, accept};
 use crate::tls::{Tls, names_node};
@@ -43,13 +45,20 @@ impl Clients {
                 accepted = accept(&listener) => accepted,
                 () = self.handle.stopping() => return,
             };
-            let clients = self.clone();
-            pool.spawn(remote, async move |permit| {
-                if let Err(error) = clients.serve(stream, permit).await {
-                    clients.note_refusal(remote, &error);
-                }
-            });
+            self.admit(stream, remote, &pool);
         }
+    }
+
+    pub(crate) fn admit(&self, stream: TcpStream, remote: SocketAddr, pool: &Pool) {
+        let clients = self.clone();
+        pool.spawn(remote, async move |permit| {
+            let sorted = clients.handle.doors().sort((Port::Client, stream, remote), addressee);
+            if let Some(stream) = sorted.await
+                && let Err(error) = clients.serve(stream, permit).await
+            {
+                clients.note_refusal(remote, &error);
+            }
+        });
     }
 
     async fn serve(&self, stream: TcpStream, permit: Permit) -> io::Result<()> {
@@ -101,4 +110,16 @@ impl Clients {
             }
         }
     }
+}
+
+/// The node that a TLS hello names among its protocols.
+fn addressee(mut opening: &[u8]) -> Poll<Option<NodeId>> {
+    let mut acceptor = Acceptor::default();
+    acceptor.read_tls(&mut opening).ok();
+    let Ok(accepted) = acceptor.accept() else { return Poll::Ready(None) };
+    accepted.map_or(Poll::Pending, Poll::Ready).map(|it| {
+        let prefix = edgeward_api::NODE_PROTOCOL.as_bytes();
+        let number = it.client_hello().alpn()?.find_map(|name| name.strip_prefix(prefix))?;
+        str::from_utf8(number).ok()?.parse().ok().map(NodeId)
+    })
 }

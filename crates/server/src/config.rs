@@ -48,6 +48,25 @@ pub struct Config {
     pub faults: Option<PathBuf>,
 }
 
+impl Config {
+    /// For a further core of this node, which `topology` has.
+    pub(crate) fn of_core(&self, me: NodeId, topology: Topology) -> Self {
+        Self {
+            settings: Settings { me, ..self.settings.clone() },
+            topology,
+            host: None,
+            data: self.data.join("cores").join(me.to_string()),
+            birth: None,
+            secrets: self.secrets.clone(),
+            public: self.public.clone(),
+            metrics_address: None,
+            vm_clock: self.vm_clock.clone(),
+            faults: self.faults.clone(),
+            ..*self
+        }
+    }
+}
+
 /// When a node's connections, TLS and encoding have threads of their own.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConnectionThreads {
@@ -60,7 +79,7 @@ pub enum ConnectionThreads {
 }
 
 /// What the client port offers to clients that do not trust the cluster's authority.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PublicAccess {
     /// The web pages that may use the node.
     pub origins: Vec<AllowedOrigin>,

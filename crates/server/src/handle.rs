@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::Trace;
 use crate::activity::Activity;
+use crate::doors::Doors;
 use crate::intermission::Intermission;
 use crate::metrics::{EventCounts, Metrics};
 use crate::terms::Terms;
@@ -102,6 +103,7 @@ pub(crate) struct Shared {
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
     pub(crate) intermission: Intermission,
+    doors: Doors,
     window: AtomicU32,
     is_recovering: AtomicBool,
     /// As of the node's last turn, and when its next is due.
@@ -138,6 +140,7 @@ impl NodeHandle {
             metrics: Metrics::default(),
             activity: Activity::default(),
             intermission: Intermission::default(),
+            doors: Doors::default(),
             window: AtomicU32::new(Window::default().size()),
             is_recovering: AtomicBool::new(false),
             lateness: Mutex::new((Lateness::default(), u64::MAX)),
@@ -306,6 +309,10 @@ impl NodeHandle {
 
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.shared.metrics
+    }
+
+    pub(crate) fn doors(&self) -> &Doors {
+        &self.shared.doors
     }
 
     pub(crate) fn activity(&self) -> &Activity {

@@ -109,7 +109,7 @@ impl Topology {
 
     fn check_addresses(&self) -> Result<(), ChangeError> {
         let mut users = BTreeMap::new();
-        for node in self.nodes().filter(|node| node.state != NodeState::Removed) {
+        for node in self.nodes().filter(|it| it.state != NodeState::Removed && it.first == it.id) {
             for address in [&node.peer_address, &node.client_address] {
                 if let Some(other) = users.insert(address, node.id) {
                     return Err(ChangeError::SharedAddress(other, node.id, address.clone()));

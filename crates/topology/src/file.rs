@@ -48,6 +48,17 @@ pub struct SiteEntry {
 }
 
 impl SiteEntry {
+    /// The node whose process runs this one. An added node with both addresses of another is a *further core* of it.
+    pub(crate) fn first_of(&self, node: &NodeEntry) -> NodeId {
+        let is_twin = |it: &&NodeEntry| {
+            (&it.peer_address, &it.client_address) == (&node.peer_address, &node.client_address)
+        };
+        let may_be_core =
+            node.added && node.state != NodeState::Removed && !node.peer_address.is_empty();
+        let twins = self.present().filter(|_| may_be_core).filter(is_twin);
+        twins.min_by_key(|it| (it.added, it.id)).map_or(node.id, |it| it.id)
+    }
+
     /// The nodes that have not been removed.
     pub(crate) fn present(&self) -> impl Iterator<Item = &NodeEntry> {
         self.nodes.iter().filter(|node| node.state != NodeState::Removed)

@@ -26,7 +26,8 @@ pub enum Hosts {
 
 impl Hosts {
     pub(crate) fn of(site: &SiteEntry, sites_in_zone: usize) -> Self {
-        let kinds = Vec::from_iter(site.present().map(|it| it.host.as_deref().map(is_learnt_host)));
+        let firsts = site.present().filter(|it| site.first_of(it) == it.id);
+        let kinds = Vec::from_iter(firsts.map(|it| it.host.as_deref().map(is_learnt_host)));
         // One machine could go by both a name that was given and one that was learnt.
         if kinds.len() < 2 || kinds.iter().all(|it| it.is_some() && *it == kinds[0]) {
             Self::Known
@@ -77,6 +78,11 @@ pub(crate) fn number_hosts(file: &TopologyFile) -> Result<BTreeMap<NodeId, HostI
                 }
             }
             hosts.insert(*id, first.0);
+        }
+        for site in &zone.sites {
+            for node in &site.nodes {
+                hosts.insert(node.id, hosts[&site.first_of(node)]);
+            }
         }
     }
     Ok(hosts)

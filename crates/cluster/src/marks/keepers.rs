@@ -50,7 +50,7 @@ pub(super) fn claiming_quorum(keepers: usize) -> usize {
 /// The zone's nodes, spread over its sites and hosts. They are in order of a rendezvous hash, so a node that
 /// comes or goes changes few keepers.
 fn candidates(zone: &Zone, of: NodeId, topology: &Topology) -> Vec<NodeId> {
-    let mut nodes = zone.nodes.clone();
+    let mut nodes = zone.firsts.clone();
     nodes.retain(|node| *node != of && topology.is_active(*node));
     nodes.sort_by_cached_key(|node| xxh3_64_with_seed(&node.0.to_le_bytes(), of.0.into()));
     let nodes = in_turns(nodes, |node| topology.host_of(node));

@@ -167,7 +167,8 @@ fn even_out(nodes: &[NodeId], measure: impl Fn(Load) -> u32, view: View) -> Opti
 fn choose_newcomer(view: View) -> Option<(NodeId, u32)> {
     let (topology, zone) = (view.topology(), &view.topology().zone(view.zone()).nodes);
     let fullest = takers(zone, view).max_by_key(|node| replicas(*node, view))?;
-    let added = takers(zone, view).filter(|it| topology.node(*it).is_some_and(|node| node.added));
+    let added = takers(zone, view)
+        .filter(|it| topology.node(*it).is_some_and(|node| node.added && node.first == node.id));
     let short: Vec<_> = added.filter(|node| is_fuller(fullest, *node, view)).collect();
     // They take turns, since the emptiest may be one that this node's partitions have no place for.
     let new = short[((view.now().0 / 1_000_000) as usize).checked_rem(short.len())?];

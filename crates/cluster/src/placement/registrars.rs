@@ -6,7 +6,7 @@ use edgeward_topology::{NodeId, Topology, ZoneId};
 /// The two nodes of a zone that know whether a partition is led there, on different sites if it
 /// has more than one, or else on different hosts.
 pub fn registrars(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId; 2] {
-    let nodes = &topology.zone(zone).nodes;
+    let nodes = &topology.zone(zone).firsts;
     // Only a removed node can find its zone empty, and it is about to fall silent.
     if nodes.is_empty() {
         return [NodeId::NOBODY; 2];

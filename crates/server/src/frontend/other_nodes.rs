@@ -118,8 +118,13 @@ impl OtherNodes {
         let address = catalog.topology.node(node).ok_or("it has gone")?.client_address.clone();
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
         let tls = self.tls.as_ref().map(|tls| {
-            let config = tls.current().dialling_peers.clone();
-            (TlsConnector::from(config), server_name(tls.cluster(), node))
+            let mut config = tls.current().dialling_peers.clone();
+            let wanted = format!("{}{}", edgeward_api::NODE_PROTOCOL, node.0);
+            Arc::make_mut(&mut config).alpn_protocols.push(wanted.into());
+            (
+                TlsConnector::from(config),
+                server_name(tls.cluster(), catalog.topology.first_of(node)),
+            )
         });
         let connector = tower::service_fn(move |_| {
             let (tls, address) = (tls.clone(), address.clone());

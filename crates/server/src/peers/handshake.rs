@@ -60,7 +60,7 @@ pub(super) async fn introduce<F>(
     };
     // TLS's first flight shares a packet with the hello, so the hello costs no round trip.
     let mut securing = TlsConnector::from(tls.current().dialling_peers.clone()).connect_with(
-        server_name(ours.cluster, ours.to),
+        server_name(ours.cluster, network.handle.catalog().topology.first_of(ours.to)),
         BufReader::with_capacity(READ_BYTES, tcp),
         |tls| _ = tls.write_tls(&mut opening).expect("writing to memory cannot fail"),
     );
@@ -87,7 +87,8 @@ pub(super) async fn answer<F>(
     let Some(tls) = &network.tls else { return Ok((peer, lane, Box::new(tcp) as Stream)) };
     let stream = TlsAcceptor::from(tls.current().accepting_peers.clone()).accept(tcp).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    if !certificate.is_some_and(|certificate| names_node(certificate, ours.cluster, peer)) {
+    let holder = network.handle.catalog().topology.first_of(peer);
+    if !certificate.is_some_and(|certificate| names_node(certificate, ours.cluster, holder)) {
         return Err(PeerError::Impostor(peer));
     }
     Ok((peer, lane, Box::new(stream) as Stream))

@@ -3,6 +3,8 @@
 //! They come before TLS, so that a node of another cluster or release is told exactly that, instead
 //! of failing a handshake. They are only a claim: the certificate must then bear it out.
 
+use std::task::Poll;
+
 use bytes::{Buf, BufMut};
 use edgeward_node::{Lane, WIRE_VERSION};
 use edgeward_topology::NodeId;
@@ -45,6 +47,11 @@ impl Hello {
         let [lane @ 0..=1, secure @ 0..=1] = *rest else { return Err(PeerError::Stranger) };
         let lane = if lane == 0 { Lane::Commit } else { Lane::Bulk };
         Ok(Self { cluster, from, to, lane, secure: secure == 1 })
+    }
+
+    pub(super) fn addressee(opening: &[u8]) -> Poll<Option<NodeId>> {
+        let hello = opening.first_chunk().map_or(Poll::Pending, Poll::Ready);
+        hello.map(|bytes| Self::decode(bytes).ok().map(|it| it.to))
     }
 
     /// Checks that `theirs` is what this hello's sender should hear.

@@ -26,6 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 pub(crate) use self::framing::Wire;
 use self::link::LinkHandle;
 use crate::NodeHandle;
+use crate::doors::Port;
 use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
 use crate::unauthenticated::Pool;
@@ -117,13 +118,21 @@ impl<F: Wire> Peers<F> {
         listener: TcpListener,
         pool: Pool,
     ) -> impl Future<Output = ()> + use<F> {
-        let network = self.network.clone();
+        let admit = self.door(pool);
         async move {
             loop {
                 let (stream, remote) = accept(&listener).await;
-                let network = network.clone();
-                pool.spawn(remote, async move |_| network.admit(stream, remote).await);
+                admit(stream, remote);
             }
+        }
+    }
+
+    /// Takes connections that another node of the process has accepted.
+    pub(crate) fn door(&self, pool: Pool) -> impl Fn(TcpStream, SocketAddr) + use<F> {
+        let network = self.network.clone();
+        move |stream, remote| {
+            let network = network.clone();
+            pool.spawn(remote, async move |_| network.admit(stream, remote).await);
         }
     }
 
@@ -144,6 +153,9 @@ impl<F: Wire> Peers<F> {
 
 impl<F: Wire> Network<F> {
     async fn admit(self: &Arc<Self>, stream: TcpStream, remote: SocketAddr) {
+        let sorted =
+            self.handle.doors().sort((Port::Peer, stream, remote), hello::Hello::addressee);
+        let Some(stream) = sorted.await else { return };
         match handshake::answer(self, stream).await {
             Ok((peer, lane, stream)) => {
                 // With no room for the offer the connection closes, and the peer dials again.
