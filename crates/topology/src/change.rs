@@ -57,8 +57,20 @@ impl Topology {
         Ok(new)
     }
 
+    /// These nodes, and then the further cores of their processes.
+    pub fn with_their_cores(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let cores = self.nodes().filter(|it| nodes.contains(&it.first) && !nodes.contains(&it.id));
+        nodes.iter().copied().chain(cores.map(|it| it.id)).collect()
+    }
+
     /// Puts some nodes in a state. Whether the partitions can do without them is not known here.
     pub fn with_state(&self, nodes: &[NodeId], state: NodeState) -> Result<Self, ChangeError> {
+        // No process would be left to run it.
+        if state == NodeState::Removed
+            && let Some(core) = self.with_their_cores(nodes).get(nodes.len())
+        {
+            return Err(ChangeError::NotDraining(*core));
+        }
         for id in nodes {
             match (self.node(*id).ok_or(ChangeError::NoSuchNode(*id))?.state, state) {
                 (NodeState::Active, NodeState::Removed) => {
@@ -187,6 +199,20 @@ mod tests {
         });
         let second = second.expect("it may grow");
         first.nodes().for_each(|node| assert_eq!(second.node(node.id), Some(node)));
+    }
+
+    #[test]
+    fn a_further_core_shares_its_first_nodes_host_and_is_removed_with_it() {
+        let grown = edit(&founding(), |it| {
+            let nodes = &mut it.zones[0].sites[0].nodes;
+            nodes.push(NodeEntry { id: NodeId(8), added: true, ..nodes[0].clone() });
+        });
+        let (grown, both) = (grown.expect("it may grow"), [NodeId(0), NodeId(8)]);
+        assert_eq!(grown.with_their_cores(&both[..1]), both);
+        assert!(!grown.are_apart(both.into_iter()));
+        let draining = grown.with_state(&both, NodeState::Draining).expect("they are active");
+        assert!(draining.with_state(&both[..1], NodeState::Removed).is_err());
+        assert!(draining.with_state(&both, NodeState::Removed).is_ok());
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub(super) async fn set_state(
     let action =
         format!("set nodes {:.400} to {:?}", format!("{:?}", request.nodes), request.state());
     caller.admin(None, &action)?;
-    let nodes = nodes(&request.nodes)?;
+    let nodes = caller.handle.catalog().topology.with_their_cores(&nodes(&request.nodes)?);
     let state = match request.state() {
         State::Active => NodeState::Active,
         State::Draining => NodeState::Draining,
@@ -87,7 +87,7 @@ pub(super) async fn reliance(
 ) -> Result<api::Reliance, Error> {
     // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
     caller.check_keyspace(api::Access::Admin, None)?;
-    let nodes = nodes(&request.nodes)?;
+    let nodes = caller.handle.catalog().topology.with_their_cores(&nodes(&request.nodes)?);
     let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
     let subject = if request.past_disks {
         catalog.topology.with_state(&nodes, NodeState::Draining).map_err(refusal)?;
