@@ -37,7 +37,7 @@ the same holds after a registry changes its leader. Like every count in `status`
 
 **How it showed.** `chaos` on one core passed, but left about five births with no quorum. All that we looked at had their first floor, and had applied nothing. The run's targets do not count those.
 
-**Cause.** Nodes that [put repairs first](../../docs/internals/flow-control.md#repairs-first) refused the registry's question like any client's, although it is a repair.
+**Cause.** Nodes that [put repairs first](../../docs/internals/flow-control.md#rationing) refused the registry's question like any client's, although it is a repair.
 
 **Fix.** They let in a question where an issued name is, unless a player asks. **Test:** `births::an_abandoned_birth_is_repaired_while_repairs_come_first`.
 

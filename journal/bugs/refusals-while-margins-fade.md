@@ -4,7 +4,7 @@ It cost availability. Nothing was lost, and nothing wrong was answered.
 
 **How it showed.** In seeds 300039246 and 300039268 of `b41a581b`, the nodes refused requests as `overloaded` for 20 s after the last of them had been short of CPU.
 
-**Cause.** Most nodes had been starved, and a zone had lost its disks. So they [put repairs first](../../docs/internals/flow-control.md#repairs-first), and kept each other doing so. Two limits should have ended that.
+**Cause.** Most nodes had been starved, and a zone had lost its disks. So they [put repairs first](../../docs/internals/flow-control.md#rationing), and kept each other doing so. Two limits should have ended that.
 
 - A repair that has not advanced for 10 s stops counting on a node that has time. But the registries were repairing abandoned births, one every few seconds, and each was an advance.
 - With at most 32 replicas to repair, a node gives way only for 10 s after a shortage. But it took its timeout margin for the sign of one, and after bad starving that takes up to a minute to fade.

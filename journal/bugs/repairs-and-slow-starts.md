@@ -64,7 +64,7 @@ Pages of reports stood out in the profile then, so those questions probably wait
 |---|---|---|
 | A starting node repeated its question for a page of reports after 120 ms, and every repeat was answered in full. The cluster sent 99 pages a second, of which 39 were taken. | The asker adds its timeout margin to the wait, and a page is sent again only once the sender's margin has passed. That sent 30 for 28. To the Restart rule it is only a lost question. | `a_late_node_sends_a_page_again_only_once_its_margin_has_passed`, in `shard`, for the sender's half |
 | A start replayed about 15,000 records. | A starved node's window of log is 4 MiB, however much it saves. A start replays about 6,000, and half of them end after 2.3 s and not 4.3. | none of its own |
-| Repairs came first for only half of the time. A node that has just started or leads little is not late, and the others stopped as soon as they had caught their breath. | A node among [many starved peers](../../docs/internals/flow-control.md#repairs-first) counts as starved. | `a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind`, in `cluster` |
+| Repairs came first for only half of the time. A node that has just started or leads little is not late, and the others stopped as soon as they had caught their breath. | A node among [many starved peers](../../docs/internals/flow-control.md#rationing) counts as starved. | `a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind`, in `cluster` |
 
 At 380 s, a run with none of them had 469 replicas without a quorum, two with only the sender's half of the first had 3 and 441, and one with the first two had 14.
 

@@ -61,7 +61,7 @@ Each node logged, every 3 s, the state of each replica whose floor named a lost 
 
 No one function was to blame: the nodes' own logic had a third of the core.
 
-**Fix.** [docs/flow-control.md](../../docs/internals/flow-control.md#repairs-first) has the rules. A node that is short of CPU also rests between two sweeps, and between two plans of a handoff, for half of its timeout margin.
+**Fix.** [docs/flow-control.md](../../docs/internals/flow-control.md#rationing) has the rules. A node that is short of CPU also rests between two sweeps, and between two plans of a handoff, for half of its timeout margin.
 Nodes' keys are P-256, and the key exchange is X25519, which are as strong as the cipher that they were already using. No quorum rule changed.
 
 **Tests.** In `starvation`, the one above, and one story each for the peers, the idle elections and the move. The spacing of sweeps, plans and publications, and the curves, only save CPU and have no test of their own.

@@ -10,7 +10,7 @@ We had put that down to a verdict of excess. A trace showed that most of them ha
 - By reading, the lag was also measured on the Accepts of handoffs. Those wait in the follower's backlog, which clients' Accepts pass.
 - A node that had slowed down, and then served just over four fifths of its usual rate for half a second, was taken to be offered too much. The simulator's slight slowdown showed that on one seed in ten.
 
-**Fix.** A partition whose priority has fallen joins the right line when its turn comes. The limit on routine handoffs [falls with the window](../../docs/internals/flow-control.md#handoffs-give-way), and faster than it. The lag is measured only on
+**Fix.** A partition whose priority has fallen joins the right line when its turn comes. The limit on routine handoffs [falls with the window](../../docs/internals/flow-control.md#pressure-and-shares), and faster than it. The lag is measured only on
 partitions that are settled. A slowdown lasts until the node is back at 95% of its usual rate. The repair of a lost disk is not slowed.
 
 097da27 had given a slow node 2 s in place of 480 ms to hand off its leaders, on the guess that the busy nodes were being deposed. That was not the cause, and `slow-site` and `slow-node` had failed a few requests since. It is undone.
@@ -56,7 +56,7 @@ largely chance, and we found nothing that points to the earlier fixes. That mach
 - Up to 256 handoffs each, to replace members that were only silent.
 
 **Fix.** A node tells its streams when it is [recovering](../../docs/internals/flow-control.md#stall-or-excess), and they then wait as after a stall. The work above, and the elections that no request waits for,
-[give way](../../docs/internals/flow-control.md#background-work-gives-way). The window of log shrinks over 30 s. Nothing gives way on a node that has a lost disk to replace.
+[give way](../../docs/internals/flow-control.md#pressure-and-shares). The window of log shrinks over 30 s. Nothing gives way on a node that has a lost disk to replace.
 
 **Attempts that failed.** The figures are the failed requests of five seeds of the simulator's story, against 172 to 1,950 before.
 
@@ -93,7 +93,7 @@ With twice the partitions, the simulator failed as many requests as the city: 9,
 - A node that led few requests gave way to nobody, although its lag closed its neighbours' windows.
 - A stream was excused only if its own node had a storm. With few partitions, the surge at a return was judged to be excess on one seed in three.
 
-**Fix.** The scheduler gives the sources of a storm [a fifth of their time](../../docs/internals/flow-control.md#background-work-gives-way), whatever the node leads. That replaces the putting off of elections.
+**Fix.** The scheduler gives the sources of a storm [a fifth of their time](../../docs/internals/flow-control.md#pressure-and-shares), whatever the node leads. That replaces the putting off of elections.
 A node that is busy with an outage finds no further neighbour slow. Every node counts as recovering for 10 s after a zone has gone or come back.
 
 | partitions, requests a second, outage | failed before | failed now |
@@ -160,7 +160,7 @@ A profile of those seconds was flat, and the cores were full.
 turns for placement, which never gave way, the sweeps after the return, and places in the queue of elections that another node had won already.
 
 **Fix.** An urgent repair changes only the lost members, if the zones that it has are sound. The move follows as routine work. While a node that is busy with an outage holds its clients back,
-placement and the sweeps that can find no lost disk get [a twentieth of their time](../../docs/internals/flow-control.md#background-work-gives-way). One step passes over up to 16 elections that are over.
+placement and the sweeps that can find no lost disk get [a twentieth of their time](../../docs/internals/flow-control.md#pressure-and-shares). One step passes over up to 16 elections that are over.
 
 **Attempts that failed.** Deferring only placement, or only the sweeps that count as well, left failures on some seeds. So did fewer repairs of silent members at once, which would also leave more of them to become urgent.
 Deferring timers helped, but clients wait for some of those, so we did not keep it.

@@ -3,7 +3,7 @@
 **How it showed.** In the audit (`ends`, seed 242915942) a drain made steady progress, but had not finished in its minute (P100). When we repeated the run it took 50 s.
 Three nodes led nearly all the partitions concerned, and each handed off about ten a second.
 
-**Cause.** Replacing a draining member was routine work, which [gives way](../../docs/internals/flow-control.md#handoffs-give-way). A leader with a long delay had two such handoffs under way, and one that was short of CPU began two a second.
+**Cause.** Replacing a draining member was routine work, which [gives way](../../docs/internals/flow-control.md#pressure-and-shares). A leader with a long delay had two such handoffs under way, and one that was short of CPU began two a second.
 They also stood in one line with all other routine moves. This is older than the fixes for correctness.
 
 **Fix.** A partition with a draining member has a priority of its own, between routine work and lost disks. At least 16 of its handoffs may be under way, and they are not spaced out. They still wait while repairs come first.

@@ -1,6 +1,6 @@
 # Watches stood still while repairs came first
 
-**How it showed.** [A review](repairs-first-for-ever.md#the-rest-of-the-review) noted it as a cost, but it breaks P60. A node that [put repairs first](../../docs/internals/flow-control.md#repairs-first) refused the steps of watches.
+**How it showed.** [A review](repairs-first-for-ever.md#the-rest-of-the-review) noted it as a cost, but it breaks P60. A node that [put repairs first](../../docs/internals/flow-control.md#rationing) refused the steps of watches.
 The SDKs retry those without a word, so a watch got no change, no progress mark and no error for as long as that lasted.
 
 **Cause.** A step was taken for work like any other. But it waits for five seconds and asks no follower, whereas one that is refused comes again four to eight times a second.

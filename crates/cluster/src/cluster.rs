@@ -21,11 +21,11 @@ use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal, stalls_often};
 use crate::placement::{SATURATED_US, is_busy, partners};
-use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
+use crate::pressure::Pressure;
+use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
-use crate::strain::Strain;
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::NOTABLE_DISK_WAIT;
 use crate::view::{Knowledge, View};
@@ -334,12 +334,19 @@ impl Cluster {
     }
 
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
-    pub fn on_tick(&mut self, Strain { is_busy_with_outage, has_taken_over }: Strain) {
+    pub fn on_tick(&mut self, pressure: Pressure) {
+        self.known.set_pressure(pressure);
         let (now, view) = (self.clock.instant, self.view());
         let me = view.me().node;
-        let is_only_busy = has_taken_over && is_busy(view.load(me)) && !view.is_short_of_cpu(me);
+        let is_only_busy =
+            pressure.is_recovering() && is_busy(view.load(me)) && !view.is_short_of_cpu(me);
         let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
-        self.known.peers_mut().on_tick(now, judges_slowness, is_busy_with_outage, is_only_busy);
+        self.known.peers_mut().on_tick(
+            now,
+            judges_slowness,
+            pressure.is_recovering(),
+            is_only_busy,
+        );
         for node in self.known.poll_clocks(self.clock) {
             self.outputs.send(node, PeerMessage::TimeRequest(now.0));
         }
@@ -385,22 +392,9 @@ impl Cluster {
         let (busy_us, is_slow) = (view.load(me).busy_us, view.is_slow(me));
         let room = self.known.lifecycle().room();
         let (is_tight_on_room, is_low_on_room) = (room >= Room::Tight, room >= Room::Low);
-        let pauses = view.peers().own_pauses();
-        let is_congested = pauses.is_congested();
-        // Whatever it starts is work for the members of its groups too, who may even share its cores.
-        let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
-        let puts_repairs_first = load.puts_repairs_first
-            || (pauses.has_been_starved(view.now()) || pauses.is_among_starved())
-                && view.peers().monitored().any(is_behind);
-        let load = Load {
-            busy_us,
-            is_slow,
-            is_congested,
-            is_tight_on_room,
-            is_low_on_room,
-            puts_repairs_first,
-            ..load
-        };
+        let is_congested = view.peers().own_pauses().is_congested();
+        let load =
+            Load { busy_us, is_slow, is_congested, is_tight_on_room, is_low_on_room, ..load };
         *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;

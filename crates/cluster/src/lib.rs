@@ -34,12 +34,12 @@ mod output;
 mod past;
 mod peers;
 mod placement;
+mod pressure;
 mod report;
 mod rollback;
 mod runs;
 mod scarcity;
 mod settings;
-mod strain;
 mod time;
 pub mod timeouts;
 mod view;
@@ -65,12 +65,12 @@ pub use placement::{
     place, registrars, regroup, shares_host, successors, too_few_nodes, unavailable,
     with_enough_voters, without_unreported_disks,
 };
+pub use pressure::Pressure;
 pub use report::{
     AtRisk, Event, LiveIntents, MemoryUse, PeerStatus, Phase, RANKED, Rates, SETTLING_GRACE,
     ScrubTotals, SentTotals, Served, Stats, Status, Totals, Trace,
 };
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
-pub use strain::Strain;
 pub use time::{Instant, Now, TICK, ms};
-pub use view::{View, facts, puts_repairs_first};
+pub use view::{View, facts, pressure};

@@ -113,11 +113,8 @@ pub fn urgent_election(round_trip: Duration) -> Duration {
     HANDOFF + round_trip * 2
 }
 
-/// The least time between two pre-votes with too few members up, on a node that puts the repairs of so many
-/// `endangered` replicas first. Together they then hold ten a second, so the last few need not wait.
-pub fn doubtful_election(endangered: u32) -> Duration {
-    (ms(100) * endangered).min(SLOW_HEARTBEAT * 30)
-}
+/// The least time between two pre-votes of such a partition with too few members up, on a node that rations.
+pub const DOUBTFUL_ELECTION: Duration = ms(30_000);
 
 /// How long a cohort's pre-vote may take, after which each of its partitions asks for itself.
 pub fn cohort_pre_vote(margin: Duration) -> Duration {

@@ -13,6 +13,7 @@ use crate::lifecycle::Lifecycle;
 use crate::marks::Marks;
 use crate::output::Outputs;
 use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness};
+use crate::pressure::Pressure;
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
@@ -33,8 +34,7 @@ pub(crate) struct Knowledge {
     me: Identity,
     /// How far this node's log has been synced.
     position: Position,
-    /// What this node last told its peers.
-    load: Load,
+    own: Condition,
     catalog: Arc<Catalog>,
     lifecycle: Lifecycle,
     time: AgreedTime,
@@ -43,6 +43,13 @@ pub(crate) struct Knowledge {
     watermarks: Watermarks,
     runs: Runs,
     marks: Marks,
+}
+
+#[derive(Default)]
+struct Condition {
+    /// What this node last told its peers.
+    load: Load,
+    pressure: Pressure,
 }
 
 struct Identity {
@@ -195,7 +202,7 @@ impl<'a> View<'a> {
 
     /// What a node, which may be this one, last said of its load.
     pub fn load(self, node: NodeId) -> Load {
-        if node == self.me().node { self.known.load } else { self.peers().load(node) }
+        if node == self.me().node { self.known.own.load } else { self.peers().load(node) }
     }
 
     /// Whether the data members that are not low on room could commit without those that are.
@@ -330,11 +337,10 @@ pub fn facts(boot: u32, view: View) -> Facts {
     }
 }
 
-/// Whether this node puts off all work that no repair needs, because it is short of CPU while lost
-/// disks are being replaced. The next lost disk would be one too many.
+/// How hard this node was pressed at its last tick.
 #[inline]
-pub fn puts_repairs_first(view: View) -> bool {
-    view.known.load.puts_repairs_first
+pub fn pressure(view: View) -> Pressure {
+    view.known.own.pressure
 }
 
 impl Knowledge {
@@ -350,7 +356,7 @@ impl Knowledge {
             settings,
             me: Identity { member: me, site: SiteId::default(), zone: ZoneId::default() },
             position,
-            load: Load::default(),
+            own: Condition::default(),
             catalog: Arc::new(catalog),
             lifecycle: Lifecycle::new(),
             time: AgreedTime::new(me.node, now),
@@ -375,6 +381,10 @@ impl Knowledge {
         self.watermarks.check_invariants();
     }
 
+    pub(crate) fn set_pressure(&mut self, pressure: Pressure) {
+        self.own.pressure = pressure;
+    }
+
     pub(crate) fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         let me = catalog.topology.node(self.me.member.node).expect("a node is in its own topology");
         (self.me.site, self.me.zone) = (me.site, me.zone);
@@ -393,7 +403,7 @@ impl Knowledge {
     }
 
     pub(crate) fn load_mut(&mut self) -> &mut Load {
-        &mut self.load
+        &mut self.own.load
     }
 
     pub(crate) fn lifecycle(&self) -> &Lifecycle {

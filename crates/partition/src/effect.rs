@@ -66,8 +66,8 @@ pub enum Effect {
     SparePages,
     /// Queue it for [`crate::Input::PlacementTurn`].
     WantsPlacementTurn(Priority),
-    /// Queue it for [`crate::Input::NewsTurn`].
-    WantsNewsTurn,
+    /// Queue it for [`crate::Input::RoutineTurn`].
+    WantsRoutineTurn,
     /// Queue it for [`crate::Input::SnapshotTurn`]. It has been wanted since that time.
     WantsSnapshotTurn(Receiver, Rank, Instant),
     /// Queue it for [`crate::Input::ElectionTurn`].

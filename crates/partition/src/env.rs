@@ -32,9 +32,6 @@ pub trait ShardView {
     /// The moves that the shard may still start in this second to even out load.
     fn quota(&self) -> &Quota;
 
-    /// About how many of the shard's replicas have a disk to replace.
-    fn endangered(&self) -> u32;
-
     /// Whether the shard has the memory to read another partition into its cache.
     fn has_room_to_load(&self) -> bool;
 

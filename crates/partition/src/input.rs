@@ -69,8 +69,8 @@ pub enum Input<'a> {
     PlacementTurn(Priority),
     /// Its node is saturated, and would like another to lead it.
     SheddingTurn,
-    /// It may record its election, and tell the directory of it. No request waits for either.
-    NewsTurn,
+    /// It may do what no request waits for: expire, record and publish its election, or hold one that was put off.
+    RoutineTurn,
     /// It may send this node an offer, or one piece of a snapshot.
     SnapshotTurn(NodeId),
 }

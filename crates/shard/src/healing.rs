@@ -4,7 +4,7 @@
 //! or as a name in doubt.** It then holds or owes whatever it had voted for, in any group. It waits for no partition:
 //! the slowest would cost all the others, if a neighbour's disk were lost meanwhile.
 
-use edgeward_cluster::{Instant, Phase, View, puts_repairs_first, timeouts};
+use edgeward_cluster::{Instant, Phase, View, pressure, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::Standing;
 use edgeward_schema::Descriptor;
@@ -91,7 +91,7 @@ impl Healing {
     fn recall_unrecorded(&mut self, partitions: &mut Partitions, view: View) {
         if view.now() < self.recall_at
             || *view.phase() != Phase::Serving
-            || view.standing() != Standing::Old && puts_repairs_first(view)
+            || pressure(view).ration().is_some()
         {
             return;
         }

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, losses, puts_repairs_first, timeouts};
+use edgeward_cluster::{Instant, View, losses, pressure, timeouts};
 use edgeward_paxos::{
     Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sighting, Standing, Testimony,
 };
@@ -162,7 +162,7 @@ impl Reports {
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
             let is_stale = stale.contains(node)
-                || for_repairs.contains(node) && (is_due || !puts_repairs_first(view));
+                || for_repairs.contains(node) && (is_due || pressure(view).ration().is_none());
             let may_say_more = |disk| {
                 has_silent && is_held_up && may_do_without()
                     || progress.is_unsound_successor && neighbours.needs_sound_mates()
@@ -391,7 +391,7 @@ impl Progress {
         let is_pressing = self.is_unsound_successor || view.standing() == Standing::Old;
         let longest = if is_pressing && view.is_near(from.node) { SLOWEST } else { SLOWEST_REPEAT };
         // A whole report is much work for a node that is short of CPU.
-        let rest = if puts_repairs_first(view) { view.margin(&[from]) * 4 } else { Duration::ZERO };
+        let rest = pressure(view).ration().unwrap_or_default() * 8;
         self.ask_at = view.now() + wait.max(rest).clamp(timeouts::STALL / 2, longest);
     }
 

@@ -1,26 +1,25 @@
-//! Shares a shard's thread between its input and its background work, as Seastar's scheduler does.
+//! Shares a shard's thread between its clients and its background work, as Seastar's scheduler does.
 //!
-//! Each class of work offers one small step at a time. In each turn a class may take steps for its
-//! share of a *quantum* of time, which is measured, so nothing here guesses how fast a machine is.
-//! While work is left over, the quantum is the time that went on everything else since the last turn.
-//! So each class keeps its share of the thread however heavy the load is, or however little CPU the
-//! node gets.
+//! Each class of work offers one small step at a time, and says how the rest of its work ranks. In each turn a
+//! rank may take steps for its share of a *quantum* of time, which is measured, so nothing here guesses how
+//! fast a machine is. While work is left over, the quantum is the time that went on the shard's input since
+//! the last turn. So the clients and each rank keep their shares however heavy the load is, or however
+//! little CPU the node gets.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, Pressure, ms};
 
-/// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
-const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
-/// The most for the work of repairs, while those come first. A starved node's input alone takes so long
-/// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
-const LONGEST_FOR_REPAIRS: Duration = ms(300);
-/// The most for work that gives way to clients. The messages that it sends cost this node and its peers
-/// several times as much again.
-const LONGEST_FOR_UNAWAITED: Duration = ms(8);
-/// The most for such work while clients are being held back, if nothing is due by any time.
-const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
+/// What a rank takes in a turn that has had little input.
+const SHORTEST: Duration = Duration::from_micros(500);
+/// The most that a rank takes in one turn. All three together stay under a heartbeat's timeout.
+const LONGEST: Duration = ms(40);
+/// The most for endangered data on a node that rations. Its input alone takes so long that the usual limit
+/// would leave next to nothing, and its peers' timeouts have grown with it.
+const LONGEST_WHILE_RATIONING: Duration = ms(1200);
+/// The most for each unit of a routine class's weight, while clients are held back. The messages that it sends cost this node
+/// and its peers several times as much again.
+const LONGEST_BEFORE_CLIENTS: Duration = Duration::from_micros(250);
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
 /// clock is read once for all of them.
@@ -38,6 +37,8 @@ pub(crate) enum Class {
     Timers,
     /// The start of repairs, drains and the moves that even out load.
     Placement,
+    /// The turns of partitions that have something to expire or to publish.
+    Chores,
     Snapshots,
     Checkpoint,
     Eviction,
@@ -47,47 +48,64 @@ pub(crate) enum Class {
 }
 
 impl Class {
-    fn serves_repairs(self) -> bool {
-        !matches!(self, Self::Checkpoint | Self::Eviction | Self::Scrub)
-    }
-
-    /// Whether every repair passes through it, so that the slowest of these sets the pace.
-    fn makes_repairs(self) -> bool {
-        matches!(self, Self::Backlog | Self::Placement | Self::Elections)
+    /// Its claim on its rank's time.
+    fn weight(self, rank: Rank) -> u32 {
+        match (self, rank) {
+            // If these fell behind, they would all become awaited at once.
+            (Self::Elections, Rank::Routine) => 16,
+            // Every repair passes through these, and looking for work must not take the place of doing it.
+            (Self::Backlog | Self::Placement | Self::Elections, Rank::Endangered) => 4,
+            _ => 1,
+        }
     }
 }
 
-/// What a class may have left to do after a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Left {
-    Nothing,
-    /// Only work that must give way to clients, and that nothing depends on for now.
-    Deferrable,
-    /// Only work that must give way to clients.
-    Unawaited,
-    Work,
-}
-
-/// The classes in the order in which they run, each with its share. The shard's input has 100.
-const SHARES: [(Class, u32); 9] = [
-    (Class::Backlog, 50),
-    (Class::Sweep, 20),
-    (Class::Timers, 25),
-    (Class::Placement, 10),
-    (Class::Snapshots, 25),
-    (Class::Checkpoint, 25),
-    (Class::Eviction, 50),
-    (Class::Scrub, 5),
-    (Class::Elections, 50),
+/// In the order in which they run.
+const CLASSES: [Class; 10] = [
+    Class::Backlog,
+    Class::Sweep,
+    Class::Timers,
+    Class::Placement,
+    Class::Chores,
+    Class::Snapshots,
+    Class::Checkpoint,
+    Class::Eviction,
+    Class::Scrub,
+    Class::Elections,
 ];
 
-/// The share of each class that [makes repairs](Class::makes_repairs), while those come first.
-const FOR_REPAIRS: u32 = 100;
+/// What depends on some work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    /// Data that the next lost disk could take.
+    Endangered,
+    /// Requests.
+    Awaited,
+    /// Nothing, for now.
+    Routine,
+}
+
+impl Rank {
+    /// Its time in a turn, after the shard's input has had `input`.
+    fn time(self, input: Duration, pressure: Pressure) -> Duration {
+        let longest = match self {
+            Self::Endangered if pressure.ration().is_some() => LONGEST_WHILE_RATIONING,
+            _ => LONGEST,
+        };
+        longest.min(match self {
+            Self::Endangered => (input * 3).max(SHORTEST),
+            Self::Awaited => input.max(SHORTEST),
+            Self::Routine => (input / 2).max(SHORTEST / 5),
+        })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
     /// When the last turn's background work ended, if some class had run out of time.
     behind_since: Option<Instant>,
+    /// What each class had left then. Those of one rank divide its time.
+    left: [Option<Rank>; CLASSES.len()],
 }
 
 impl Scheduler {
@@ -96,35 +114,34 @@ impl Scheduler {
         self.behind_since.is_some()
     }
 
-    /// Gives each class its time, and at least one step. `step` does a little of a class's work.
+    /// Gives each class its time, and at least one step. `step` does a little of a class's work, and
+    /// returns the rank of what may be left.
     pub(crate) fn run(
         &mut self,
-        repairs_first: bool,
+        pressure: Pressure,
         stopwatch: Stopwatch,
-        mut step: impl FnMut(Class) -> Left,
+        mut step: impl FnMut(Class) -> Option<Rank>,
     ) {
         let mut now = stopwatch();
-        let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
-        let mut is_behind = false;
-        for (class, share) in SHARES {
-            let (is_pressing, began) = (repairs_first && class.serves_repairs(), now);
-            let share = if repairs_first && class.makes_repairs() { FOR_REPAIRS } else { share };
+        let input = self.behind_since.map_or(Duration::ZERO, |since| now - since);
+        for (at, class) in CLASSES.into_iter().enumerate() {
+            let began = now;
             loop {
-                let longest = match step(class) {
-                    Left::Nothing => break,
-                    _ if is_pressing => LONGEST_FOR_REPAIRS,
-                    Left::Deferrable => LONGEST_FOR_DEFERRABLE,
-                    Left::Unawaited => LONGEST_FOR_UNAWAITED,
-                    Left::Work => *QUANTUM.end(),
-                };
+                self.left[at] = step(class);
+                let Some(rank) = self.left[at] else { break };
+                let sharing = CLASSES.iter().zip(self.left).filter(|(_, it)| *it == Some(rank));
+                let weights: u32 = sharing.map(|(it, _)| it.weight(rank)).sum();
+                let mut time = rank.time(input, pressure) / weights;
+                if rank == Rank::Routine && pressure.holds_clients_back() {
+                    time = time.min(LONGEST_BEFORE_CLIENTS);
+                }
                 now = stopwatch();
-                if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
-                    is_behind = true;
+                if now >= began + time * class.weight(rank) {
                     break;
                 }
             }
         }
-        self.behind_since = is_behind.then_some(now);
+        self.behind_since = self.left.iter().any(Option::is_some).then_some(now);
     }
 }
 
@@ -136,19 +153,17 @@ mod tests {
 
     const STEP_US: u64 = 10;
 
-    /// Takes `turns` turns, each after `input_us` of input, with no end of work in the `busy` classes.
-    /// Returns the time that each of those got.
-    fn run<const N: usize>(busy: [Class; N], input_us: u64, turns: u64) -> [u64; N] {
+    /// Takes `turns` turns, each after `input_us` of input, with no end of work in one class of each of these
+    /// `ranks`. Returns the time that each of those got.
+    fn run<const N: usize>(ranks: [Rank; N], input_us: u64, turns: u64) -> [u64; N] {
         let (mut scheduler, clock, mut used) = (Scheduler::default(), Cell::new(0), [0; N]);
         for _ in 0..turns {
             clock.update(|now| now + input_us);
-            scheduler.run(false, &mut || Instant(clock.get()), |class| {
-                let Some(at) = busy.iter().position(|it| *it == class) else {
-                    return Left::Nothing;
-                };
+            scheduler.run(Pressure::default(), &mut || Instant(clock.get()), |class| {
+                let rank = *ranks.get(class as usize)?;
                 clock.update(|now| now + STEP_US);
-                used[at] += STEP_US;
-                Left::Work
+                used[class as usize] += STEP_US;
+                Some(rank)
             });
             assert_eq!(scheduler.is_behind(), N > 0);
         }
@@ -162,17 +177,18 @@ mod tests {
 
     #[test]
     fn a_turn_with_little_input_stays_short() {
-        assert_eq!(run([Class::Backlog, Class::Sweep], 50, 1), [500, 200]);
+        assert_eq!(run([Rank::Awaited, Rank::Routine], 50, 1), [500, 100]);
     }
 
     #[test]
-    fn no_load_starves_a_class() {
-        let used = run([Class::Backlog, Class::Checkpoint], 20_000, 101);
-        assert_eq!(used.map(|it| it / 20_000), [50, 25]);
+    fn each_rank_keeps_its_share_however_many_classes_have_work() {
+        let used =
+            run([Rank::Endangered, Rank::Awaited, Rank::Routine, Rank::Routine], 10_000, 101);
+        assert_eq!(used.map(|it| it / 10_000), [300, 100, 25, 25]);
     }
 
     #[test]
     fn a_long_pause_does_not_make_a_long_turn() {
-        assert_eq!(run([Class::Backlog], 4_000_000, 2), [500 + 20_000]);
+        assert_eq!(run([Rank::Awaited], 4_000_000, 2), [500 + 40_000]);
     }
 }

@@ -58,7 +58,7 @@ rare! {
     AskedOtherZone: "a node that had restarted asked another zone for reports",
     PromisedInDebt: "a node promised while it lacked slots that were reported to it",
     ReplicaDamaged: "a replica gave up a damaged state",
-    RepairsFirst: "a starved node put repairs first",
+    Rationed: "a starved node rationed its work for a repair",
     LeftGracefully: "a node left gracefully",
     AmbushedSnapshot: "a fault struck as a snapshot was sent",
     AmbushedDeclaration: "a fault struck during a declaration",
@@ -113,8 +113,8 @@ impl Tally {
     }
 
     pub(crate) fn note_frame(&mut self, frame: &Frame, leaves_zone: bool) {
-        if frame.header.load.puts_repairs_first {
-            self.note(Rare::RepairsFirst);
+        if frame.header.load.is_behind_with_repairs {
+            self.note(Rare::Rationed);
         }
         for message in &frame.messages {
             match message {

@@ -384,28 +384,27 @@ fn copy(from: &Path, to: &Path) {
 
 /// Node 0 stands still again and again, and its mates have too few disks for a repair. The leader is in the next zone.
 #[test]
-fn a_node_that_puts_repairs_first_still_serves_a_watch() {
+fn a_node_that_rations_still_serves_a_watch() {
     let (cluster, [starved, away, wiped]) = (TestCluster::running(2, &[]), [0, 1, 2].map(NodeId));
     run(&cluster, 0, "edgeward put local/home gold 1 --site z0-s0");
     run(&cluster, 0, "edgeward put local/ada gold 1 --site z1-s0");
     let address = &cluster.topology().node(starved).unwrap().client_address;
-    let call = |method: &str| {
+    let says = |method: &str, word: &str| {
         let curl =
-            "curl -sN -m 8 --cacert $EDGEWARD_CA -H \"Authorization: Bearer $EDGEWARD_TOKEN\"";
+            "curl -sNZ -m 8 --cacert $EDGEWARD_CA -H \"Authorization: Bearer $EDGEWARD_TOKEN\"";
         let url = format!("https://{address}/v1/{method}keyspace=local&partition=ada");
-        let said = shell(&cluster, &format!("{curl} '{url}' | head -1")).stdout;
-        String::from_utf8_lossy(&said).to_lowercase()
+        !shell(&cluster, &format!("{curl} '{url}' | grep -im1 {word}")).stdout.is_empty()
     };
-    assert!(call("get?key=gold&").contains("version"));
+    assert!(says("get?key=gold&", "version"));
     [away, wiped].into_iter().for_each(|node| cluster.kill(node).unwrap());
     std::fs::remove_dir_all(cluster.data_folder(wiped)).unwrap();
     cluster.start(wiped).unwrap();
 
-    let is_refused = || call("get?key=gold&").contains("overloaded");
+    let is_refused = || says("get?key=k[1-50]&", "overloaded");
     std::thread::scope(|scope| {
         let watcher = scope.spawn(|| {
             until("a mark between two refusals", || {
-                is_refused() && call("watch?").contains("through") && is_refused()
+                is_refused() && says("watch?", "through") && is_refused()
             });
         });
         while !watcher.is_finished() {

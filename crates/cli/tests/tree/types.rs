@@ -44,7 +44,6 @@ const PLAIN: &[&str] = &[
     "Shortfall",
     "Stats",
     "Status",
-    "Strain",
     "Target",
     "Totals",
     "Visit",

@@ -11,10 +11,6 @@ const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
 /// A node that is late for every turn would never judge. So it does all the same, for one turn, once it
 /// has listened between this many pauses, over at least this long.
 const MOST_UNJUDGED: (u32, Duration) = (4, SLOW_HEARTBEAT.saturating_mul(2));
-/// Starved nodes catch their breath as soon as they refuse clients, but would lose it again at once.
-const SHORTAGE_LASTS: Duration = SLOW_HEARTBEAT.saturating_mul(30);
-/// The same while only a few replicas are left to repair, which may well be waiting for something else.
-pub(super) const RECENT_SHORTAGE: Duration = SLOW_HEARTBEAT.saturating_mul(10);
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -29,59 +25,12 @@ pub struct OwnPauses {
     margin: Margin,
     /// Set while long frames are arriving, and for a moment after.
     congested_until: Option<Instant>,
-    /// Until then it has lately seen for itself that it, or most of its peers, were short of CPU.
-    shortage_until: Instant,
-    /// As of the last tick.
-    is_among_starved: bool,
-    /// Likewise.
-    are_most_still_late: bool,
 }
 
 impl OwnPauses {
-    /// Whether the node has lately stood still again and again.
-    pub fn is_starved(&self, now: Instant) -> bool {
-        // The margin outlasts the starving by up to a minute, so the last pause must be recent too.
-        now < self.judge_from + SLOW_HEARTBEAT && self.has_been_starved(now)
-    }
-
-    /// The same, until its margin has faded. A full link does not count.
-    pub(crate) fn has_been_starved(&self, now: Instant) -> bool {
-        self.margin.shows_cpu_shortage(now)
-    }
-
     /// For how long it has taken all its turns on time.
     pub fn on_time_for(&self, now: Instant) -> Duration {
         now - self.judge_from
-    }
-
-    /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
-    /// then probably share their cores with it, and the time that it has to spare is theirs.
-    pub fn is_among_starved(&self) -> bool {
-        self.is_among_starved
-    }
-
-    /// Whether it, or most of its peers, have been short of CPU in the last few seconds.
-    pub fn is_shortage_recent(&self, now: Instant) -> bool {
-        // Margins renew that time for as long as they fade, so the last delay must be recent too.
-        now + (SHORTAGE_LASTS - RECENT_SHORTAGE) < self.shortage_until
-            && (self.on_time_for(now) < RECENT_SHORTAGE || self.are_most_still_late)
-    }
-
-    /// Of `all` the peers that it monitors, so many put repairs first, so many answer late by their margins, and
-    /// so many of those have done so recently. Their word is not enough: they may have it from each other, and
-    /// would keep each other refusing to the end of the repairs.
-    pub(super) fn judge_peers(
-        &mut self,
-        all: usize,
-        starved: usize,
-        (late, still_late): (usize, usize),
-        now: Instant,
-    ) {
-        self.are_most_still_late = 2 * still_late > all;
-        if 2 * late > all || self.has_been_starved(now) {
-            self.shortage_until = now + SHORTAGE_LASTS;
-        }
-        self.is_among_starved = now < self.shortage_until && starved >= 5 && 4 * starved >= all;
     }
 
     /// Whether a frame is taking long to arrive, so that any peer's answer may be queued behind it.
@@ -90,18 +39,8 @@ impl OwnPauses {
     }
 
     pub(super) fn new(now: Instant) -> Self {
-        let (overdue, margin, congested_until, shortage_until) = Default::default();
-        Self {
-            turn_at: now,
-            judge_from: now,
-            unjudged: (0, now),
-            overdue,
-            margin,
-            congested_until,
-            shortage_until,
-            is_among_starved: false,
-            are_most_still_late: false,
-        }
+        let (overdue, margin, congested_until) = Default::default();
+        Self { turn_at: now, judge_from: now, unjudged: (0, now), overdue, margin, congested_until }
     }
 
     pub(crate) fn margin(&self) -> Margin {

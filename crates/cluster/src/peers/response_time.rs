@@ -27,8 +27,6 @@ pub(super) struct ResponseTime {
     late_share: f32,
     is_outlier: bool,
     margin: Margin,
-    /// When a delay last called for a margin.
-    delayed_at: Instant,
     sampled_at: Instant,
 }
 
@@ -46,10 +44,6 @@ impl ResponseTime {
 
     pub(super) fn margin(&self) -> Margin {
         self.margin
-    }
-
-    pub(super) fn delayed_at(&self) -> Instant {
-        self.delayed_at
     }
 
     pub(super) fn is_outlier(&self) -> bool {
@@ -71,9 +65,6 @@ impl ResponseTime {
     /// An answer came `delay` later than the network explains.
     pub(super) fn note_delay(&mut self, delay: Duration, now: Instant) {
         self.margin.note_delay(delay, now);
-        if delay * 3 > DETECTION {
-            self.delayed_at = now;
-        }
     }
 }
 

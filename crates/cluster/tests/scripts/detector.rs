@@ -129,7 +129,7 @@ fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_
 fn a_node_that_is_busy_with_an_outage_finds_no_further_neighbour_slow_and_clears_none() {
     let mut script = Script::serving();
     let liveness = [(true, 60), (false, 60), (true, 60), (true, 2)].map(|(is_busy, took)| {
-        script.is_busy_with_outage = is_busy;
+        script.is_recovering = is_busy;
         for _ in 0..500 {
             script.stand_still(TICK);
             script.answer(1, ms(took));
@@ -226,56 +226,4 @@ fn a_peer_that_a_newer_catalog_does_not_list_is_let_go() {
     script.cluster.adopt_catalog(Catalog { version: 2, ..Catalog::founding(topology()) });
     assert!(script.hear(11, []));
     assert_eq!(script.reach(11), Reach::Up);
-}
-
-#[test]
-fn a_full_link_is_no_reason_to_put_a_peers_repairs_first() {
-    let mut script = Script::serving();
-    script.headers[1].load.is_behind_with_repairs = true;
-    script.cluster.on_part_of_frame(NodeId(2));
-    script.run(TICK, NEIGHBOURS);
-    assert!(!script.cluster.header(Load::default()).load.puts_repairs_first);
-}
-
-const EVERYBODY: &[u16] = &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
-
-/// Of its eleven peers, so many put repairs first, and so many have answered late. The first is behind.
-fn among_peers(starved: usize, late: usize) -> Script {
-    let mut script = Script::serving();
-    EVERYBODY.iter().for_each(|node| script.cluster.monitor(NodeId(*node), Pace::Fast));
-    script.headers[1..=starved].iter_mut().for_each(|it| it.load.puts_repairs_first = true);
-    script.headers[1].load.is_behind_with_repairs = true;
-    for _ in 0..2 {
-        script.run(ms(400), EVERYBODY);
-        EVERYBODY[..late].iter().for_each(|node| script.answer(*node, ms(400)));
-    }
-    script
-}
-
-fn puts_repairs_first_after(script: &mut Script, seconds: u64) -> bool {
-    script.run(TICK * 2 + ms(1000 * seconds), EVERYBODY);
-    script.cluster.header(Load::default()).load.puts_repairs_first
-}
-
-/// A node that has just started, or has little to do, is not late itself even on a crowded core.
-#[test]
-fn a_node_among_many_starved_peers_puts_repairs_first_until_none_is_behind() {
-    assert!(!puts_repairs_first_after(&mut among_peers(4, 11), 0));
-    let mut script = among_peers(5, 6);
-    assert!(puts_repairs_first_after(&mut script, 0));
-    script.headers[1].load.is_behind_with_repairs = false;
-    assert!(!puts_repairs_first_after(&mut script, 0));
-}
-
-#[test]
-fn a_healthy_node_serves_while_only_a_minority_of_its_peers_are_late() {
-    assert!(!puts_repairs_first_after(&mut among_peers(11, 5), 0));
-}
-
-/// The repair of a large disk can take hours, and the peers may be refusing only because this node does.
-#[test]
-fn nodes_that_have_time_again_do_not_keep_each_other_refusing() {
-    let mut script = among_peers(11, 11);
-    assert!(puts_repairs_first_after(&mut script, 25));
-    assert!(!puts_repairs_first_after(&mut script, 20));
 }

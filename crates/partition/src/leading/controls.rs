@@ -83,12 +83,12 @@ impl Controls {
 
     pub(super) fn on_collected(&self, env: &mut Env) {
         if self.arrival.is_some() && !self.has_had_turn {
-            env.push(Effect::WantsNewsTurn);
+            env.push(Effect::WantsRoutineTurn);
         }
     }
 
     /// Returns whether the arrival is now to be recorded.
-    pub(super) fn on_news_turn(&mut self, core: &Core) -> bool {
+    pub(super) fn on_routine_turn(&mut self, core: &Core) -> bool {
         self.has_had_turn = true;
         self.is_arrival_due(core)
     }

@@ -12,6 +12,7 @@ use super::generation::{ASK_AGAIN_AFTER, Generation};
 use super::watchers::{has_time_jumped, may_expire};
 use super::writes::Writes;
 use crate::core::Core;
+use crate::effect::Effect;
 use crate::env::Env;
 use crate::residency;
 
@@ -22,10 +23,12 @@ const LONGEST_SLEEP_MS: u64 = 60_000;
 pub(super) struct Expiry {
     /// When something in the state is next due, by the agreed clock.
     next_ms: Option<NonZeroU64>,
+    /// Whether it has had its turn, and waits only for its head. Thousands may be due at one time.
+    has_turn: bool,
 }
 
 impl Expiry {
-    pub(super) fn is_due(&self, view: View) -> bool {
+    fn is_due(&self, view: View) -> bool {
         self.next_ms.is_some_and(|at| at.get() <= view.agreed_ms())
     }
 
@@ -50,8 +53,14 @@ impl Expiry {
         self.set_timer(env);
     }
 
+    /// Returns whether anything is due, in which case [`Self::on_timer`] now acts on it.
+    pub(super) fn take_turn(&mut self, view: View) -> bool {
+        self.has_turn = self.is_due(view);
+        self.has_turn
+    }
+
     pub(super) fn on_timer(
-        &self,
+        &mut self,
         generation: &mut Generation,
         writes: &mut Writes,
         core: &mut Core,
@@ -62,7 +71,10 @@ impl Expiry {
         } else if !may_expire(core, env.view()) {
             forget_large_results(generation, writes, core, env);
             env.wake(env.now() + ms(1000));
+        } else if !self.has_turn {
+            env.push(Effect::WantsRoutineTurn);
         } else if generation.may_propose(core) && residency::load_head(core, env) {
+            self.has_turn = false;
             expire_or_retire(generation, core, env);
         }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Event, Instant, ms, puts_repairs_first, registrars};
+use edgeward_cluster::{Event, Instant, ms, registrars};
 use edgeward_schema::creation::is_birth;
 use edgeward_schema::{Descriptor, PeerMessage};
 use edgeward_topology::NodeId;
@@ -87,13 +87,13 @@ impl Publication {
         if self.publish_at.take_if(|at| *at <= env.now()).is_none() {
             return;
         }
-        if !is_confirmed || puts_repairs_first(env.view()) {
+        if !is_confirmed {
             self.publish_at = Some(env.now() + PUBLISH_AGAIN_AFTER);
         } else if self.urgency == Urgency::Prompt {
             self.publish(env);
         } else {
             self.urgency = Urgency::Queued;
-            env.push(Effect::WantsNewsTurn);
+            env.push(Effect::WantsRoutineTurn);
         }
     }
 

@@ -248,10 +248,6 @@ impl ShardView for Requests {
         &self.1
     }
 
-    fn endangered(&self) -> u32 {
-        0
-    }
-
     fn has_room_to_load(&self) -> bool {
         true
     }

@@ -127,8 +127,6 @@ pub struct Load {
     pub has_failing_disk: bool,
     /// Set if it is starved, and leads or must elect in partitions that have a lost disk to replace.
     pub is_behind_with_repairs: bool,
-    /// Set if it puts off all other work, for the sake of its own partitions or of such a peer's.
-    pub puts_repairs_first: bool,
     /// The neighbours that have not reported to it since it started.
     pub awaited: NodeMask,
     /// The neighbours that may have reported slots which it still lacks.

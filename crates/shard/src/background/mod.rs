@@ -6,16 +6,14 @@ mod evict;
 mod idleness;
 mod lost_disks;
 mod needed;
-mod outages;
 mod placements;
-mod routine_limit;
 mod scrub;
 mod sweep;
 
 use std::time::Duration;
 
 use edgeward_cluster::timeouts::PACED_ELECTIONS;
-use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
+use edgeward_cluster::{Instant, Phase, Stats, TICK, View, ms, pressure};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::GroupMask;
 use edgeward_schema::{Address, Health, Scrub};
@@ -24,18 +22,17 @@ use edgeward_topology::NodeId;
 use checkpoint::Checkpointer;
 use evict::Evictor;
 use idleness::Idleness;
-use outages::Outages;
 use placements::Placements;
 use scrub::Scrubber;
 use sweep::Sweeper;
 
-use crate::partitions::{Index, Partitions};
+use crate::partitions::{Index, Partitions, give_routine_turn};
 use crate::routing::Router;
-use crate::scheduler::{Class, Left};
+use crate::scheduler::{Class, Rank};
 use crate::traffic::Traffic;
 
-/// A stopping neighbour's clients go on arriving for about this long after it has gone.
-const TAKEOVER_LASTS: Duration = ms(3000);
+/// The time between two routine turns, if the node has everything to spare.
+const CHORE_SPACING: Duration = Duration::from_micros(625);
 
 pub(crate) struct Background {
     sweeper: Sweeper,
@@ -44,13 +41,11 @@ pub(crate) struct Background {
     placements: Placements,
     scrubber: Scrubber,
     evictor: Evictor,
-    outages: Outages,
+    /// When a partition may next have a routine turn.
+    chore_at: Instant,
     second_at: Instant,
     /// A tick has allowed the scrubber one step.
     may_scrub: bool,
-    /// Whether repairs came first at the last tick.
-    has_put_work_off: bool,
-    taking_over_until: Instant,
 }
 
 impl Background {
@@ -63,11 +58,9 @@ impl Background {
             placements,
             scrubber,
             evictor,
-            outages: Outages::default(),
+            chore_at: now,
             second_at: now,
             may_scrub: false,
-            has_put_work_off: false,
-            taking_over_until: now,
         }
     }
 
@@ -101,83 +94,48 @@ impl Background {
         self.sweeper.abstains_in()
     }
 
-    /// Whether the elections that no request waits for had better wait for the clients.
-    fn must_give_way(&self) -> bool {
-        self.placements.are_clients_held_back() && !self.sweeper.has_found_lost_disks()
-    }
-
-    /// How far the rest of a class's work must give way to clients.
-    pub(crate) fn left_in(
-        &self,
-        class: Class,
-        is_busy_with_outage: bool,
-        partitions: &Partitions,
-        view: View,
-    ) -> Left {
-        let is_deferrable = match class {
-            Class::Sweep => self.sweeper.is_deferrable(),
-            Class::Placement => {
-                !self.sweeper.has_urgent_repairs()
-                    && !partitions.usage().quota().is_for_saturation()
-            }
-            _ => false,
-        };
-        if is_deferrable && is_busy_with_outage && self.must_give_way() {
-            Left::Deferrable
-        } else if self.can_wait(class, is_busy_with_outage, partitions, view) {
-            Left::Unawaited
-        } else {
-            Left::Work
-        }
-    }
-
-    /// Whether the rest of a class's work must give way to clients. These classes are a storm's sources.
-    /// The backlog is not: it has been sent already, and a node that took it slowly would only fall behind.
-    fn can_wait(
-        &self,
-        class: Class,
-        is_busy_with_outage: bool,
-        partitions: &Partitions,
-        view: View,
-    ) -> bool {
-        let gives_way = is_busy_with_outage && !self.sweeper.has_found_lost_disks();
+    /// What depends on the work that a class has left.
+    pub(crate) fn rank(&self, class: Class, partitions: &Partitions, view: View) -> Rank {
+        let pressure = pressure(view);
+        let is_in_time = |since: Instant| view.now() - since < PACED_ELECTIONS;
         match class {
-            Class::Sweep => gives_way && !self.sweeper.is_for_failure(),
-            Class::Timers => gives_way,
-            Class::Elections => {
-                // A zone that returns brings its leaders back, and a storm of its own.
-                let changed_at = self.outages.changed_at().unwrap_or_default();
-                let is_in_time =
-                    |since: Instant| view.now() - since.max(changed_at) < PACED_ELECTIONS;
-                (gives_way || self.must_give_way())
-                    && partitions.elections().unawaited_since().is_some_and(is_in_time)
+            Class::Checkpoint if self.checkpointer.is_overdue(partitions.disk(), view) => {
+                Rank::Awaited
             }
-            _ => false,
+            Class::Chores | Class::Checkpoint | Class::Scrub => Rank::Routine,
+            Class::Eviction => Rank::Awaited,
+            _ if self.sweeper.has_found_lost_disks() || pressure.ration().is_some() => {
+                Rank::Endangered
+            }
+            // It has been sent already, and a node that took it slowly would only fall behind.
+            Class::Backlog => Rank::Awaited,
+            Class::Sweep if self.sweeper.is_for_failure() => Rank::Awaited,
+            Class::Elections
+                if !partitions.elections().unawaited_since().is_some_and(is_in_time) =>
+            {
+                Rank::Awaited
+            }
+            // With no failure to explain them, they are those of the clients' own writes and watches.
+            Class::Timers if pressure.holds_clients_back() && !pressure.is_recovering() => {
+                Rank::Awaited
+            }
+            // It sheds leaders for its clients' sake.
+            _ if view.is_stepping_aside() => Rank::Awaited,
+            _ => Rank::Routine,
         }
     }
 
-    pub(crate) fn disks_under_repair(&self, view: View) -> impl Iterator<Item = Member> + use<'_> {
-        self.sweeper.lost_disks().under_repair(view)
+    /// The requests a second that the node has lately served as leader.
+    pub(crate) fn request_rate(&self) -> f32 {
+        self.placements.rate()
     }
 
     pub(crate) fn is_after_failure(&self, now: Instant) -> bool {
         self.sweeper.is_after_failure(now)
     }
 
-    /// Whether another zone is dark, or has lately come back.
-    pub(crate) fn is_after_outage(&self, view: View) -> bool {
-        self.outages.is_under_way(view)
-    }
-
-    /// Whether it may be getting the leaders and the clients of a neighbour that stops, or of a zone
-    /// that has gone or come back.
-    pub(crate) fn is_taking_over(&self, now: Instant) -> bool {
-        now < self.taking_over_until || self.outages.shifts_load(now)
-    }
-
-    pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
-        self.sweeper.on_peer_changed(change, view);
-        self.outages.on_peer_changed(change, view);
+    pub(crate) fn disks_under_repair(&self, view: View) -> impl Iterator<Item = Member> + use<'_> {
+        self.sweeper.lost_disks().under_repair(view)
     }
 
     /// Pages have been read for the partition at `index`.
@@ -207,7 +165,6 @@ impl Background {
 
     pub(crate) fn on_tick(
         &mut self,
-        window: u32,
         router: &mut Router,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
@@ -230,17 +187,7 @@ impl Background {
                 traffic.shrink();
             }
         }
-        self.placements.on_tick(window, view);
         self.may_scrub = has_time;
-        let is_leaving = |node| view.peers().is_leaving(node) && view.peers().is_node_up(node);
-        if view.topology().zone(view.zone()).nodes.iter().copied().any(is_leaving) {
-            self.taking_over_until = now + TAKEOVER_LASTS;
-        }
-        if self.has_put_work_off && !puts_repairs_first(view) {
-            // The elections that have waited have no timer.
-            self.sweeper.hurry();
-        }
-        self.has_put_work_off = puts_repairs_first(view);
     }
 
     /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn to hand off.
@@ -252,12 +199,28 @@ impl Background {
         view: View,
     ) -> bool {
         // What a stopping node does not hand off needs an election, which costs more.
-        let is_calm = is_calm && (!puts_repairs_first(view) || *view.phase() == Phase::Leaving);
-        let (is_urgent, has_lost_disks) =
-            (self.sweeper.has_urgent_repairs(), self.sweeper.has_found_lost_disks());
-        let has_placed = self.placements.step((is_calm, is_urgent), partitions, traffic, view)
-            || is_calm && self.placements.relieve(partitions, traffic, view);
-        has_placed | self.placements.spread_news(has_lost_disks, partitions, traffic, view)
+        let is_calm =
+            is_calm && (pressure(view).ration().is_none() || *view.phase() == Phase::Leaving);
+        let is_urgent = self.sweeper.has_urgent_repairs();
+        self.placements.step((is_calm, is_urgent), partitions, traffic, view)
+            || is_calm && self.placements.relieve(partitions, traffic, view)
+    }
+
+    /// Gives one partition its routine turn if the pace allows, and returns whether it did.
+    pub(crate) fn do_chore(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let pressure = pressure(view);
+        let has_given =
+            self.chore_at <= view.now() + TICK && give_routine_turn(partitions, traffic, view);
+        if has_given {
+            let spacing = pressure.ration().unwrap_or(CHORE_SPACING.div_f32(pressure.spare()));
+            self.chore_at = self.chore_at.max(view.now()) + spacing;
+        }
+        has_given
     }
 
     pub(crate) fn sweep(
@@ -266,7 +229,9 @@ impl Background {
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.sweeper.step(self.must_give_way(), partitions, traffic, view)
+        let must_give_way =
+            pressure(view).holds_clients_back() && !self.sweeper.has_found_lost_disks();
+        self.sweeper.step(must_give_way, partitions, traffic, view)
     }
 
     pub(crate) fn checkpoint(

@@ -146,11 +146,6 @@ impl Sweeper {
         self.stats.at_risk.exposed > 0 || now < self.change_lasts_until
     }
 
-    /// Whether this pass and the next only count, tidy, or look for work that would give way to clients.
-    pub(super) fn is_deferrable(&self) -> bool {
-        !self.pass.iter().map(|pass| &pass.purpose).chain(&self.next).any(|it| it.is_pressing)
-    }
-
     /// Whether this pass or the next is the first since a peer went down.
     pub(super) fn is_for_failure(&self) -> bool {
         self.pass.iter().map(|pass| &pass.purpose).chain(&self.next).any(|it| it.is_for_failure)
@@ -254,8 +249,6 @@ impl Sweeper {
             pass.visit_next(partitions, traffic, view);
         }
         self.lost_disks.on_part_of_pass(&pass.unrepaired, view.now());
-        let endangered = pass.stats.at_risk.endangered.max(self.stats.at_risk.endangered);
-        partitions.usage_mut().set_endangered(endangered);
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.has_urgent_repairs = pass.has_urgent_repairs;
         self.lost_disks.on_pass(pass.unrepaired, |it| has_ended(it, partitions), view.now());
@@ -311,7 +304,6 @@ impl Sweeper {
         {
             partitions.usage_mut().set_stats_stale(true);
         }
-        partitions.usage_mut().set_endangered(stats.at_risk.endangered);
         self.stats = stats;
         self.ended_at = view.now();
     }

@@ -1,15 +1,16 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
-use edgeward_cluster::View;
+use edgeward_cluster::{View, pressure};
 use edgeward_partition::{Input, Partition};
-use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Failure, Health, Operation, Request, SnapshotStep};
+use edgeward_schema::issued::{IssuedName, is_registry};
+use edgeward_schema::{Failure, Health, Operation, Request, SYSTEM_KEYSPACE, SnapshotStep};
 
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
-use crate::routing::gives_way_to_repairs;
 use crate::traffic::Traffic;
+
+const CHEAP_REQUESTS_PER_RATION: u32 = 8;
 
 /// Whether requests may leave the admission queue.
 #[inline]
@@ -28,20 +29,36 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
     (!requests.has_room(view.settings().memory.requests())).then_some(Failure::Overloaded)
 }
 
-/// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is
-/// refused comes again several times a second. The router refuses it if it has no leader to go to.
-///
-/// So is a question where an issued name is, since that is how a registry repairs an abandoned birth.
+/// Takes a request out of the clients' ration, if there is one, and refuses it if that is used up.
 #[inline]
-pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
-    let is_let_in = || match request.operation {
-        Operation::Changes { .. } => true,
-        Operation::Locate => {
-            request.player.is_none() && IssuedName::parse(request.address.name()).is_some()
-        }
-        _ => false,
-    };
-    (gives_way_to_repairs(request, view) && !is_let_in()).then_some(Failure::Overloaded)
+pub(super) fn charge(
+    request: &Request,
+    partitions: &mut Partitions,
+    view: View,
+) -> Option<Failure> {
+    let (ration, address) = (pressure(view).ration()?, &request.address);
+    // Repairs ask the directory and the registries, and a registry asks where an abandoned birth is.
+    let is_for_repair = **address.keyspace() == *SYSTEM_KEYSPACE
+        || is_registry(address.name())
+        || matches!(request.operation, Operation::Locate)
+            && request.player.is_none()
+            && IssuedName::parse(address.name()).is_some();
+    let replica = partitions.table().get(address.id());
+    let has_leader = replica.map(|it| it.is_leading() || it.is_following());
+    // A watch's step waits for seconds and asks no follower, whereas one that is refused comes again at once.
+    let is_watch = matches!(request.operation, Operation::Changes { .. });
+    if is_for_repair || is_watch && has_leader != Some(false) {
+        return None;
+    }
+    // Any other request may need a search or an election first.
+    let cost = if has_leader == Some(true) { ration / CHEAP_REQUESTS_PER_RATION } else { ration };
+    let pacer = partitions.usage_mut().clients_ration();
+    pacer.set_burst(ration * 4);
+    if pacer.next_turn() > view.now() {
+        return Some(Failure::Overloaded);
+    }
+    pacer.book(view.now(), cost);
+    None
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

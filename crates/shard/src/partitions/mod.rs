@@ -482,15 +482,15 @@ impl Partitions {
     }
 }
 
-/// Lets one partition pass on its news, and says whether any was waiting.
-pub(crate) fn give_news_turn(
+/// Gives one partition its routine turn, and says whether any was waiting.
+pub(crate) fn give_routine_turn(
     partitions: &mut Partitions,
     traffic: &mut Traffic,
     view: View,
 ) -> bool {
-    let Some(index) = partitions.queues.pop_news() else { return false };
-    partitions.table.entry_mut(index).1.leave_news();
-    partitions.handle(index, Input::NewsTurn, traffic, view);
+    let Some(index) = partitions.queues.pop_routine() else { return false };
+    partitions.table.entry_mut(index).1.leave_routine();
+    partitions.handle(index, Input::RoutineTurn, traffic, view);
     true
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Queues {
     unsaved: Vec<Index>,
     awaiting: Awaiting,
     placements: Lines,
-    news: VecDeque<Index>,
+    routine: VecDeque<Index>,
     snapshots: SnapshotQueue,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
     /// The names that the node may have forgotten and is asking about, each with the peers whose
@@ -49,7 +49,7 @@ pub(super) struct Places {
     in_unflushed: bool,
     in_unsaved: bool,
     in_awaiting: bool,
-    in_news: bool,
+    in_routine: bool,
     /// Whether the partition has been forgotten, so that another may take its place in the table.
     is_vacant: bool,
     in_placements: InLines,
@@ -57,9 +57,9 @@ pub(super) struct Places {
 
 impl Default for Places {
     fn default() -> Self {
-        let (in_unflushed, in_unsaved, in_awaiting, in_news) = Default::default();
+        let (in_unflushed, in_unsaved, in_awaiting, in_routine) = Default::default();
         let (due, is_vacant, in_placements) = (UNSET, false, InLines::default());
-        Self { due, in_unflushed, in_unsaved, in_awaiting, in_news, is_vacant, in_placements }
+        Self { due, in_unflushed, in_unsaved, in_awaiting, in_routine, is_vacant, in_placements }
     }
 }
 
@@ -93,8 +93,8 @@ impl Places {
         self.in_awaiting = false;
     }
 
-    pub(super) fn leave_news(&mut self) {
-        self.in_news = false;
+    pub(super) fn leave_routine(&mut self) {
+        self.in_routine = false;
     }
 
     pub(super) fn leave_placements(&mut self, line: Priority) {
@@ -121,7 +121,9 @@ impl Queues {
             Effect::Flush if joins(&mut places.in_unflushed) => self.unflushed.push(index),
             Effect::Unsaved if joins(&mut places.in_unsaved) => self.unsaved.push(index),
             Effect::AwaitsAnswers if joins(&mut places.in_awaiting) => self.awaiting.join(index),
-            Effect::WantsNewsTurn if joins(&mut places.in_news) => self.news.push_back(index),
+            Effect::WantsRoutineTurn if joins(&mut places.in_routine) => {
+                self.routine.push_back(index);
+            }
             Effect::WantsPlacementTurn(line) => {
                 self.placements.join(line, index, &mut places.in_placements);
             }
@@ -132,7 +134,7 @@ impl Queues {
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.
             Effect::Wake(_) | Effect::Flush | Effect::Unsaved => {}
-            Effect::AwaitsAnswers | Effect::WantsNewsTurn => {}
+            Effect::AwaitsAnswers | Effect::WantsRoutineTurn => {}
             other => return Some(other),
         }
         None
@@ -170,8 +172,8 @@ impl Queues {
         self.placements.has_line(Priority::Drain)
     }
 
-    pub(super) fn pop_news(&mut self) -> Option<Index> {
-        self.news.pop_front()
+    pub(super) fn pop_routine(&mut self) -> Option<Index> {
+        self.routine.pop_front()
     }
 
     pub(crate) fn snapshots(&mut self) -> &mut SnapshotQueue {
@@ -209,6 +211,6 @@ impl Queues {
     pub(super) fn shrink(&mut self) {
         self.timers.shrink_to_fit();
         self.unsaved.shrink_to_fit();
-        self.news.shrink_to_fit();
+        self.routine.shrink_to_fit();
     }
 }

@@ -53,10 +53,6 @@ impl ShardView for Surroundings<'_> {
         self.usage.quota()
     }
 
-    fn endangered(&self) -> u32 {
-        self.usage.endangered()
-    }
-
     fn has_room_to_load(&self) -> bool {
         self.backlog.has_room_for(Work::Load, self.view.settings().memory)
     }

@@ -19,9 +19,9 @@ pub(crate) struct Usage {
     leading: u32,
     /// How many of them are on a move or a repair that nobody is waiting for.
     background_moves: u32,
-    quota: Quota,
-    /// Until then the quota allows only what relieves this node, because it has just taken over.
-    settling_until: Instant,
+    /// With the time until which it allows only what relieves this node, because that has just taken over.
+    quota: (Quota, Instant),
+    clients_ration: Pacer,
     cached_bytes: usize,
     unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
@@ -33,15 +33,8 @@ pub(crate) struct Usage {
     large_elections: Pacer,
     /// Whether a snapshot has left pages that the next checkpoint would delete.
     has_spare_pages: bool,
-    swept: Swept,
-}
-
-/// What the sweeps have counted.
-struct Swept {
-    /// How many partitions have a disk to replace, by the last sweep or by this one so far.
-    endangered: u32,
     /// Whether some partition has changed its role since the last sweep began.
-    is_stale: bool,
+    stats_are_stale: bool,
 }
 
 impl Usage {
@@ -50,8 +43,8 @@ impl Usage {
         Self {
             leading: 0,
             background_moves: 0,
-            quota: Quota::default(),
-            settling_until: Instant(0),
+            quota: Default::default(),
+            clients_ration: Pacer::new(Duration::ZERO),
             cached_bytes: 0,
             unapplied_bytes,
             reserved_result_bytes: 0,
@@ -59,7 +52,7 @@ impl Usage {
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
             large_elections: Pacer::new(LARGE_ELECTION_BURST),
             has_spare_pages: false,
-            swept: Swept { endangered: 0, is_stale: true },
+            stats_are_stale: true,
         }
     }
 
@@ -68,14 +61,14 @@ impl Usage {
     pub(super) fn apply(&mut self, effect: Effect, view: View) -> Option<Effect> {
         match effect {
             Effect::BecameLeader => self.leading += 1,
-            Effect::SteppedDown => (self.leading, self.swept.is_stale) = (self.leading - 1, true),
+            Effect::SteppedDown => (self.leading, self.stats_are_stale) = (self.leading - 1, true),
             // By then the failed node is back, or its replicas are being replaced.
             Effect::FailedOver => {
-                self.settling_until = view.now() + view.settings().placement.repair_after;
-                self.quota = self.quota.for_relief_only(view);
+                self.quota.1 = view.now() + view.settings().placement.repair_after;
+                self.quota.0 = self.quota.0.for_relief_only(view);
             }
-            Effect::StatsChanged => self.swept.is_stale = true,
-            Effect::Placed(rule, rate) => self.quota.spend(rule, rate),
+            Effect::StatsChanged => self.stats_are_stale = true,
+            Effect::Placed(rule, rate) => self.quota.0.spend(rule, rate),
             Effect::BackgroundMoveBegan => self.background_moves += 1,
             Effect::BackgroundMoveEnded => self.background_moves -= 1,
             Effect::ResultsReserved(bytes) => self.reserved_result_bytes += bytes,
@@ -101,26 +94,17 @@ impl Usage {
         self.background_moves
     }
 
-    pub(crate) fn endangered(&self) -> u32 {
-        self.swept.endangered
-    }
-
-    pub(crate) fn set_endangered(&mut self, count: u64) {
-        self.swept.endangered = count as u32;
-    }
-
     pub(crate) fn quota(&self) -> &Quota {
-        &self.quota
-    }
-
-    /// Whether it has lately taken over from a leader that had failed or was slow.
-    pub(crate) fn is_settling(&self, now: Instant) -> bool {
-        now < self.settling_until
+        &self.quota.0
     }
 
     pub(crate) fn set_quota(&mut self, quota: Quota, view: View) {
-        let is_settling = self.is_settling(view.now());
-        self.quota = if is_settling { quota.for_relief_only(view) } else { quota };
+        let is_settling = view.now() < self.quota.1;
+        self.quota.0 = if is_settling { quota.for_relief_only(view) } else { quota };
+    }
+
+    pub(crate) fn clients_ration(&mut self) -> &mut Pacer {
+        &mut self.clients_ration
     }
 
     pub(crate) fn cached_bytes(&self) -> usize {
@@ -187,10 +171,10 @@ impl Usage {
     }
 
     pub(crate) fn stats_are_stale(&self) -> bool {
-        self.swept.is_stale
+        self.stats_are_stale
     }
 
     pub(crate) fn set_stats_stale(&mut self, is_stale: bool) {
-        self.swept.is_stale = is_stale;
+        self.stats_are_stale = is_stale;
     }
 }

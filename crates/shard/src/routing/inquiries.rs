@@ -5,15 +5,14 @@
 //! would be passed from member to member for seconds, and be repeated whenever a frame is lost.
 //!
 //! A starved node can also have thousands of such replicas. Their inquiries would all time out together, and
-//! take the time of the repairs, so while those come first they take turns. Those for a registry that is down
+//! take the time of the repairs, so they take turns. Those for a registry that is down
 //! each last until they time out, and must not hold up the rest: a replica may abstain until it has its answer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use edgeward_paxos::PartitionId;
 
-/// How many are under way at most while repairs come first.
-const MOST_DURING_REPAIRS: usize = 64;
+const MOST_UNDER_WAY: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Inquiries {
@@ -31,17 +30,12 @@ pub(super) struct Inquiries {
 impl Inquiries {
     /// Returns whether it may be sent now. If not, it follows the one that is under way, whose answer
     /// may be older than the reason for this one, or it waits for its turn.
-    pub(super) fn begin(
-        &mut self,
-        id: PartitionId,
-        home: PartitionId,
-        repairs_first: bool,
-    ) -> bool {
+    pub(super) fn begin(&mut self, id: PartitionId, home: PartitionId) -> bool {
         if let Some((_, is_wanted)) = self.under_way.get_mut(&id) {
             *is_wanted = true;
             return false;
         }
-        let may_begin = self.has_room(repairs_first);
+        let may_begin = self.has_room();
         if may_begin {
             self.under_way.insert(id, (home, false));
             *self.asking.entry(home).or_default() += 1;
@@ -63,12 +57,12 @@ impl Inquiries {
     }
 
     /// A partition whose turn it is to begin one. Its home is one of those with the fewest under way.
-    pub(super) fn poll_turn(&mut self, repairs_first: bool) -> Option<PartitionId> {
-        if !self.has_room(repairs_first) {
+    pub(super) fn poll_turn(&mut self) -> Option<PartitionId> {
+        if !self.has_room() {
             return None;
         }
         // While they take turns, one of so many has none.
-        let first = self.homes.iter().take(MOST_DURING_REPAIRS).enumerate();
+        let first = self.homes.iter().take(MOST_UNDER_WAY).enumerate();
         let (at, _) = first.min_by_key(|(_, home)| self.asking.get(home))?;
         let home = self.homes.remove(at)?;
         let mut line = self.lines.remove(&home)?;
@@ -80,8 +74,8 @@ impl Inquiries {
         self.in_line.take(&id)
     }
 
-    fn has_room(&self, repairs_first: bool) -> bool {
-        !repairs_first || self.under_way.len() < MOST_DURING_REPAIRS
+    fn has_room(&self) -> bool {
+        self.under_way.len() < MOST_UNDER_WAY
     }
 }
 
@@ -93,46 +87,49 @@ mod tests {
     const DOWN: PartitionId = PartitionId(0, 2);
 
     #[test]
-    fn inquiries_take_turns_while_repairs_come_first_and_none_is_left_out() {
+    fn inquiries_take_turns_and_none_is_left_out() {
         let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
-        for sent in [MOST_DURING_REPAIRS, 0] {
-            assert_eq!((0..1000).filter(|it| inquiries.begin(id(*it), UP, true)).count(), sent);
+        for sent in [MOST_UNDER_WAY, 0] {
+            assert_eq!((0..1000).filter(|it| inquiries.begin(id(*it), UP)).count(), sent);
         }
-        assert_eq!(inquiries.poll_turn(true), None);
+        assert_eq!(inquiries.poll_turn(), None);
         assert!(inquiries.end(id(0)));
-        assert_eq!(inquiries.poll_turn(true), Some(id(64)));
-        assert!(inquiries.begin(id(64), UP, true));
-        assert!(!inquiries.begin(id(0), UP, true));
-        let rest = Vec::from_iter(std::iter::from_fn(|| inquiries.poll_turn(false)));
-        assert_eq!(rest, Vec::from_iter((65..1000).chain([0]).map(id)));
+        assert_eq!(inquiries.poll_turn(), Some(id(64)));
+        assert!(inquiries.begin(id(64), UP));
+        assert!(!inquiries.begin(id(0), UP));
+        for (ended, next) in (64..).zip((65..1000).chain([0])) {
+            inquiries.end(id(ended));
+            assert_eq!(inquiries.poll_turn(), Some(id(next)));
+            assert!(inquiries.begin(id(next), UP));
+        }
     }
 
     #[test]
     fn inquiries_for_a_registry_that_is_down_hold_up_the_others_only_until_one_times_out() {
         let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
         for number in 0..2000 {
-            inquiries.begin(id(number), if number < 1000 { DOWN } else { UP }, true);
+            inquiries.begin(id(number), if number < 1000 { DOWN } else { UP });
         }
         inquiries.end(id(0));
         for number in 1000..2000 {
-            assert_eq!(inquiries.poll_turn(true), Some(id(number)));
-            assert!(inquiries.begin(id(number), UP, true));
-            assert_eq!(inquiries.poll_turn(true), None);
+            assert_eq!(inquiries.poll_turn(), Some(id(number)));
+            assert!(inquiries.begin(id(number), UP));
+            assert_eq!(inquiries.poll_turn(), None);
             inquiries.end(id(number));
         }
-        assert_eq!(inquiries.poll_turn(true), Some(id(64)));
+        assert_eq!(inquiries.poll_turn(), Some(id(64)));
     }
 
     #[test]
     fn more_homes_than_inquiries_under_way_all_have_their_turns() {
         let (mut inquiries, id) = (Inquiries::default(), |number| PartitionId(number, 0));
         for number in 0..1000 {
-            inquiries.begin(id(number), PartitionId(number % 200, 1), true);
+            inquiries.begin(id(number), PartitionId(number % 200, 1));
         }
         for number in 64..1000 {
             inquiries.end(id(number - 64));
-            assert_eq!(inquiries.poll_turn(true), Some(id(number)));
-            assert!(inquiries.begin(id(number), PartitionId(number % 200, 1), true));
+            assert_eq!(inquiries.poll_turn(), Some(id(number)));
+            assert!(inquiries.begin(id(number), PartitionId(number % 200, 1)));
         }
     }
 }

@@ -15,7 +15,7 @@ use edgeward_schema::{
 };
 use edgeward_store::Rejection;
 use edgeward_topology::NodeId;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 
 use super::absent_watches::{self, AbsentWatches, Watched};
 use super::creation::{Creation, plan_creation};
@@ -28,8 +28,6 @@ use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
 use crate::traffic::Traffic;
 
 const HINT_CHECK_SPACING: Duration = ms(5);
-/// The same for the hints that lead nowhere while repairs come first. Most are of partitions that have no leader.
-const DEAD_HINT_CHECK_SPACING: Duration = ms(200);
 /// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
 const ROOT_ASKED: usize = 24;
 
@@ -334,26 +332,6 @@ impl Locator {
             self.hint_checks.book(view.now(), HINT_CHECK_SPACING);
             let [registrar, _] = registrars(view.topology(), view.zone(), id);
             traffic.send(registrar, PeerMessage::Where(id), view);
-        }
-    }
-
-    /// Asks a member whether it knows better than a hint whose leader is gone. That starts no election.
-    pub(super) fn check_dead_hint(
-        &mut self,
-        id: PartitionId,
-        hint: Hint,
-        traffic: &mut Traffic,
-        view: View,
-    ) {
-        if self.hint_checks.next_turn() > view.now() {
-            return;
-        }
-        let members = hint.configuration.members().iter().map(|it| it.node);
-        let is_up = |it: &NodeId| *it != view.me().node && view.peers().is_node_up(*it);
-        if let Some(to) = members.filter(is_up).choose(traffic.rng()) {
-            self.hint_checks.book(view.now(), DEAD_HINT_CHECK_SPACING);
-            self.hints.insert(id, hint);
-            traffic.send(to, PeerMessage::Where(id), view);
         }
     }
 

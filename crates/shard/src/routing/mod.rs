@@ -19,14 +19,12 @@ mod locator;
 mod own_records;
 mod recheck;
 
-use edgeward_cluster::{
-    Instant, TICK, View, first_successor, puts_repairs_first, successors, timeouts, unavailable,
-};
+use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
 use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::issued::{IssuedName, is_registry};
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
-    Address, Answer, Descriptor, Failure, Fate, Hint, Operation, Outcome, Reply, Request, Response,
+    Address, Answer, Descriptor, Failure, Fate, Hint, Operation, Outcome, Reply, Response,
     SYSTEM_KEYSPACE, Stage,
 };
 use edgeward_topology::NodeId;
@@ -231,7 +229,7 @@ impl Router {
                 self.route(key, partitions, traffic, view);
             } else if let Some((kind, id, response)) = traffic.poll_directory_response() {
                 self.on_directory_response(kind, id, response.result, partitions, traffic, view);
-            } else if let Some(id) = self.inquiries.poll_turn(puts_repairs_first(view)) {
+            } else if let Some(id) = self.inquiries.poll_turn() {
                 if let Some(index) = partitions.table().find(id) {
                     let (task, inquiries) = (DirectoryTask::Inquire, &mut self.inquiries);
                     directory_tasks::start(task, index, inquiries, partitions, traffic, view);
@@ -290,12 +288,6 @@ impl Router {
             |hint: &Hint| Some(hint.ballot) > own_ballot && hint.leader != Some(me.node);
         let elsewhere = cached.clone().filter(is_elsewhere);
         let is_behind = Some(pending.heard_of()) > own_ballot && !pending.has_waited();
-        if matches!(pending.operation(), Operation::Changes { .. })
-            && gives_way_to_repairs(pending.request(), view)
-            && (own.is_some() || cached.is_some())
-        {
-            return pass_to_known_leader(key, elsewhere.or(own), &mut self.locator, traffic, view);
-        }
         if let Some(index) = index.filter(|_| elsewhere.is_none())
             && partitions
                 .run(index, traffic, view, |partition, env| partition.park(key, is_behind, env))
@@ -452,15 +444,6 @@ impl Router {
     }
 }
 
-/// A node that must put repairs first still serves the directory and the registries, which repairs ask.
-#[inline]
-pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
-    let address = &request.address;
-    puts_repairs_first(view)
-        && **address.keyspace() != *SYSTEM_KEYSPACE
-        && !is_registry(address.name())
-}
-
 /// It knows that the leader lacks confirmed writes. But an operator could mend nothing without the system's partitions.
 fn refuses_as_forked(partition: &Partition) -> bool {
     let acceptor = partition.replica().acceptor();
@@ -475,34 +458,6 @@ fn follow_redirect(key: RequestKey, traffic: &mut Traffic, view: View) {
         pending.set_place(Place::Resting { until: view.now() });
     } else {
         traffic.requests_mut().reroute(key);
-    }
-}
-
-/// Tries the hint's leader and no other node. An election, or a search at each retry, would take time
-/// from the repairs. But now and then it asks a member whether there is a newer leader.
-fn pass_to_known_leader(
-    key: RequestKey,
-    hint: Option<Hint>,
-    locator: &mut Locator,
-    traffic: &mut Traffic,
-    view: View,
-) {
-    let pending = &mut traffic.requests_mut()[key];
-    let is_up = |node: NodeId| node != view.me().node && view.peers().is_node_up(node);
-    match hint {
-        Some(Hint { leader: Some(to), ballot, .. }) if is_up(to) && pending.misses() == 0 => {
-            if !pending.may_forward() {
-                return traffic.redirect(key, hint, view);
-            }
-            pending.set_heard_of(pending.heard_of().max(ballot));
-            forward(key, to, false, None, traffic, view);
-        }
-        _ => {
-            if let Some(hint) = hint.filter(|_| pending.is_from_client()) {
-                locator.check_dead_hint(pending.partition(), hint, traffic, view);
-            }
-            traffic.fail(key, Failure::Overloaded, view);
-        }
     }
 }
 

@@ -4,7 +4,7 @@ mod admission;
 mod clearing;
 mod forwarding;
 mod little_room;
-mod repairs_first;
+mod rationing;
 mod replaying;
 mod reporting;
 mod script;

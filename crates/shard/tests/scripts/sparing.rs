@@ -1,16 +1,16 @@
-//! What a node leaves out while it puts repairs first.
+//! What a node leaves out while it rations.
 
-use edgeward_cluster::{Route, ms};
+use edgeward_cluster::{Pressure, Route, ms};
 use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::issued::Forgotten;
-use edgeward_schema::{Load, PeerMessage, PreVote};
+use edgeward_schema::{PeerMessage, PreVote};
 
 use crate::clearing::{beside_a_lost_disk, new_disk};
 use crate::reporting::promises;
 use crate::script::{ME, Script, floor, member};
 
-fn put_repairs_first(script: &mut Script, puts_repairs_first: bool) {
-    script.cluster.header(Load { puts_repairs_first, ..Load::default() });
+pub(crate) fn ration(script: &mut Script, is_rationed: bool) {
+    script.cluster.on_tick(Pressure::new(1.0, false, is_rationed.then(|| ms(500))));
 }
 
 /// How many pre-votes it begins in the next half minute. Nobody answers them.
@@ -26,10 +26,10 @@ fn count_pre_votes(script: &mut Script) -> usize {
 
 #[test]
 fn a_replica_that_abstains_holds_no_pre_vote_until_it_is_cleared() {
-    for repairs_first in [false, true] {
+    for is_rationed in [false, true] {
         let mut script = beside_a_lost_disk(&floor([1, 2, ME]));
-        put_repairs_first(&mut script, repairs_first);
-        assert_eq!(count_pre_votes(&mut script) == 0, repairs_first);
+        ration(&mut script, is_rationed);
+        assert_eq!(count_pre_votes(&mut script) == 0, is_rationed);
         script.become_current();
         assert!(count_pre_votes(&mut script) > 0);
     }
@@ -41,12 +41,12 @@ fn only_a_partition_that_spans_zones_backs_off_after_a_failed_pre_vote() {
         let members = |group: &Vec<u16>| group.iter().copied().map(member).collect();
         let configuration = Configuration::new(groups.iter().map(members).collect());
         let floor = Floor { configuration, ..floor([1, 2, ME]) };
-        let [usual, spared] = [false, true].map(|repairs_first| {
+        let [usual, spared] = [false, true].map(|is_rationed| {
             let mut script = Script::new();
             assert!(promises(&mut script, &floor, 1));
             script.cluster.on_frame(&new_disk(), &[], Route::Direct);
             script.hear_report_with(&new_disk(), Forgotten::default());
-            put_repairs_first(&mut script, repairs_first);
+            ration(&mut script, is_rationed);
             count_pre_votes(&mut script)
         });
         assert!(spared > 0);
@@ -57,11 +57,11 @@ fn only_a_partition_that_spans_zones_backs_off_after_a_failed_pre_vote() {
 /// The mate's new disk is not sound yet, and may say more later.
 #[test]
 fn a_late_node_asks_for_a_whole_report_less_often() {
-    let [usual, spared] = [false, true].map(|repairs_first| {
+    let [usual, spared] = [false, true].map(|is_rationed| {
         let mut script = Script::unreported();
         (0..ME).for_each(|node| script.hear_report(node, Forgotten::default()));
         script.cluster.on_frame(&new_disk(), &[], Route::Direct);
-        put_repairs_first(&mut script, repairs_first);
+        ration(&mut script, is_rationed);
         (0..8).for_each(|_| script.stand_still(ms(500)));
         let mut count = 0;
         for _ in 0..100 {

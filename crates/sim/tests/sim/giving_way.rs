@@ -148,3 +148,26 @@ fn a_drain_ends_within_a_minute_on_nodes_that_are_short_of_cpu() -> Result<(), V
     assert_eq!(held_by(&cluster, follower), 0);
     Ok(())
 }
+
+/// All in one turn, their commits would hold up every client's write.
+#[test]
+fn matches_that_end_at_one_time_take_turns_to_expire() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let (end_ms, mut matches) = (cluster.now_ms() + 20_000, Vec::new());
+    for _ in 0..PARTITIONS {
+        matches.push(cluster.issue(Tolerance::LOCAL, LEADER, end_ms - cluster.now_ms())?);
+    }
+    let slots = |cluster: &Cluster| -> u64 {
+        let replicas = matches.iter().filter_map(|it| cluster.replica(LEADER, *it));
+        replicas.map(|it| it.acceptor().log().last().0).sum()
+    };
+    cluster.wait(end_ms - 50 - cluster.now_ms())?;
+    let before = slots(&cluster);
+    cluster.wait(80)?;
+    assert!((1..150).contains(&(slots(&cluster) - before)));
+    cluster.wait(400)?;
+    assert_eq!(slots(&cluster) - before, PARTITIONS as u64);
+    Ok(())
+}

@@ -212,34 +212,30 @@ fn one_neighbour_whose_disk_stalls_often_does_not_keep_a_node_from_stepping_asid
 }
 
 /// This shows a bug in `docs/known-issues.md`, and fails once that is fixed.
-mod known_issues {
-    use super::*;
 
-    /// The node is away for long enough to be replaced, as one is on an overloaded host when
-    /// `--repair-after-s` is 2. Nothing else goes wrong afterwards. The repairs are only slow,
-    /// so they must end while the nodes are still short of CPU.
-    fn troubles_a_minute_after_a_stall() -> Result<u64, Violation> {
-        const PARTITIONS: usize = 6000;
-        let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
-        (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
-        cluster.settle()?;
-        for node in cluster.all().iter() {
-            cluster.inflict(Harm::Starve(400).on(node));
-            cluster.wait(37)?;
-        }
-        cluster.wait(10_000)?;
-        cluster.inflict_for(Harm::Pause.on(NodeId(0)), 30_000);
-        cluster.wait(30_000 + 60_000)?;
-        let after_a_minute = troubles(&cluster);
-        cluster.wait(180_000)?;
-        assert_eq!(troubles(&cluster), 0, "the repairs are stuck");
-        Ok(after_a_minute)
+/// The node is away for long enough to be replaced, as one is on an overloaded host when
+/// `--repair-after-s` is 2. Nothing else goes wrong afterwards. The repairs are only slow,
+/// so they must end while the nodes are still short of CPU.
+fn troubles_a_minute_after_a_stall() -> Result<u64, Violation> {
+    const PARTITIONS: usize = 6000;
+    let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Starve(400).on(node));
+        cluster.wait(37)?;
     }
+    cluster.wait(10_000)?;
+    cluster.inflict_for(Harm::Pause.on(NodeId(0)), 30_000);
+    cluster.wait(30_000 + 60_000)?;
+    let after_a_minute = troubles(&cluster);
+    cluster.wait(180_000)?;
+    assert_eq!(troubles(&cluster), 0, "the repairs are stuck");
+    Ok(after_a_minute)
+}
 
-    #[test]
-    #[should_panic(expected = "are not whole after a minute")]
-    fn a_zone_that_is_short_of_cpu_is_whole_a_minute_after_a_stall() {
-        let troubles = troubles_a_minute_after_a_stall().unwrap();
-        assert!(troubles == 0, "{troubles} partitions are not whole after a minute");
-    }
+#[test]
+fn a_zone_that_is_short_of_cpu_is_whole_a_minute_after_a_stall() {
+    let troubles = troubles_a_minute_after_a_stall().unwrap();
+    assert!(troubles == 0, "{troubles} partitions are not whole after a minute");
 }

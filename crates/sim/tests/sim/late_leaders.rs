@@ -1,14 +1,14 @@
 //! Nodes that are short of CPU must still replace a silent leader in time, and find the new one.
 
-use edgeward_node::{Failure, Operation};
+use edgeward_node::Operation;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_topology::Tolerance;
 
-use crate::starvation::{PARTITIONS, await_mark, limp, one_zone, starve_for_good};
+use crate::starvation::{PARTITIONS, await_mark, limp, one_zone, rations, starve_for_good};
 
 /// Only the members and the registrars hear of an election.
 #[test]
-fn a_watch_finds_a_new_leader_while_repairs_come_first() -> Result<(), Violation> {
+fn a_watch_finds_a_new_leader_on_a_node_that_rations() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 8, 1], &[Tolerance::LOCAL; PARTITIONS]);
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
@@ -32,7 +32,7 @@ fn a_watch_finds_a_new_leader_while_repairs_come_first() -> Result<(), Violation
     starve_for_good(&mut cluster)?;
     cluster.wait(5000)?;
     for watcher in (all - group - wiped).iter() {
-        assert_eq!(cluster.try_put(watcher, it)?, Err(Failure::Overloaded));
+        assert!(rations(&cluster, watcher));
         let _ = await_mark(&mut cluster, watcher, it);
         cluster.wait(500)?;
         let step = Operation::Changes { after: Operation::FROM_NOW, prefix: Default::default() };

@@ -325,6 +325,16 @@ fn the_answer_at_a_calls_timeout_waits_for_no_disk() {
     assert!(outcome.unanswered == 0 && outcome.latest_answer_ms <= 50, "{outcome}");
 }
 
+/// The neighbour stays away, so the replacement of its members becomes urgent at second 10.
+#[test]
+fn a_zone_with_nothing_to_spare_fails_no_request_during_urgent_repairs() {
+    let story = Overload { after_ms: 0, ..outage(7500, 4000, 16_000) };
+    let outcome = Story(story, USUAL).run();
+    assert!(outcome.seconds[..10].iter().all(|it| it.failed == 0), "it is too much anyway");
+    let refused: u64 = outcome.seconds[10..].iter().map(|it| it.overloaded).sum();
+    assert!(refused == 0, "{refused} requests were refused during the urgent repairs");
+}
+
 /// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
 mod known_issues {
     use super::*;
@@ -336,16 +346,5 @@ mod known_issues {
         let late_ms =
             Story(Overload { partitions_per_site: 1000, ..story }, USUAL).run().latest_answer_ms;
         assert!(late_ms <= 1000, "an answer left {late_ms} ms after its timeout");
-    }
-
-    /// The neighbour stays away, so the replacement of its members becomes urgent at second 10.
-    #[test]
-    #[should_panic(expected = "were refused during the urgent repairs")]
-    fn a_zone_with_nothing_to_spare_fails_no_request_during_urgent_repairs() {
-        let story = Overload { after_ms: 0, ..outage(7500, 4000, 16_000) };
-        let outcome = Story(story, USUAL).run();
-        assert!(outcome.seconds[..10].iter().all(|it| it.failed == 0), "it is too much anyway");
-        let refused: u64 = outcome.seconds[10..].iter().map(|it| it.overloaded).sum();
-        assert!(refused == 0, "{refused} requests were refused during the urgent repairs");
     }
 }

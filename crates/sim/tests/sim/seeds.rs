@@ -7,7 +7,7 @@ use edgeward_node::MemoryBudget;
 use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
-const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
+const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::Rationed];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {

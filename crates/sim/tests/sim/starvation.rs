@@ -1,6 +1,6 @@
 //! Nodes that get too little CPU are slow, and must not be taken for dead again and again.
 
-use edgeward_node::{Answer, Failure, Operation};
+use edgeward_node::{Answer, Failure, Operation, pressure};
 use edgeward_paxos::Member;
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_store::Read;
@@ -74,40 +74,46 @@ fn partitions_follow_their_players_to_a_starved_node_only_once_it_is_well() -> R
     cluster.finish()
 }
 
+pub(crate) fn rations(cluster: &Cluster, node: NodeId) -> bool {
+    pressure(cluster.node(node).expect("it runs").view()).ration().is_some()
+}
+
 #[test]
-fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> Result<(), Violation>
-{
+fn a_starved_node_rations_only_while_it_has_a_disk_to_replace() -> Result<(), Violation> {
     let (mut cluster, [starved, away, wiped]) = one_zone(false)?;
-    let is_turned_away = |cluster: &mut Cluster| -> Result<bool, Violation> {
+    let rations_when_starved = |cluster: &mut Cluster| -> Result<bool, Violation> {
         (0..6).try_for_each(|_| starve(cluster, starved.into()))?;
-        Ok(matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)))
+        Ok(rations(cluster, starved))
     };
-    assert!(!is_turned_away(&mut cluster)?);
+    assert!(!rations_when_starved(&mut cluster)?);
     // With no quorum, the repair cannot end before the test has looked.
     cluster.inflict(Harm::Kill.on(away));
     cluster.wipe(wiped);
-    assert!(is_turned_away(&mut cluster)?);
-    cluster.wait(1000)?;
-    assert!(!matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)));
+    assert!(rations_when_starved(&mut cluster)? && !rations(&cluster, wiped));
+    cluster.wait(10_000)?;
+    assert!(!rations(&cluster, starved));
     cluster.heal();
     cluster.finish()
 }
 
 /// The node stands still for a third of the time. Its partitions' other disk is lost.
 #[test]
-fn a_node_that_is_short_of_cpu_puts_a_lost_disk_that_has_no_successor_before_its_clients()
--> Result<(), Violation> {
+fn a_node_that_rations_serves_some_of_a_flood_and_refuses_the_rest() -> Result<(), Violation> {
     let (mut cluster, [starved, _, wiped]) = one_zone(false)?;
+    cluster.move_to(0, starved)?;
     lose_disk_beyond_repair(&mut cluster, wiped);
-    for _ in 0..12 {
-        cluster.inflict_for(Harm::Pause.on(starved), 150);
-        cluster.wait(450)?;
-    }
+    limp(&mut cluster, starved.into(), 6)?;
+    let commit =
+        |it: &Cluster| it.replica(starved, 0).expect("it has one").acceptor().log().commit();
+    let before = commit(&cluster);
+    (0..400).for_each(|_| cluster.start_putting(starved, 0));
+    cluster.wait(1)?;
     assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
-    cluster.wait(1500)?;
-    cluster.try_put(starved, 0)?.expect("it has caught up");
-    cluster.heal();
-    cluster.finish()
+    limp(&mut cluster, starved.into(), 1)?;
+    let served = commit(&cluster).0 - before.0;
+    assert!((20..60).contains(&served), "{served} were served");
+    assert!(cluster.try_put(starved, 0)?.is_ok() && rations(&cluster, starved));
+    Ok(())
 }
 
 /// The other two go on committing, but each declaration of a repair is lost.
@@ -227,12 +233,10 @@ fn with_a_stalled_repair() -> Result<Stalled, Violation> {
 }
 
 #[test]
-fn idle_partitions_that_have_their_disks_elect_only_after_the_repairs() -> Result<(), Violation> {
+fn idle_partitions_that_have_their_disks_have_their_turns_to_elect_during_repairs()
+-> Result<(), Violation> {
     let Stalled { mut cluster, idle, .. } = with_a_stalled_repair()?;
-    assert!(idle.iter().all(|it| cluster.leader(*it).is_none()));
-    // The nodes have time again, and the leader has not been away for long enough to be replaced.
-    cluster.wait(4000)?;
-    assert!(idle.iter().all(|it| cluster.leader(*it).is_some()));
+    assert!(idle.iter().all(|it| cluster.leader(*it).is_some_and(|it| rations(&cluster, it))));
     cluster.heal();
     cluster.finish()
 }
@@ -240,11 +244,8 @@ fn idle_partitions_that_have_their_disks_elect_only_after_the_repairs() -> Resul
 #[test]
 fn a_starved_node_gives_way_to_the_repairs_of_its_peers() -> Result<(), Violation> {
     let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
-    let status = |cluster: &Cluster| cluster.node(wiped).expect("it runs").status();
-    let before = status(&cluster);
-    assert_eq!(before.stats.at_risk.endangered, 0);
-    assert_eq!(cluster.try_put(wiped, 0)?, Err(Failure::Overloaded));
-    assert_eq!(status(&cluster).totals.forwards, before.totals.forwards);
+    assert_eq!(cluster.node(wiped).expect("it runs").status().stats.at_risk.endangered, 0);
+    assert!(rations(&cluster, wiped));
     cluster.heal();
     cluster.finish()
 }
@@ -329,8 +330,9 @@ fn a_repair_that_cannot_end_does_not_turn_clients_away_for_ever() -> Result<(), 
     lose_disk_beyond_repair(&mut cluster, wiped);
     limp(&mut cluster, starved.into(), 5)?;
     cluster.inflict(Harm::Kill.on(wiped));
-    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, starved));
     limp(&mut cluster, starved.into(), 55)?;
+    assert!(!rations(&cluster, starved), "two of three nodes are up");
     cluster.try_put(starved, 0)?.expect("two of three nodes are up");
     cluster.heal();
     cluster.finish()
@@ -352,11 +354,12 @@ fn a_stalled_repair_turns_no_client_away_for_long_once_the_nodes_have_time() -> 
     cluster.wipe(wiped);
     limp(&mut cluster, all - away, 15)?;
     cluster.wait(5000)?;
-    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, left));
     cluster.wait(8000)?;
+    assert!(!rations(&cluster, left), "nobody has stood still for 13 s");
     cluster.try_put(left, sound)?.expect("nobody has stood still for 13 s");
     limp(&mut cluster, all - away, 4)?;
-    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, left));
     cluster.heal();
     cluster.finish()
 }
@@ -380,6 +383,7 @@ fn a_few_stalled_repairs_turn_no_client_away_for_long_after_the_shortage() -> Re
         cluster.inflict_for(Harm::Pause.on(left), 100);
         cluster.wait(7500)?;
     }
+    assert!(!rations(&cluster, left), "nobody has been short of CPU for 22 s");
     cluster.try_put(left, sound)?.expect("nobody has been short of CPU for 22 s");
     cluster.heal();
     cluster.finish()
@@ -407,9 +411,10 @@ fn a_few_repairs_that_go_on_turn_no_client_away_while_the_margins_fade() -> Resu
     cluster.wait(5000)?;
     stall_a_repair(&mut cluster, first);
     cluster.wait(21_000)?;
-    assert_eq!(cluster.try_put(asked, sound)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, asked));
     stall_a_repair(&mut cluster, second);
     cluster.wait(7000)?;
+    assert!(!rations(&cluster, asked), "nobody has stood still for 13 s");
     cluster.try_put(asked, sound)?.expect("nobody has stood still for 13 s");
     cluster.heal();
     cluster.finish()
@@ -417,8 +422,8 @@ fn a_few_repairs_that_go_on_turn_no_client_away_while_the_margins_fade() -> Resu
 
 /// Only a leader can send the damaged replica another state.
 #[test]
-fn an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first()
--> Result<(), Violation> {
+fn an_idle_partition_with_a_damaged_replica_elects_on_a_node_that_rations() -> Result<(), Violation>
+{
     let mut cluster = zone_of_five()?;
     let (all, group) = (cluster.all(), cluster.members(0));
     let [_, away, wiped] = Vec::from_iter(group.iter()).try_into().expect("three members");
@@ -434,10 +439,12 @@ fn an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first()
     starve_for_good(&mut cluster)?;
     cluster.wait(5000)?;
     assert_eq!(cluster.leader(sound), Some(leader));
-    assert_eq!(await_mark(&mut cluster, leader, sound), Err(Failure::Overloaded));
+    // Reading the state shows the damage.
+    let watch = Operation::Changes { after: Operation::FROM_NOW, prefix: Default::default() };
+    cluster.start_asking(leader, sound, watch);
     cluster.wait(8000)?;
     assert!(cluster.leader(sound).is_some_and(|it| it != leader));
-    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, leader));
     cluster.heal();
     cluster.finish()
 }
@@ -453,12 +460,13 @@ fn matches_that_expire_do_not_put_such_a_repair_first_again() -> Result<(), Viol
     lose_disk_beyond_repair(&mut cluster, wiped);
     limp(&mut cluster, starved.into(), 5)?;
     cluster.inflict(Harm::Kill.on(wiped));
-    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, starved));
     let count = |it: &Cluster| it.node(starved).expect("it runs").status().stats.at_risk.endangered;
     limp(&mut cluster, starved.into(), 45)?;
     let before = count(&cluster);
     for _ in 0..8 {
         limp(&mut cluster, starved.into(), 10)?;
+        assert!(!rations(&cluster, starved), "the repair is as stalled as it was");
         cluster.try_put(starved, 0)?.expect("the repair is as stalled as it was");
     }
     assert!(count(&cluster) < before, "no match expired");
@@ -477,12 +485,13 @@ fn a_repair_that_cannot_end_does_not_prolong_the_refusals_for_another() -> Resul
     };
     let stuck = running.iter().find(|it| is_stuck(&cluster, *it)).expect("a repair cannot end");
     let sound = (0..PARTITIONS).find(|it| cluster.leader(*it).is_some()).expect("groups differ");
+    assert!(!rations(&cluster, stuck), "the repair has stalled");
     cluster.try_put(stuck, sound)?.expect("the repair has stalled");
     cluster.wipe(wiped);
     let mut refusals = Vec::new();
     for _ in 0..12 {
         cluster.wait(5000)?;
-        refusals.push(cluster.try_put(stuck, sound)? == Err(Failure::Overloaded));
+        refusals.push(rations(&cluster, stuck));
     }
     assert!(!refusals[5..].contains(&true), "{refusals:?}");
     cluster.heal();
@@ -490,14 +499,14 @@ fn a_repair_that_cannot_end_does_not_prolong_the_refusals_for_another() -> Resul
 }
 
 #[test]
-fn a_node_that_puts_repairs_first_still_hands_off_when_it_stops() -> Result<(), Violation> {
+fn a_node_that_rations_still_hands_off_when_it_stops() -> Result<(), Violation> {
     let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
     let running = Nodes::from_iter(cluster.all().iter().filter(|it| cluster.node(*it).is_some()));
     let has_its_disks = |it: &usize| !cluster.members(*it).contains(wiped);
     let sound = (0..PARTITIONS).filter(has_its_disks).find(|it| cluster.leader(*it).is_some());
     let sound = sound.expect("the groups differ");
     let leader = cluster.leader(sound).expect("it has one");
-    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
+    assert!(rations(&cluster, leader));
     cluster.inflict(Harm::Leave.on(leader));
     limp(&mut cluster, running, 1)?;
     assert!(cluster.leader(sound).is_some_and(|it| it != leader));
@@ -566,7 +575,7 @@ pub(crate) fn await_mark(
 }
 
 #[test]
-fn a_watch_gets_its_marks_while_repairs_come_first() -> Result<(), Violation> {
+fn a_watch_gets_its_marks_on_a_node_that_rations() -> Result<(), Violation> {
     for is_member in [true, false] {
         let Stalled { mut cluster, wiped, .. } = with_a_stalled_repair()?;
         let running = starve_for_good(&mut cluster)? - wiped;
@@ -580,7 +589,7 @@ fn a_watch_gets_its_marks_while_repairs_come_first() -> Result<(), Violation> {
         let (sound, watcher) = sound.filter_map(with_watcher).next().expect("the groups differ");
         for node in [cluster.leader(sound).expect("it has one"), watcher] {
             assert_eq!(await_mark(&mut cluster, node, sound), Ok(()));
-            assert_eq!(cluster.try_put(node, sound)?, Err(Failure::Overloaded));
+            assert!(rations(&cluster, node));
         }
         cluster.heal();
         cluster.finish()?;
@@ -589,18 +598,11 @@ fn a_watch_gets_its_marks_while_repairs_come_first() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_watch_starts_no_election_while_repairs_come_first() -> Result<(), Violation> {
-    let Stalled { mut cluster, idle, .. } = with_a_stalled_repair()?;
-    starve_for_good(&mut cluster)?;
-    let followers = cluster.holders(idle[0]);
-    assert_eq!(followers.len(), 2);
-    for node in followers.iter() {
-        assert_eq!(await_mark(&mut cluster, node, idle[0]), Err(Failure::Overloaded));
-    }
-    cluster.wait(1500)?;
-    assert_eq!(cluster.leader(idle[0]), None);
-    cluster.heal();
-    cluster.finish()
+fn a_watch_gets_its_marks_on_a_node_that_rations_although_its_leader_is_silent() {
+    let Stalled { mut cluster, idle, .. } = with_a_stalled_repair().unwrap();
+    starve_for_good(&mut cluster).unwrap();
+    let watcher = cluster.holders(idle[0]).iter().next().expect("two are up");
+    await_mark(&mut cluster, watcher, idle[0]).expect("it got no mark");
 }
 
 /// The late nodes judge their peers although they hear little. Two of them are most of some groups.
@@ -720,21 +722,5 @@ mod known_issues {
     fn a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart() {
         let lost = lose_two_disks_around_restarts(1000).unwrap();
         assert!(lost == 0, "{lost} partitions have lost two disks");
-    }
-
-    #[test]
-    #[should_panic(expected = "it has had no leader for 12 s")]
-    fn an_idle_partition_elects_within_ten_seconds_while_repairs_come_first() {
-        let Stalled { cluster, idle, .. } = with_a_stalled_repair().unwrap();
-        assert!(cluster.leader(idle[0]).is_some(), "it has had no leader for 12 s");
-    }
-
-    #[test]
-    #[should_panic(expected = "it got no mark: Overloaded")]
-    fn a_watch_gets_its_marks_while_repairs_come_first_and_its_leader_is_silent() {
-        let Stalled { mut cluster, idle, .. } = with_a_stalled_repair().unwrap();
-        starve_for_good(&mut cluster).unwrap();
-        let watcher = cluster.holders(idle[0]).iter().next().expect("two are up");
-        await_mark(&mut cluster, watcher, idle[0]).expect("it got no mark");
     }
 }

@@ -1,20 +1,17 @@
-//! What a node asks and answers while it puts repairs first, so that no flood of either starves it further.
+//! What a node asks and answers while it rations, so that no flood of either starves it further.
 
 use edgeward_cluster::{PeerChange, Route, first_floor, ms};
 use edgeward_paxos::{Configuration, Incarnation, Member, PartitionId};
-use edgeward_schema::{Address, Header, Load, PeerMessage, PreVote, PreVoteReply};
+use edgeward_schema::{Address, Header, PeerMessage, PreVote, PreVoteReply};
 use edgeward_topology::NodeId;
 
 use crate::script::{ME, Script, header, member};
-
-fn put_repairs_first(script: &mut Script) {
-    script.cluster.header(Load { puts_repairs_first: true, ..Load::default() });
-}
+use crate::sparing::ration;
 
 /// So many partitions are on nodes 1 and 2 and this one, and have no leader. Node 2 has lost its disk.
 fn with_endangered(count: usize) -> Script {
     let mut script = Script::new();
-    put_repairs_first(&mut script);
+    ration(&mut script, true);
     let from = Member { incarnation: Incarnation(9), ..member(2) };
     let new_disk =
         Header { from, run_id: 2, incarnation_number: 5, incarnations_checksum: 1, ..header(2) };
@@ -71,7 +68,7 @@ fn a_candidate_that_was_cut_short_begins_again_as_soon_as_its_voters_are_back() 
 fn many_partitions_with_too_few_members_up_seldom_ask_and_do_so_once_those_are_back() {
     let mut script = with_endangered(300);
     script.lose(1);
-    assert_eq!(later_pre_votes(&mut script), 0);
+    assert!(later_pre_votes(&mut script) <= 20, "each takes a ration");
     // No sweep follows, as on a node that has no time for one.
     script.cluster.on_frame(&Header { sequence: 3, ..header(1) }, &[], Route::Direct);
     assert!(later_pre_votes(&mut script) >= 300);
