@@ -211,7 +211,6 @@ fn one_neighbour_whose_disk_stalls_often_does_not_keep_a_node_from_stepping_asid
     cluster.finish()
 }
 
-/// This shows a bug in `docs/known-issues.md`, and fails once that is fixed.
 
 /// The node is away for long enough to be replaced, as one is on an overloaded host when
 /// `--repair-after-s` is 2. Nothing else goes wrong afterwards. The repairs are only slow,
