@@ -82,6 +82,23 @@ fn idle_partitions_share_a_pre_vote_and_are_led_within_ten_seconds() -> Result<(
     cluster.finish()
 }
 
+/// The last node of a dark zone is found to be down a moment after the others.
+#[test]
+fn partitions_share_a_pre_vote_once_their_leaders_group_has_lost_its_majority()
+-> Result<(), Violation> {
+    let mut cluster = led_by_one([3, 3, 1], Tolerance::REGIONAL)?;
+    let counts = count_lines(&mut cluster, [" Question {"]);
+    cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(0)) - NodeId(2)));
+    cluster.wait(80)?;
+    cluster.inflict(Harm::PowerCut.on(NodeId(2)));
+    cluster.wait(1000)?;
+    assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+    let questions = counts.borrow()[0];
+    assert!(questions < PARTITIONS, "{questions} questions");
+    cluster.heal();
+    cluster.finish()
+}
+
 #[test]
 fn with_no_request_a_dead_leaders_keys_expire_and_its_replicas_are_replaced()
 -> Result<(), Violation> {
