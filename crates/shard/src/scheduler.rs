@@ -19,7 +19,10 @@ const LONGEST_FOR_REPAIRS: Duration = ms(300);
 /// The most for work that gives way to clients. The messages that it sends cost this node and its peers
 /// several times as much again.
 const LONGEST_FOR_UNAWAITED: Duration = ms(8);
-/// The most for such work while clients are being held back, if nothing is due by any time.
+/// The most for a storm that holds clients back. A call waits for a whole turn at each of its hops, and so
+/// does each step of an election.
+const LONGEST_IN_STORM: Duration = ms(4);
+/// The most while clients are being held back, if nothing is due by any time.
 const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
@@ -65,6 +68,8 @@ pub(crate) enum Left {
     Deferrable,
     /// Only work that must give way to clients.
     Unawaited,
+    /// Any work, in the first storm of an outage.
+    Storm,
     Work,
 }
 
@@ -114,6 +119,7 @@ impl Scheduler {
                     Left::Nothing => break,
                     _ if is_pressing => LONGEST_FOR_REPAIRS,
                     Left::Deferrable => LONGEST_FOR_DEFERRABLE,
+                    Left::Storm => LONGEST_IN_STORM,
                     Left::Unawaited => LONGEST_FOR_UNAWAITED,
                     Left::Work => *QUANTUM.end(),
                 };

@@ -124,8 +124,11 @@ impl Background {
             }
             _ => false,
         };
-        if is_deferrable && is_busy_with_outage && self.must_give_way() {
+        let holds_clients_back = is_busy_with_outage && self.must_give_way();
+        if is_deferrable && holds_clients_back {
             Left::Deferrable
+        } else if holds_clients_back && self.outages.has_just_begun(view.now()) {
+            Left::Storm
         } else if self.can_wait(class, is_busy_with_outage, partitions, view) {
             Left::Unawaited
         } else {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, PeerChange, View, ms};
 use edgeward_topology::ZoneId;
 
+/// The elections that requests wait for are over by then, and the idle partitions' have yet to begin.
+const FIRST_STORM: Duration = ms(3000);
 /// The zone's clients and partitions have moved their load between streams by then.
 const LOAD_SHIFTS_FOR: Duration = ms(10_000);
 /// The partitions that were taken over go on moving back for about this long.
@@ -44,6 +46,10 @@ impl Outages {
     /// Whether a zone has only just gone or come back.
     pub(super) fn shifts_load(&self, now: Instant) -> bool {
         self.has_changed_within(LOAD_SHIFTS_FOR, now)
+    }
+
+    pub(super) fn has_just_begun(&self, now: Instant) -> bool {
+        !self.dark.is_empty() && self.has_changed_within(FIRST_STORM, now)
     }
 
     fn has_changed_within(&self, span: Duration, now: Instant) -> bool {

@@ -19,6 +19,7 @@ fn local_calls_do_not_wait_for_the_credit_of_those_for_a_dark_zone() {
     let story = Overload { shape: [4, 1], requests_per_s: 4000, visits: true, ..story };
     let (apart, shared) = (run(&story, &[]), run(&story, &[Mistake::SharingCredit]));
     assert!(apart.slowest_ms * 3 < shared.slowest_ms * 2);
+    assert!(apart.slowest_ms * 7 < apart.visits_ms, "the storm has made the nodes' turns long");
 }
 
 #[test]
