@@ -181,7 +181,22 @@ That does not show that the failures have ended. The hypervisor took under 1% of
 We did not run `b41a581b` beside them, so we cannot tell how much is the fix, and how much the host. Bystanders' writes still had a p99 of 1.8 to 3.1 s, and latency was not back to normal in the 9 s after the return.
 Recovery from the zone's loss had a p99 of 999 ms against 860.
 
+## Urgent repairs
+
+An urgent repair used to give way to nothing, since a node that has been silent for 40 s may well have lost its disk. That was the worst time for bystanders.
+`overload::known_issues` shows it with 7,500 partitions, in a zone with nothing to spare. The last 6 s of the story are urgent.
+
+| while repairs are urgent | requests refused | repairs begun in the story |
+|---|---|---|
+| as before | 421 | 3,757 |
+| snapshots keep to their receivers' pace | 421 | 3,757 |
+| 48 or 16 handoffs at once, for 256 | 551, 44 | not counted |
+| **handoffs and snapshots keep the small share of a turn that they had before** | 4 | 1,929 |
+| that, with 32 handoffs | 4 | 1,861 |
+| that, with 16 handoffs and the pace | 4 | 1,574 |
+
+We had expected the number of handoffs to matter most. The small share applies only while another zone is dark or has just returned, clients are held back, and no disk is known to be lost.
+
 ## What is left
 
-An urgent repair gives way to nothing, since a node that has been silent for 40 s may well have lost its disk. If the nodes have no time for both, clients fail. To slow that repair would risk data for the sake of requests that can be retried, so we did not.
-`overload::known_issues` shows it with 7,500 partitions and no return at all: no request fails until the repairs become urgent, and then hundreds do each second.
+A few requests are still refused, and nearly all are late. The price is a repair at half the pace on a node that is that busy. `zone-loss` has not measured either.

@@ -61,7 +61,7 @@ impl Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Left {
     Nothing,
-    /// Only work that must give way to clients, and that nothing depends on for now.
+    /// Only work that must give way to clients, and for which a small share will do.
     Deferrable,
     /// Only work that must give way to clients.
     Unawaited,

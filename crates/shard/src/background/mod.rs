@@ -117,11 +117,8 @@ impl Background {
     ) -> Left {
         let is_deferrable = match class {
             Class::Sweep => self.census.is_deferrable(),
-            Class::Timers | Class::Checkpoint => true,
-            Class::Snapshots => !self.census.has_urgent_repairs(),
-            Class::Placement => {
-                !self.census.has_urgent_repairs() && !partitions.usage().quota().is_for_saturation()
-            }
+            Class::Timers | Class::Checkpoint | Class::Snapshots => true,
+            Class::Placement => !partitions.usage().quota().is_for_saturation(),
             _ => false,
         };
         if is_deferrable && is_busy_with_outage && self.must_give_way() {

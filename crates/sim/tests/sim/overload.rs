@@ -346,6 +346,7 @@ mod known_issues {
         let outcome = Story(story, USUAL).run();
         assert!(outcome.seconds[..10].iter().all(|it| it.failed == 0), "it is too much anyway");
         let refused: u64 = outcome.seconds[10..].iter().map(|it| it.overloaded).sum();
+        assert!(refused < 100, "the repairs left the clients no share: {refused} refusals");
         assert!(refused == 0, "{refused} requests were refused during the urgent repairs");
     }
 }
