@@ -45,6 +45,10 @@ The receiver also used two thirds of a core for 55 MB/s, so 300 needs a core for
 the rows, and the rest checking tables, the log and the parity. After the wipe most requests failed until the run ended. Resends then took 28% of a survivor's CPU, and censuses over 20%, nearly all in vain.
 So a leader that waits only for dead members is now set aside, and a long census is followed by a rest. We have not run `dense` since.
 
+A later run with 200,000 partitions had a fifth of a core for each node, so only its counts say anything.
+The leaders sent the new disk about 300,000 hints, as a registrar that was no member. They now send none, since it hears of each repair anyway.
+When the killed node came back, all that it had led held pre-votes at once, one by one, and its reports took 22 s behind those, against 3 s in calm.
+
 ## Why a repair's messages are not sent in bulk
 
 We meant to give a cohort one Declare and one Collect, each with one record, and did not build that. In a survivor's profile during a repair, all encoding, decoding and logging took 7%,

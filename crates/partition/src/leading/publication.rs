@@ -116,11 +116,12 @@ impl Publication {
     }
 }
 
-/// Tells those of this zone's registrars that are due, unless they are members and know already.
+/// Tells those of this zone's registrars that are due, unless they are members and know already. One
+/// with a new disk hears of the repair.
 pub(super) fn register(is_due: impl Fn(NodeId) -> bool, core: &Core, env: &mut Env) {
     let (view, members) = (env.view(), core.leader().configuration().data_members());
     for node in registrars(view.topology(), view.zone(), core.id()) {
-        if is_due(node) && !members.contains(&view.peers().member(node)) {
+        if is_due(node) && members.iter().all(|it| it.node != node) {
             send_hint(node, core, env);
         }
     }

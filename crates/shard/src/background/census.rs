@@ -413,8 +413,9 @@ impl Pass {
     fn concerns_each(&self, one: Index, partitions: &Partitions, view: View) -> bool {
         let (partition, purpose) = (&partitions.table()[one], &self.purpose);
         let intents = partition.replica().acceptor().intents();
-        let is_stranger =
-            |node: &NodeId| !intents.floor().configuration.holds_data(view.peers().member(*node));
+        let is_stranger = |node: &NodeId| {
+            intents.floor().configuration.data_members().iter().all(|it| it.node != *node)
+        };
         let must_register = purpose.register_all || purpose.register_with.iter().any(is_stranger);
         let is_draining = !view.topology().is_active(view.me().node);
         // Unless the view has changed, they would only ask for the turns that they are waiting for.

@@ -25,7 +25,7 @@ fn settled() -> Result<(Cluster, NodeId), Violation> {
 }
 
 /// Counts the messages that arrive from now on and hold `word`.
-fn count_arrivals(cluster: &mut Cluster, word: &'static str) -> Rc<Cell<usize>> {
+pub(crate) fn count_arrivals(cluster: &mut Cluster, word: &'static str) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let shared = count.clone();
     cluster.tell(Box::new(move |line| {

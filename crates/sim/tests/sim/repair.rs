@@ -4,6 +4,8 @@ use edgeward_paxos::Member;
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
+use crate::links::count_arrivals;
+
 /// Whether no configuration that its leader still needs counts on the first disk of `node`.
 fn has_replaced(cluster: &Cluster, partition: usize, node: NodeId) -> bool {
     let replica = cluster.leader(partition).and_then(|it| cluster.replica(it, partition));
@@ -11,6 +13,18 @@ fn has_replaced(cluster: &Cluster, partition: usize, node: NodeId) -> bool {
         let mut live = replica.acceptor().intents().live();
         live.all(|it| !it.members().contains(&Member::founding(node)))
     })
+}
+
+#[test]
+fn a_new_disk_is_sent_no_hints_of_the_partitions_that_it_will_join() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 600]))?;
+    (0..600).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let hints = count_arrivals(&mut cluster, "Register(");
+    cluster.wipe(NodeId(0));
+    cluster.wait_until(|it| (0..600).all(|partition| has_replaced(it, partition, NodeId(0))))?;
+    assert_eq!(hints.get(), 0);
+    cluster.finish()
 }
 
 /// A zone with one node to a site, whose first node leads every partition.
