@@ -44,6 +44,7 @@ impl Controls {
     /// Puts requests back, ahead of any that came later.
     pub(super) fn put_back(&mut self, keys: impl IntoIterator<Item = RequestKey>) {
         self.waiting.splice(..0, keys.into_iter().map(|key| (key, None)));
+        self.free_if_empty();
     }
 
     pub(super) fn first(&self) -> Option<RequestKey> {
@@ -52,6 +53,14 @@ impl Controls {
 
     pub(super) fn remove_first(&mut self) {
         self.waiting.remove(0);
+        self.free_if_empty();
+    }
+
+    /// Every write reads the list's length, which lies in its allocation if it has one.
+    fn free_if_empty(&mut self) {
+        if self.waiting.is_empty() {
+            self.waiting = ThinVec::new();
+        }
     }
 
     /// Whether the lead has been confirmed since the first request came. If not, it sees to that.
