@@ -346,6 +346,8 @@ impl Partitions {
     /// Saves a partition that a checkpoint took from the queue.
     pub(crate) fn checkpoint(&mut self, index: Index, traffic: &mut Traffic, view: View) {
         self.handle(index, Input::Checkpoint, traffic, view);
+        // Every write reads them, and a shared one is in the processor's cache.
+        self.table.entry_mut(index).0.share_configurations(|it| share(it, &mut self.configurations));
         self.table.entry_mut(index).1.leave_unsaved();
     }
 
