@@ -20,7 +20,7 @@ What checks and measurements found, each on the commit that it names.
 - [The check of the promises on `7e16f4ab`](the-check-of-7e16f4ab.md), with keepers, seals, hosts and cuts: only late answers.
 - [The bounds and sizes of the models](the-models.md), and of the walks.
 - [Small and large calls through each interface](each-interface.md): large scans in JSON, and megabytes in C#, are the gaps.
-- [Fresh seeds, installs and sizes](the-last-seeds-and-sizes.md), on `12b04d30`: no safety failure, and a core that has grown.
+- [Fresh seeds, installs and sizes](the-last-seeds-and-sizes.md), on `12b04d30`: one failure of durability, and a core that has grown.
 - [What holds each promise](what-holds-each-promise.md), and what the audit does not try.
 - [Gray faults on the last code](gray-faults-on-the-last-code.md): the dip, `slow-site` and `slow-node`.
 - [Fresh seeds on the last code](seeds-on-the-last-code.md): none broke safety, but some got stuck.

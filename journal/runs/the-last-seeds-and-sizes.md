@@ -2,8 +2,13 @@
 
 ## Seeds
 
-`edgeward sim --seeds 19000 --from 84000000` ran on `45c140ec`, whose simulated code is the same. We wanted 50,000, which would have taken about 29 core-hours.
-None broke safety, and one got stuck.
+`edgeward sim --seeds 50000 --from 84000000` ran on `45c140ec`, whose simulated code is the same. One broke the check of durability, and two got stuck.
+
+**Seed 84045103 leaves a committed slot on one disk, and is not mended.** It fails in the same way on `22d05d7f`. It has four zones of one node, with f_d = 0 and f_z = 1.
+n3's disk is put back three times. n3 then wins a registry's election, in which it was a witness, commits slots 6 to 8, and collects. n0 drops its copy, and the check finds slot 1 synced only on n1.
+We do not know yet whether n3 really lacked that slot on its disk, or the check miscounts a disk that has gone back.
+
+In seed 84047776 an old disk never catches up. It is not traced.
 
 Seed 84012373 has one zone of three. One node loses power for good. The other two are killed together, come back, and are then stopped and started in turn, all within 200 ms.
 The partition then has no leader for as long as the run lasts. Our guess is that a run ended before it had recorded its mate's, so that one seal cannot be attested.
