@@ -14,9 +14,11 @@ pub struct Level {
 
 impl Level {
     /// This release's own.
-    pub const NEWEST: Self = Self::TRADES;
+    pub const NEWEST: Self = Self::THIRD;
     /// The first at which a transaction may span partitions.
     pub const TRADES: Self = Self { above_first: 1 };
+    /// The first whose rules and forms `559070fa` does not know. The changelog lists them.
+    pub const THIRD: Self = Self { above_first: 2 };
     /// A command has six bits for it.
     const COUNT: u8 = 64;
 

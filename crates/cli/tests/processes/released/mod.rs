@@ -20,7 +20,7 @@ const DAY_MS: u64 = 24 * 3_600_000;
 const SALE: &str = "trade 'local/giver: add coins 5' 'regional/taker: add coins -5'";
 const FROM_LEVEL_1: [(&str, i32, &str); 3] = [
     (SALE, 1, "run `edgeward cluster finalize`"),
-    ("cluster finalize", 0, "now at level 2"),
+    ("cluster finalize", 0, "now at level 3"),
     (SALE, 0, "-5"),
 ];
 
