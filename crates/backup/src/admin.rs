@@ -17,7 +17,7 @@ use futures_util::future::join_all;
 use tokio::sync::{Mutex, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::check_time;
+use crate::clock::{check_time, unix_ms};
 
 /// Longer than a node keeps trying.
 pub(crate) const ATTEMPT: Duration = Duration::from_secs(7);
@@ -58,7 +58,7 @@ pub struct Admin {
     /// The number of pages so far and their bytes, beginning with one of the largest size.
     fetched: Cell<(usize, usize)>,
     progress: Box<dyn Fn(u64, u64)>,
-    time_checked: OnceCell<()>,
+    time_checked: OnceCell<u64>,
 }
 
 /// What the directory and the catalog say about a keyspace.
@@ -91,12 +91,12 @@ impl Admin {
         Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
     }
 
-    /// Asks for the agreed time, once, and judges it by [`check_time`].
-    pub(crate) async fn check_time(&self, keyspace: &str) -> Result<(), Error> {
+    /// Asks for the agreed time, once, and judges it by [`check_time`]. Returns it, or else this machine's.
+    pub(crate) async fn check_time(&self, keyspace: &str) -> Result<u64, Error> {
         let request = ListPartitionsRequest { keyspace: keyspace.into(), ..Default::default() };
         let check = async || {
             let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await?;
-            check_time(page.agreed_ms)
+            check_time(page.agreed_ms).map(|()| page.agreed_ms.unwrap_or_else(unix_ms))
         };
         self.time_checked.get_or_try_init(check).await.copied()
     }

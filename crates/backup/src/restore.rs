@@ -121,7 +121,8 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     if admin.keyspace(&target.keyspace).await?.is_none() {
         create_keyspace(admin, target.keyspace.clone(), backup).await?;
     }
-    admin.check_time(&target.keyspace).await.map_err(|error| anyhow!("cannot restore: {error}"))?;
+    let now_ms = admin.check_time(&target.keyspace).await;
+    loader.least_version = now_ms.map_err(|error| anyhow!("cannot restore: {error}"))? * 1000;
     let (mut others, mut deleted) = (Vec::new(), 0);
     if target.delete_others {
         deleted = loader.delete_all_but(&names).await?;
@@ -158,6 +159,9 @@ pub(crate) struct Loader<'a> {
     replaces: Replaces,
     sites: Vec<String>,
     pub(crate) mark: u64,
+    /// Clients may have seen later versions than the backup's, in a cluster that is gone. But no partition
+    /// outruns the count of microseconds.
+    least_version: u64,
     done: Cell<u64>,
     total: u64,
     restored: RefCell<Restored>,
@@ -176,8 +180,8 @@ impl<'a> Loader<'a> {
             bail!("there is no site named {site:?} that takes partitions");
         }
         ensure!(!known.is_empty(), "no site takes partitions");
-        let (mark, done, restored) = Default::default();
-        Ok(Self { admin, keyspace, replaces, sites, mark, done, total, restored })
+        let (mark, least_version, done, restored) = Default::default();
+        Ok(Self { admin, keyspace, replaces, sites, mark, least_version, done, total, restored })
     }
 
     /// Each image comes with the tickets that it lacks.
@@ -278,7 +282,8 @@ impl<'a> Loader<'a> {
 
     /// With no keys yet.
     fn first_part(&self, image: &Image) -> RestorePartitionRequest {
-        let (version, expires_at_ms) = (image.version, image.expiry.map(|it| it.at_ms));
+        let (version, expires_at_ms) =
+            (image.version.max(self.least_version), image.expiry.map(|it| it.at_ms));
         let provisional_ttl_ms = image.expiry.and_then(|it| it.provisional_ttl_ms);
         let issue_times = image.issue_times.iter();
         let issue_times =

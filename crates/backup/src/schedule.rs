@@ -4,6 +4,10 @@
 //! Retention deletes only backups that a schedule of this very cluster made, and only those that are
 //! older than the complete ones which it keeps. The cluster's ID is in each folder's name, because a
 //! backup that is unfinished, or half deleted, has no manifest.
+//!
+//! **The rule: a cut counts, and is deleted, only as a whole.** An item that was travelling is in two of its backups.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -101,12 +105,27 @@ impl<'a> Series<'a> {
         Ok(all.iter().filter_map(|it| it.members.last()?.1.as_ref()).collect())
     }
 
-    /// Deletes whatever is older than the newest `keep` complete backups, and returns its places.
-    pub async fn prune(&mut self, keep: usize) -> Result<Vec<Place>> {
+    /// Deletes whatever is older than the newest `keep` complete cuts of all these series, and returns its places.
+    pub async fn prune(all: &[Self], keep: usize) -> Result<Vec<Place>> {
         assert!(keep > 0, "the newest complete backup is always kept");
-        let oldest_kept = self.complete().rev().nth(keep - 1).map_or(0, |(index, _)| index);
-        let doomed: Vec<_> = self.members.drain(..oldest_kept).map(|(place, _)| place).collect();
+        let old: Vec<_> = all.iter().flat_map(|it| it.older_than(keep, all)).collect();
+        let children = all[0].root.children().await?;
+        let mut staying: BTreeSet<_> = children.iter().map(Place::file_name).collect();
+        old.iter().for_each(|(place, _)| _ = staying.remove(place.file_name()));
+        let is_needed = |it: &Backup| it.manifest.cut_with.iter().any(|it| staying.contains(&**it));
+        let doomed = old.iter().filter(|(_, backup)| !backup.as_ref().is_some_and(is_needed));
+        let doomed: Vec<_> = doomed.map(|(place, _)| place.clone()).collect();
         delete_all(&doomed).await.map(|()| doomed)
+    }
+
+    fn older_than(&self, keep: usize, all: &[Self]) -> &[(Place, Option<Backup>)] {
+        let is_of_whole_cut = |(_, Backup { manifest, .. }): &(usize, &Backup)| {
+            let is_of_it =
+                |name: &String| *name == manifest.name || manifest.cut_with.contains(name);
+            all.iter().all(|series| series.complete().any(|(_, it)| is_of_it(&it.manifest.name)))
+        };
+        let oldest_kept = self.complete().rev().filter(is_of_whole_cut).nth(keep - 1);
+        &self.members[..oldest_kept.map_or(0, |(index, _)| index)]
     }
 
     fn newest(&self) -> Option<&Manifest> {
@@ -178,14 +197,46 @@ mod tests {
                 .await?;
         }
 
-        let mut series = Series::open(&root, "ours", "local").await?;
+        let series = Series::open(&root, "ours", "local").await?;
         assert_eq!((series.newest_complete_ms(), series.newest_ms()), (Some(5), Some(7)));
-        assert!(series.prune(4).await?.is_empty());
-        let deleted = series.prune(2).await?;
+        let all = [series];
+        assert!(Series::prune(&all, 4).await?.is_empty());
+        let deleted = Series::prune(&all, 2).await?;
         assert!(
             deleted.iter().map(Place::file_name).eq([2, 3].map(|it| name("local", it, SUFFIX)))
         );
         assert_eq!(root.children().await?.len(), 10);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_cut_stays_whole_while_the_backups_of_one_of_its_keyspaces_fail() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        let name = |keyspace, day| format!("{keyspace}-2027010{day}T000000Z-00000000{SUFFIX}");
+        let step = async |day, keyspaces: &[&'static str], partial| {
+            let mut all = Vec::new();
+            for keyspace in keyspaces.iter().copied() {
+                let others = keyspaces.iter().filter(|it| **it != keyspace);
+                let manifest = Manifest {
+                    format: FORMAT,
+                    name: name(keyspace, day),
+                    cluster_id: Some("ours".into()),
+                    cut_with: others.map(|it| name(it, day)).collect(),
+                    missing: vec![String::new(); usize::from(keyspace == partial)],
+                    ..Manifest::default()
+                };
+                Writer::new(&root, manifest).finish().await?;
+                all.push(Series::open(&root, "ours", keyspace).await?);
+            }
+            let deleted = Series::prune(&all, 1).await?;
+            anyhow::Ok(Vec::from_iter(deleted.iter().map(|it| it.file_name().to_owned())))
+        };
+        assert!(step(1, &["a", "b"], "").await?.is_empty());
+        assert!(step(2, &["a", "b"], "a").await?.is_empty());
+        assert!(step(3, &["b"], "").await?.is_empty());
+        assert_eq!(step(4, &["b"], "").await?, [name("b", 3)]);
+        assert_eq!(step(5, &["a", "b"], "").await?.len(), 5);
         Ok(())
     }
 }

@@ -186,7 +186,7 @@ pub enum Rejection {
     /// Its outcome is unknown: an earlier attempt may have been applied.
     #[error("this request ID is older than the results that are kept, so its outcome is unknown")]
     RequestIdExpired,
-    #[error("changes before version {} are no longer kept: scan, then watch again", oldest.0)]
+    #[error("that version is not in this history, where changes before version {} are no longer kept: scan, then watch again", oldest.0)]
     ChangesGone { oldest: Version },
     /// It is not final: see [`crate::Stage`].
     #[error("the partition is being restored, or is retired")]

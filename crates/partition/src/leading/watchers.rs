@@ -133,7 +133,7 @@ fn answer(
             }
             // One that has been away waits for the renewal, since it may leave again at once. For one
             // that stays, that was proposed a step or two ago.
-            let is_gone = until_ms == 0 && after < state.version();
+            let is_gone = until_ms == 0 && after < state.version() || after > state.version();
             if until_ms < now_ms + MAX_HISTORY_AGE_MS && !is_gone {
                 return Ok(None);
             }

@@ -216,7 +216,7 @@ pub(super) fn answer(
             return Some(Err(Failure::NoSuchPartition));
         }
         Operation::Write { .. } | Operation::Create { .. } => return None,
-        Operation::Changes { after, .. } if *after < version => {
+        Operation::Changes { after, .. } if ![version, Operation::FROM_NOW].contains(after) => {
             return Some(Err(Failure::Rejected(Rejection::ChangesGone { oldest: version })));
         }
         Operation::Changes { after, .. } => {

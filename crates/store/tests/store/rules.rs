@@ -171,7 +171,7 @@ fn a_watcher_sees_transactions_whole_and_expiry() {
     ];
     assert_eq!(replica.changes(1, b"a/"), Ok(Changes { changes, through: Version(5) }));
     assert_eq!(replica.changes(0, b"a/"), Err(Rejection::ChangesGone { oldest: Version(1) }));
-    assert_eq!(replica.changes(9, b""), Ok(Changes { changes: vec![], through: Version(9) }));
+    assert_eq!(replica.changes(9, b""), Err(Rejection::ChangesGone { oldest: Version(1) }));
     replica.tick(80);
     assert_eq!(replica.changes(4, b""), Err(Rejection::ChangesGone { oldest: Version(5) }));
 }

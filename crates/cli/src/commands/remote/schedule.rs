@@ -123,10 +123,9 @@ impl Schedule {
                 warn_of_cut(manifest);
             }
             note(&all);
-            let prunings =
-                all.iter_mut().filter(|_| !is_apart).map(|it| it.prune(self.keep.into()));
-            for pruned in join_all(prunings).await {
-                pruned?.iter().for_each(|place| eprintln!("Deleted {place}"));
+            if !is_apart {
+                let pruned = Series::prune(&all, self.keep.into()).await?;
+                pruned.iter().for_each(|place| eprintln!("Deleted {place}"));
             }
         }
         Ok(if is_apart { wait(&all).min(RETRY_AFTER) } else { wait(&all) })

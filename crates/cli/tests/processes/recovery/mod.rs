@@ -12,6 +12,7 @@ mod lost_disks;
 mod lost_matches;
 mod premises;
 mod recorders;
+mod repeats;
 mod retire;
 mod schedule;
 
