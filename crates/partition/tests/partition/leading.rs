@@ -3,7 +3,7 @@
 use edgeward_partition::{Effect, Input, Priority};
 use edgeward_paxos::{Ballot, Message, Slot};
 use edgeward_schema::{Answer, Failure, Operation, PreVote};
-use edgeward_store::{Body, Finding, Found, Level, Party, TradeStep};
+use edgeward_store::{Body, Finding, Found, Level, Party, RequestId, TradeStep};
 
 use crate::group::{ALL, Group, get, start_pre_vote};
 use crate::host::{Host, member};
@@ -40,6 +40,20 @@ fn a_retry_waits_for_the_slot_of_its_original() {
     let leader = &group.hosts[0];
     assert_eq!(last(leader), before.next());
     assert!(leader.answer(original).is_some() && leader.answer(original) == leader.answer(retry));
+}
+
+/// The first one's votes may have been cast before another leader acknowledged a write.
+#[test]
+fn a_repeatable_write_takes_no_slot_that_was_proposed_before_it_came() {
+    let mut group = Group::new();
+    let Operation::Write { body, .. } = group.put("a", 1) else { unreachable!() };
+    let write = Operation::Write { id: RequestId::REPEATABLE, body };
+    let before = last(&group.hosts[0]);
+    let [first, second] = [write.clone(), write].map(|it| group.hosts[0].request(it));
+    group.exchange(&ALL);
+    let leader = &group.hosts[0];
+    assert_eq!(last(leader), before.next().next());
+    assert_ne!(leader.answer(first), leader.answer(second));
 }
 
 #[test]
