@@ -77,9 +77,9 @@ impl<'a> IssuedName<'a> {
         self.id.issued_ms().saturating_add(self.lifetime_ms)
     }
 
-    /// Whether `operation` is the write that asks for this name.
+    /// Whether `operation` is the write that asks for this name. No step of a trade is, whatever its ID.
     pub fn is_asked_for_by(&self, operation: &Operation) -> bool {
-        matches!(operation, Operation::Write { id, .. } if *id == self.id)
+        matches!(operation, Operation::Write { id, body } if *id == self.id && !body.is_trade())
     }
 
     /// The partition that holds this name's entry.

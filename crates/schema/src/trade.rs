@@ -36,6 +36,10 @@ pub fn check(trade: &Trade) -> Result<(), Rejection> {
         return Err(Rejection::TransactionTooLarge { size, limit });
     }
     trade.parts.iter().try_for_each(|TradePart { address, body, .. }| {
+        // That ID's result there is the first write's, even if this is yet to come.
+        if IssuedName::parse(address.name()).is_some_and(|name| name.id == trade.id) {
+            return Err(Rejection::RequestIdReused);
+        }
         let is_allowed = body.is_transaction() && **address.keyspace() != *SYSTEM_KEYSPACE;
         if is_allowed { body.check() } else { Err(Rejection::Malformed) }
     })

@@ -1,6 +1,8 @@
 //! Transactions across partitions.
 
-use edgeward_node::{Address, Answer, Failure, Fate, Level, Listing, Operation, WriteOff};
+use edgeward_node::{
+    Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,
+};
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Cluster, Harm, Plan, Sink, Violation, run_bank};
 use edgeward_store::{
@@ -612,4 +614,18 @@ fn a_retry_gets_its_result_only_once_every_part_has_its_version() -> Result<(), 
     let Ok(Answer::Written(written)) = market.ask(gift)? else { panic!("it is calm again") };
     assert_eq!(written.results, [99, 2, 0].map(|sum| ActionResult::Added { sum }));
     market.cluster.finish()
+}
+
+#[test]
+fn a_trade_cannot_issue_a_name_that_holds_its_own_id() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let Operation::Trade(mut trade) = market.payment(0) else { unreachable!() };
+    let name = IssuedName { prefix: b"match", zone: "nowhere", lifetime_ms: 1 << 40, id: trade.id };
+    let forged = Address::new(market.ada.keyspace().clone(), name.encode());
+    trade.parts.truncate(1);
+    trade.parts[0].address = forged.clone();
+    let reused = Err(Failure::Rejected(Rejection::RequestIdReused));
+    assert_eq!(market.ask(Operation::Trade(trade))?, reused);
+    assert!(market.is_absent(&name.registry(&forged))?);
+    Ok(())
 }
