@@ -208,6 +208,9 @@ pub(crate) struct PutView<'a> {
 /// A transaction, of no conditions, and of one action, which is a put.
 const PLAIN_PUT: [u8; 4] = [0, 0, 1, 0];
 
+/// A transaction, of no conditions and no actions.
+pub(crate) const EMPTY_TRANSACTION: [u8; 3] = [0, 0, 0];
+
 /// How a [`Write::Restore`] begins.
 const RESTORE: u8 = 3;
 const TRANSACTION: u8 = 0;

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::body::{ActionView, PutView, TestView, WriteView};
-use crate::key_range::past_prefix;
+use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView};
+use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::MAX_UNSETTLED_BYTES;
 use crate::{Party, Read, RequestId};
 
@@ -59,6 +59,41 @@ impl Holds {
         let is_against =
             |hold: &&Hold| hold.claims.iter().any(|held| claims.iter().any(|it| it.meets(held)));
         self.holds.iter().filter(is_against).map(|hold| hold.attempt).min()
+    }
+
+    pub(crate) fn oldest(&self) -> Option<RequestId> {
+        self.holds.iter().map(|hold| hold.attempt).min()
+    }
+
+    /// The ranges in which no hold keeps reads out, in order.
+    pub(crate) fn readable_ranges(&self) -> Vec<KeyRange<'_>> {
+        let claims = self.holds.iter().flat_map(|hold| &hold.claims);
+        let mut shut = Vec::from_iter(claims.filter(|it| it.is_write));
+        shut.sort_by_key(|it| &it.start);
+        let (mut ranges, mut start) = (Vec::new(), &[][..]);
+        for claim in shut {
+            let gap = KeyRange { start, end: Some(&claim.start) };
+            ranges.extend((*start < *claim.start).then_some(gap));
+            let Some(end) = &claim.end else { return ranges };
+            start = start.max(end);
+        }
+        ranges.push(KeyRange { start, end: None });
+        ranges
+    }
+
+    /// Keeps everybody else from a key that is due. Its expiry is a write that follows its holds.
+    pub(crate) fn shut(&mut self, key: &[u8]) {
+        let expiry = Claim::key(key, true);
+        let claims = self.holds.iter_mut().flat_map(|hold| &mut hold.claims);
+        claims.for_each(|it| it.is_write |= it.meets(&expiry));
+    }
+
+    /// The partition expires, and with it whatever the held parts were to write.
+    pub(crate) fn lapse(&mut self) {
+        for hold in &mut self.holds {
+            (hold.part, hold.growth) = (Bytes::from_static(&EMPTY_TRANSACTION), 0);
+            hold.claims.iter_mut().for_each(|it| it.is_write = true);
+        }
     }
 
     /// A trade's outcome is not told until every part has its version. A decision names only its attempt,
@@ -133,6 +168,11 @@ impl Claim {
 
     pub(crate) fn everything(is_write: bool) -> Self {
         Self { start: Vec::new(), end: None, is_write }
+    }
+
+    /// The same keys, shared with nobody.
+    pub(crate) fn alone(self) -> Self {
+        Self { is_write: true, ..self }
     }
 
     fn of_read(read: &Read) -> Option<Self> {

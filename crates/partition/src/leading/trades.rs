@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, ms};
 use edgeward_schema::trade::Leftover;
 use edgeward_schema::{Address, Failure, Operation, Request};
-use edgeward_store::{RequestId, State, Unsettled};
+use edgeward_store::{Rejection, RequestId, State, Unsettled};
 
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
@@ -53,6 +53,10 @@ impl Trades {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
+        if matches!(operation, Operation::Write { id, body } if state.would_put_expiry_off(*id, body))
+        {
+            return Err(Failure::Rejected(Rejection::Abandoned));
+        }
         // An outcome waits for a decision, which new holds do not prolong.
         let awaits_hold = |it: &Request| !matches!(&it.operation, Operation::Read(read) if read.request_id().is_some());
         let is_starved = |&(key, since): &(RequestKey, Instant)| {

@@ -143,26 +143,6 @@ impl Keys {
         }
     }
 
-    /// The first `limit` keys that are due. They come in the keys' order, which is the same on
-    /// every replica however its leaves are cut.
-    pub(crate) fn due(
-        &mut self,
-        now_ms: u64,
-        limit: usize,
-        pager: &mut Pager,
-    ) -> Result<Vec<Vec<u8>>, Damage> {
-        let mut keys = Vec::new();
-        for branch in self.branches.iter_mut().filter(|branch| branch.next_expiry_ms <= now_ms) {
-            let records = branch.leaf.load(pager)?.range(&[], None);
-            let due = records.filter(|record| record.due_ms().is_some_and(|at| at <= now_ms));
-            keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
-            if keys.len() == limit {
-                break;
-            }
-        }
-        Ok(keys)
-    }
-
     #[inline]
     pub(crate) fn put(&mut self, key: &[u8], new: Entry, pager: &mut Pager) -> Result<(), Damage> {
         let Entry { value, version, deadline } = new;

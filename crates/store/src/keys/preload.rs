@@ -90,12 +90,26 @@ impl Keys {
         Ok(())
     }
 
-    /// For one step of expiry.
-    pub(crate) fn preload_due(&mut self, now_ms: u64, pager: &mut Pager) -> Result<(), Damage> {
-        if self.next_expiry_ms > now_ms {
-            return Ok(());
+    /// Follows [`Self::due`], for one step of expiry. A leaf that is not at hand is taken to have one such key.
+    pub(crate) fn preload_due(
+        &mut self,
+        now_ms: u64,
+        ranges: &[KeyRange],
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let mut keys = 0;
+        for &range in ranges {
+            let span = self.span(range);
+            for branch in self.branches[span].iter_mut().filter(|it| it.next_expiry_ms <= now_ms) {
+                keys += branch.leaf.preload(pager)?.map_or(1, |leaf| {
+                    let records = leaf.range(range.start, range.end);
+                    records.filter(|it| it.due_ms().is_some_and(|at| at <= now_ms)).count()
+                });
+                if keys >= MAX_EXPIRED_PER_STEP {
+                    return Ok(());
+                }
+            }
         }
-        let due = self.branches.iter_mut().filter(|branch| branch.next_expiry_ms <= now_ms);
-        due.take(MAX_EXPIRED_PER_STEP).try_for_each(|branch| branch.leaf.preload(pager).map(drop))
+        Ok(())
     }
 }

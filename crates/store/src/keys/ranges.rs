@@ -19,6 +19,30 @@ impl Keys {
         first..range.end.map_or(others.len(), below).max(first) + 1
     }
 
+    /// The first `limit` keys of these ascending ranges that are due. They come in the keys' order,
+    /// which is the same on every replica however its leaves are cut.
+    pub(crate) fn due(
+        &mut self,
+        now_ms: u64,
+        ranges: &[KeyRange],
+        limit: usize,
+        pager: &mut Pager,
+    ) -> Result<Vec<Vec<u8>>, Damage> {
+        let mut keys = Vec::new();
+        for &range in ranges {
+            let span = self.span(range);
+            for branch in self.branches[span].iter_mut().filter(|it| it.next_expiry_ms <= now_ms) {
+                let records = branch.leaf.load(pager)?.range(range.start, range.end);
+                let due = records.filter(|record| record.due_ms().is_some_and(|at| at <= now_ms));
+                keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
+                if keys.len() == limit {
+                    return Ok(keys);
+                }
+            }
+        }
+        Ok(keys)
+    }
+
     pub(crate) fn scan(
         &mut self,
         range: KeyRange,

@@ -115,7 +115,7 @@ impl Contents {
     /// For the keys that expire at this time, and for the record of any change.
     fn preload_for_clock(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
         self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
-        self.keys.preload_due(clock.now_ms, pager)
+        self.preload_expiry(clock, pager)
     }
 
     /// A decision looks for a result under its attempt's ID too.

@@ -2,20 +2,20 @@
 //!
 //! **The rule: from its preparation until it commits or is released, nothing changes a key that a part
 //! names, and nobody reads one that it writes.** So it still does what it promised, and takes effect
-//! at the moment of its decision as far as any read can tell. Expiry waits like any other change.
+//! at the moment of its decision as far as any read can tell. [`super::expiry`] has the rule for what falls due meanwhile.
 
 use bytes::Bytes;
 
 use super::{Contents, State};
-use crate::body::{ActionView, WriteView};
+use crate::body::{ActionView, WriteView, own_part};
 use crate::holds::{Claim, Holds, Unsettled};
 use crate::paged::Pager;
 use crate::remembered::Remembered;
 use crate::result_run::{Marks, Outcome};
 use crate::transaction::{self, Plan};
 use crate::{
-    ActionResult, Body, Clock, Damage, Decision, Party, Prepared, Read, Rejection, RequestId,
-    Sender, TradeStep, Verdict, Version, Written, limits,
+    ActionResult, Body, Clock, Damage, Decision, Level, Party, Prepared, Read, Rejection,
+    RequestId, Sender, TradeStep, Verdict, Version, Written, limits,
 };
 
 /// All that is remembered under an attempt's ID has this, so that the first step's result stands.
@@ -51,9 +51,28 @@ impl State {
         self.contents.is_held(|| Some(Claim::everything(false)))
     }
 
-    /// Whether the write would be refused as [`Rejection::Held`], unless it has a result already.
+    /// Whether a leader must keep the write back until a hold has ended.
     pub fn holds_up_write(&self, id: RequestId, body: &Body) -> bool {
-        self.contents.way(id, &body.0) == Way::Waits
+        match self.contents.way(id, &body.0) {
+            // Below `Level::THIRD` the log would let it in, to be deleted.
+            Way::Free => self.contents.is_end_put_off() && !own_part(&body.0).is_empty(),
+            way => way == Way::Waits,
+        }
+    }
+
+    /// Whether it would add a hold to others that may be putting a key's expiry off. Below
+    /// [`Level::THIRD`] the log lets that go on for ever, so a leader must not.
+    pub fn would_put_expiry_off(&self, id: RequestId, body: &Body) -> bool {
+        let Contents { level, keys, now_ms, holds: Some(holds), .. } = &self.contents else {
+            return false;
+        };
+        let claims =
+            || Vec::from_iter(Claim::of_write(own_part(&body.0)).into_iter().map(Claim::alone));
+        *level < Level::THIRD
+            && (1..=*now_ms).contains(&keys.next_expiry_ms())
+            && body.prepares_trade()
+            && holds.held(id).is_none()
+            && holds.oldest_against(&claims()).is_some()
     }
 }
 
@@ -75,21 +94,23 @@ impl Contents {
     /// An attempt waits only for younger ones, or while it holds nothing anywhere. So none waits in a circle.
     fn way(&self, id: RequestId, body: &[u8]) -> Way {
         let Some(holds) = &self.holds else { return Way::Free };
+        let is_ending = self.level >= Level::THIRD && self.is_end_put_off();
+        let is_due = is_ending || self.level < Level::THIRD && self.deletion_ms() <= self.now_ms;
         let (part, attempt) = match WriteView::parse(body) {
             Ok(WriteView::Trade { part, step }) => match *step {
                 _ if part.is_empty() => return Way::Free,
                 _ if holds.is_full() => return Way::GivesUp,
                 // One hold after another could put the partition's end off for ever.
-                TradeStep::Prepare { .. } if self.deletion_ms() <= self.now_ms => {
-                    return Way::GivesUp;
-                }
+                TradeStep::Prepare { .. } if is_due => return Way::GivesUp,
                 TradeStep::Prepare { others, .. } if others.is_empty() => (part, None),
                 TradeStep::Decide(Decision { attempt, .. }) => (part, Some(attempt)),
                 _ => (part, Some(id)),
             },
             _ => (body, None),
         };
-        match holds.oldest_against(&Claim::of_write(part)) {
+        let oldest =
+            if is_ending { holds.oldest() } else { holds.oldest_against(&Claim::of_write(part)) };
+        match oldest {
             None => Way::Free,
             Some(oldest) if attempt.is_none_or(|it| it < oldest) && oldest != id => Way::Waits,
             Some(_) => Way::GivesUp,
@@ -293,7 +314,7 @@ impl Contents {
         self.holds.as_ref().is_some_and(|it| it.has_decided(attempt))
     }
 
-    fn change_holds<T>(&mut self, change: impl FnOnce(&mut Holds) -> T) -> T {
+    pub(super) fn change_holds<T>(&mut self, change: impl FnOnce(&mut Holds) -> T) -> T {
         let holds = self.holds.get_or_insert_default();
         let result = change(holds);
         self.keys.reserve(holds.reserved());

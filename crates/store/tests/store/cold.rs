@@ -86,7 +86,10 @@ impl Dice {
     fn command(&mut self) -> Command {
         self.now_ms += if self.below(40) == 0 { RETENTION_MS } else { self.below(500).into() };
         let now_ms = self.now_ms - u64::from(self.below(1000));
-        let clock = Clock { is_agreed: self.below(10) > 0, ..Clock::agreed(now_ms, RETENTION_MS) };
+        // Each run begins by the rules of the last release, and is upgraded.
+        let level = if self.sent.len() < 40 { Level::TRADES } else { Level::NEWEST };
+        let clock =
+            Clock { level, is_agreed: self.below(10) > 0, ..Clock::agreed(now_ms, RETENTION_MS) };
         let command = match self.below(40) {
             0 | 1 => Command::Tick(clock),
             2 => Command::Retire(clock),

@@ -29,17 +29,24 @@ pub(crate) struct Replica {
     pub(crate) state: State,
     pub(crate) pages: CountedPages,
     pub(crate) now_ms: u64,
+    pub(crate) level: Level,
     issued: u128,
 }
 
 impl Replica {
     pub(crate) fn new() -> Self {
         let state = State::new(Version(0), Retention::default());
-        Self { state, pages: CountedPages::default(), now_ms: START_MS, issued: 0 }
+        Self {
+            state,
+            pages: CountedPages::default(),
+            now_ms: START_MS,
+            level: Level::default(),
+            issued: 0,
+        }
     }
 
     pub(crate) fn clock(&self) -> Clock {
-        Clock::agreed(self.now_ms, RETENTION_MS)
+        Clock { level: self.level, ..Clock::agreed(self.now_ms, RETENTION_MS) }
     }
 
     pub(crate) fn apply(&mut self, command: &Command) -> Option<Outcome> {

@@ -24,6 +24,12 @@ fn is_committed(outcome: Outcome) -> bool {
 }
 
 impl Replica {
+    fn at(level: Level) -> Self {
+        let mut replica = Self::new();
+        replica.level = level;
+        replica
+    }
+
     /// Every step is followed by a restart, so all that it leaves must be in the head.
     fn step(&mut self, id: RequestId, part: Option<&Body>, step: TradeStep) -> Outcome {
         let outcome = self.send(id, Body::of_trade(part, step));
@@ -105,6 +111,89 @@ fn a_held_key_expires_and_a_match_ends_only_after_the_commit() {
     assert_eq!(replica.value("held"), Some(text("2")));
     replica.tick(0);
     assert!(replica.state.is_finished());
+}
+
+#[test]
+fn a_partition_expires_under_a_hold_and_keeps_what_is_written_afterwards() {
+    for step in [TradeStep::Commit, TradeStep::Release] {
+        let mut replica = Replica::at(Level::THIRD);
+        replica.act([put("gold", "5"), put("offer", "1"), put("old", "1")]);
+        replica.write(&Write::ExpirePartition(Some(10))).unwrap();
+        let held = [replica.hold(add("gold", 1)), replica.hold(get("offer"))];
+        replica.now_ms += 100;
+        replica.act([put("note", "kept")]);
+        assert_eq!(replica.value("old"), None);
+        for key in ["gold", "offer"] {
+            assert_eq!(replica.read(&Read::Get { key: text(key) }), Err(Rejection::Held));
+        }
+        held.into_iter().for_each(|it| replica.end(it, step.clone()));
+        replica.tick(1000);
+        let values = ["gold", "offer", "note"].map(|it| replica.value(it));
+        assert_eq!(values, [None, None, Some(text("kept"))]);
+    }
+}
+
+#[test]
+fn no_write_goes_into_a_partition_whose_end_a_hold_puts_off() {
+    for (level, ends_ms) in [(Level::TRADES, None), (Level::THIRD, Some(START_MS + RETENTION_MS))] {
+        let mut replica = Replica::at(level);
+        replica.state = replica.state.ending_at(ends_ms);
+        replica.write(&Write::ExpirePartition(Some(10))).unwrap();
+        let (attempt, id, note) =
+            (replica.hold(get("gems")), replica.next_id(), part([put("note", "")]));
+        assert!(!replica.state.holds_up_write(id, &note));
+        replica.tick(100);
+        let [trade, younger] = [(); 2].map(|()| replica.next_id());
+        assert!(replica.state.holds_up_write(id, &note));
+        if level == Level::THIRD {
+            assert_eq!(replica.send(id, note.clone()), Err(Rejection::Held));
+            assert_eq!(replica.send(trade, decision(younger)), Err(Rejection::Abandoned));
+        } else {
+            assert!(replica.state.holds_up_write(trade, &decision(younger)));
+        }
+        replica.end(attempt, TradeStep::Commit);
+        assert!(!replica.state.holds_up_write(id, &note));
+    }
+}
+
+#[test]
+fn a_key_that_is_due_is_seen_only_by_the_trades_that_held_it_then() {
+    let mut replica = Replica::at(Level::THIRD);
+    replica.act([put_for("offer", 10)]);
+    let attempt = replica.hold(get("offer"));
+    replica.now_ms += 100;
+    let late = replica.next_id();
+    assert_eq!(replica.prepare_as(late, get("offer")), Err(Rejection::Abandoned));
+    assert_eq!(replica.write(&actions_only([get("offer")])), Err(Rejection::Held));
+    replica.end(attempt, TradeStep::Commit);
+    assert_eq!(replica.act([get("offer")]).results, [ActionResult::Got(None)]);
+}
+
+#[test]
+fn below_the_third_level_a_leader_adds_no_hold_to_a_key_that_is_due() {
+    let mut replica = Replica::at(Level::TRADES);
+    replica.act([put_for("offer", 10)]);
+    replica.hold(get("offer"));
+    let mut refuses = |elapsed_ms, key| {
+        replica.tick(elapsed_ms);
+        let (id, step) =
+            (replica.next_id(), TradeStep::Prepare { decider: party(), others: vec![] });
+        replica.state.would_put_expiry_off(id, &Body::of_trade(Some(&part([get(key)])), step))
+    };
+    assert_eq!(
+        [refuses(0, "offer"), refuses(100, "offer"), refuses(0, "other")],
+        [false, true, false]
+    );
+}
+
+#[test]
+fn a_key_expires_however_many_held_keys_are_due_before_it() {
+    let mut replica = Replica::at(Level::THIRD);
+    (0..600).for_each(|it| _ = replica.act([put_for(&format!("held/{it}"), 10)]));
+    replica.act([put_for("a", 10), put_for("z", 10)]);
+    replica.hold(Action::DeleteRange { start: text("held/"), end: Some(text("held0")), limit: 0 });
+    replica.tick(100);
+    assert_eq!([replica.value("a"), replica.value("z")], [None, None]);
 }
 
 #[test]
