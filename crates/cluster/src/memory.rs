@@ -1,6 +1,6 @@
 //! A node's one memory budget, and the share of it that each use gets.
 //!
-//! The shares add up to 48 of 64 parts. The rest is for the table of partitions, the state engine,
+//! The shares add up to 50 of 64 parts. The rest is for the table of partitions, the state engine,
 //! each connection's buffers, the copies that are made on the way to the disk, and what the allocator has yet to give back.
 
 /// How much memory a node may use. Every limit on bytes in memory is derived from it.
@@ -47,6 +47,11 @@ impl MemoryBudget {
 
     /// For what the gets of proposed transactions may add to the remembered results.
     pub fn pending_results(self) -> usize {
+        self.parts(2)
+    }
+
+    /// For the results of trades' parts, which their coordinator keeps until it answers.
+    pub fn trade_results(self) -> usize {
         self.parts(2)
     }
 

@@ -26,6 +26,9 @@ pub const FREE_READ_BYTES: usize = 256;
 pub const MAX_TRADE_PARTS: usize = 32;
 /// The longest that the encoded parts of a trade may be together. Heads keep them while they are held.
 pub const MAX_TRADE_BYTES: usize = 256 << 10;
+/// The most keys and values that a trade's gets may return together. With all else that a result
+/// has, that fits in one reply of 16 MiB. Only its coordinator checks this.
+pub const MAX_TRADE_READ_BYTES: usize = 31 << 19;
 /// A partition takes part in no further trade while its holds and decisions take this much.
 pub const MAX_UNSETTLED_BYTES: usize = 512 << 10;
 /// The most keys in one page of a scan.

@@ -47,11 +47,17 @@ impl Written {
     /// The bytes of the keys and values that its gets returned.
     #[inline]
     pub fn read_bytes(&self) -> usize {
-        let size = |result: &ActionResult| match result {
-            ActionResult::Got(Some(item)) => item.key.len() + item.value.len(),
+        self.results.iter().map(ActionResult::read_bytes).sum()
+    }
+}
+
+impl ActionResult {
+    /// The size of the key and the value, if it is that of a get which found them.
+    pub fn read_bytes(&self) -> usize {
+        match self {
+            Self::Got(Some(item)) => item.key.len() + item.value.len(),
             _ => 0,
-        };
-        self.results.iter().map(size).sum()
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The table of requests that this node owes an answer to.
 
 mod doubts;
+mod gathered;
 mod pending;
 mod stage_timer;
 
@@ -13,6 +14,7 @@ use rustc_hash::FxHashMap;
 use slotmap::DenseSlotMap;
 
 pub(crate) use doubts::meant_for_other_run;
+use gathered::Gathered;
 use pending::Sender;
 pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo, TradeAsker};
 pub(crate) use stage_timer::Vote;
@@ -25,6 +27,7 @@ const MAX_REQUESTS: usize = 100_000;
 pub(crate) struct Requests {
     table: DenseSlotMap<RequestKey, PendingRequest>,
     bytes: usize,
+    gathered: Gathered,
     /// The number and the size of those that have had to wait for a leader.
     leaderless: (usize, usize),
     /// Those that peers have forwarded, so that a repeat is not taken for another request.
@@ -91,6 +94,11 @@ impl Requests {
         self.reroute(key);
     }
 
+    /// Lets an unanswered trade keep `bytes` of results in all, if `share` has the room.
+    pub(crate) fn gather(&mut self, key: RequestKey, bytes: usize, share: usize) -> bool {
+        !self.table.contains_key(key) || self.gathered.resize(key, bytes, share)
+    }
+
     /// The request that a peer's forward repeats, if that is still unanswered.
     pub(crate) fn original_of(&mut self, repeat: ReplyTo) -> Option<&mut PendingRequest> {
         self.table.get_mut(*self.forwarded.get(&repeat.sender()?)?)
@@ -100,6 +108,7 @@ impl Requests {
         let pending = self.table.remove(key)?;
         let size = pending.request().size();
         self.bytes -= size;
+        self.gathered.release(key);
         if pending.was_leaderless() {
             self.leaderless = (self.leaderless.0 - 1, self.leaderless.1 - size);
         }

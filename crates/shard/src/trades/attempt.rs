@@ -73,6 +73,11 @@ impl Attempt {
         self.decide_if_prepared(errand);
     }
 
+    /// The decider's answer has the results of all parts.
+    pub(super) fn read_bytes_beside(&self, part: Option<u8>) -> usize {
+        part.map_or(0, |_| self.read_bytes)
+    }
+
     /// With no `part`, the answer is the decider's.
     pub(super) fn on_answer(
         &mut self,

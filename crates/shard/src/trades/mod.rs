@@ -7,6 +7,7 @@ mod attempt;
 mod errand;
 mod mistakes;
 mod reading;
+mod room;
 mod settlements;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,16 @@ enum Call {
     Reading(Box<Reading>),
 }
 
+impl Call {
+    /// The size of the results that it would keep beside the answer of `part`, or of its decider.
+    fn read_bytes_beside(&self, part: Option<u8>) -> usize {
+        match self {
+            Self::Changing(attempt) => attempt.read_bytes_beside(part),
+            Self::Reading(reading) => reading.read_bytes_beside(part),
+        }
+    }
+}
+
 impl Trades {
     /// Begins an attempt at a client's trade, whose level and keyspaces the catalog has.
     #[cold]
@@ -71,6 +82,15 @@ impl Trades {
         };
         let Some((key, call)) = self.calls.get_mut(&number) else { return };
         let key = *key;
+        let result = result.and_then(|answer| {
+            if let Answer::Written(written) = &answer
+                && let more @ 1.. = written.read_bytes()
+            {
+                let bytes = more + call.read_bytes_beside(part);
+                room::take(key, part, bytes, traffic.requests_mut(), view)?;
+            }
+            Ok(answer)
+        });
         let errand = &mut Errand::new(key, number, &mut self.settlements, traffic, view);
         let progress = match call {
             Call::Changing(attempt) => attempt.on_answer(part, result, errand),

@@ -9,6 +9,7 @@ use edgeward_store::{ActionResult, RequestId, Version, Written};
 
 use super::attempt::Attempt;
 use super::errand::{Errand, Progress};
+use super::room::read_bytes;
 
 pub(super) struct Reading {
     trade: Trade,
@@ -35,6 +36,18 @@ impl Reading {
             Self { trade, parts, unanswered: 0, attempt: None, held_results: Some(Vec::new()) };
         this.read_quiet_parts(errand);
         this
+    }
+
+    /// A part's second answer takes the place of its first.
+    pub(super) fn read_bytes_beside(&self, part: Option<u8>) -> usize {
+        let replaced = part.filter(|_| self.attempt.is_none()).map(usize::from);
+        let kept = self.parts.iter().enumerate().map(|(number, seen)| match seen {
+            Seen::Once(it) | Seen::Quiet(it) if Some(number) != replaced => it.read_bytes(),
+            _ => 0,
+        });
+        kept.sum::<usize>()
+            + self.held_results.as_deref().map_or(0, read_bytes)
+            + self.attempt.as_ref().map_or(0, |it| it.read_bytes_beside(part))
     }
 
     pub(super) fn on_answer(
