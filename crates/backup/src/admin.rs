@@ -9,8 +9,9 @@ use bytes::Bytes;
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
-    ExportPartitionRequest, ExportPartitionResponse, IdentifyClusterRequest, Item, Keyspace,
-    ListKeyspacesRequest, ListPartitionsRequest,
+    ExportPartitionRequest, ExportPartitionResponse, GetStatusRequest, IdentifyClusterRequest,
+    Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, TrackRestoreRequest,
+    TrackRestoreResponse,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use futures_util::future::join_all;
@@ -89,6 +90,24 @@ impl Admin {
     pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
         let request = IdentifyClusterRequest { keyspace: keyspace.into() };
         Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
+    }
+
+    /// Whether the cluster is at level 3 or above.
+    pub(crate) async fn has_third_level(&self) -> Result<bool, Error> {
+        let status = self.call(async |mut it| it.get_status(GetStatusRequest::default()).await);
+        Ok(status.await?.level >= 3)
+    }
+
+    /// Below level 3 the catalog knows nothing of restores.
+    pub(crate) async fn track_restore(
+        &self,
+        request: TrackRestoreRequest,
+    ) -> Result<TrackRestoreResponse> {
+        if !self.has_third_level().await? {
+            return Ok(TrackRestoreResponse::default());
+        }
+        let tracked = self.call(async |mut it| it.track_restore(request.clone()).await).await;
+        tracked.map_err(|error| anyhow!("cannot keep track of the restore: {error}"))
     }
 
     /// Asks for the agreed time, once, and judges it by [`check_time`]. Returns it, or else this machine's.

@@ -16,8 +16,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes};
 use crate::image::Image;
+use crate::loader::Loader;
 use crate::registry::gather;
-use crate::restore::Loader;
 use crate::{Admin, Holdings, ends};
 
 pub(crate) const SYSTEM_KEYSPACE: &str = "_system";

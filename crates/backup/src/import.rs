@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep};
 use crate::clock::unix_ms;
 use crate::image::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
-use crate::restore::{Loader, PART_BYTES, hash, usable_sites};
+use crate::loader::{Loader, PART_BYTES, hash, usable_sites};
+use crate::rejoin::Mended;
 use crate::{Admin, Copied, transfers};
 
 /// An import reads this much, and writes it all before it reads on.
@@ -156,7 +157,8 @@ async fn copy_issued_name(admin: &Admin, partition: &Partition, line: &Line) -> 
     let mut loader = loader.map_err(|error| Error::new(Reason::CannotPlace, error.to_string()))?;
     loader.mark = hash(b"import");
     let (name, site) = (partition.name().clone(), line.site.clone().unwrap_or_default());
-    loader.load(&Image { name, site, ..Image::default() }, &[]).await.map(drop)
+    let image = Image { name, site, ..Image::default() };
+    loader.load(&Mended { image, ..Mended::default() }).await.map(drop)
 }
 
 /// A partition that has just been restored refuses the IDs of a clock that is a little behind its own.

@@ -2,10 +2,10 @@
 //!
 //! `take` reads keyspaces into a [`Place`], each partition from its `source` at the version that `cut` chooses, under a `lease`.
 //! `format` describes the files, which hold an `image` of each partition and any `amendment` to it. `restore` loads
-//! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone
+//! them again by a `loader`, and `lost` does so for the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
-//! Both kinds of restore `rejoin` the transfers that are under way, from the backups' `parcels` and the live ones.
+//! Both kinds of restore `rejoin` the transfers that are under way, from the backups' `parcels` and the live ones, or raise a `doubt`.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `dropping` removes a keyspace.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
@@ -16,6 +16,7 @@ mod clock;
 mod cut;
 mod damage;
 mod directory;
+mod doubt;
 mod dropping;
 mod ends;
 mod epitaphs;
@@ -26,6 +27,7 @@ mod image;
 mod import;
 mod lease;
 mod lines;
+mod loader;
 mod lost;
 mod own_copy;
 mod parcels;
@@ -44,15 +46,16 @@ mod vanished;
 
 pub use admin::{Admin, Pace};
 pub use damage::Damaged;
+pub use doubt::{Doubt, LooseEnds};
 pub use dropping::drop_keyspace;
 pub use evidence::{Cause, Copies, Remnant};
 pub use forks::Forks;
 pub use format::{Backup, Crossing, Fragment, Manifest};
 pub use import::import;
 pub use lines::{Copied, check_lines, export};
+pub use loader::Tally;
 pub use lost::{Recovery, Replacement, replace};
 pub use place::Place;
-pub use rejoin::LooseEnds;
 pub use restore::{Restored, Target, restore};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};

@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 use crate::clock::check_time;
 use crate::evidence::{Errand, Inquiry};
 use crate::image::{Expiry, Image};
+use crate::loader::{Loader, hash, usable_sites};
 use crate::rejoin::{Extent, Rejoin};
-use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, list};
 use crate::{Admin, Cause, Copies, Holdings, LooseEnds, Loss, Remnant, Saved, Survey, ends};
 
@@ -332,7 +332,14 @@ impl Recovery<'_> {
     ) -> Result<LooseEnds> {
         let holdings = self.holdings;
         let gone_zone = (survey.cause() == Cause::Zone).then_some(survey.zone());
-        let extent = Extent { names, are_replaced: true, gone_zone };
+        let extent = Extent {
+            names,
+            are_replaced: true,
+            is_whole: false,
+            deletes_others: false,
+            are_lost: true,
+            gone_zone,
+        };
         let saved = (&holdings.backups[..], holdings.parcels.clone());
         let mut rejoin = Rejoin::survey(admin, survey.keyspace(), saved, extent).await;
         let names = names.iter().filter(|name| !is_registry(name));
@@ -356,7 +363,7 @@ impl Recovery<'_> {
             |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
         let blanks = lacking.into_iter().filter(is_wanted).map(blank);
         loader.load_all(blanks.map(|it| rejoin.mend(it, None))).await?;
-        Ok(rejoin.finish().await)
+        Ok(rejoin.finish(&[]).await)
     }
 }
 

@@ -31,6 +31,11 @@ const RETURNED: &str = "returned/";
 const KEEP_CHANGES: &str = "keep-changes/";
 /// With a keyspace's name after it, the extra which says that it is being dropped.
 const DROPPING: &str = "dropping/";
+/// With a keyspace's name after it, the extra which has the version that created it.
+const BORN: &str = "born/";
+/// With a keyspace's name after it, the extra which has the marks of the restores that have deleted its other partitions.
+const CLEARED: &str = "cleared/";
+const REMEMBERED_CLEARINGS: usize = 16;
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq)]
@@ -169,6 +174,36 @@ impl Catalog {
         until_ms.filter(|ms| near.contains(ms)).unwrap_or(0)
     }
 
+    /// Adds a keyspace, as part of the next version.
+    pub fn add_keyspace(&mut self, name: &str, keyspace: Keyspace) {
+        self.keyspaces.insert(name.to_owned(), keyspace);
+        if self.level >= Level::THIRD {
+            let version = (self.version + 1).to_be_bytes().to_vec();
+            self.extras.insert(format!("{BORN}{name}"), version.into());
+        }
+    }
+
+    /// What tells a keyspace from earlier ones of its name. Zero if it is built in, or older than level 3.
+    pub fn birth(&self, keyspace: &str) -> u64 {
+        let bytes = self.extras.get(&format!("{BORN}{keyspace}"));
+        bytes.and_then(|it| it.first_chunk().copied()).map_or(0, u64::from_be_bytes)
+    }
+
+    /// Whether the restore with this mark has deleted the partitions that its backup lacks.
+    pub fn is_cleared_by(&self, keyspace: &str, mark: u64) -> bool {
+        let marks = self.extras.get(&format!("{CLEARED}{keyspace}"));
+        marks.is_some_and(|it| it.as_chunks().0.contains(&mark.to_be_bytes()))
+    }
+
+    /// Makes [`Self::is_cleared_by`] hold.
+    pub fn note_clearing(&mut self, keyspace: &str, mark: u64) {
+        if !self.is_cleared_by(keyspace, mark) {
+            let marks = self.extras.entry(format!("{CLEARED}{keyspace}")).or_default();
+            *marks = [&mark.to_be_bytes(), &marks[..]].concat().into();
+            marks.truncate(REMEMBERED_CLEARINGS * size_of::<u64>());
+        }
+    }
+
     /// Closes a keyspace to clients, so that its partitions can be deleted.
     pub fn begin_drop(&mut self, keyspace: &str) {
         self.extras.insert(format!("{DROPPING}{keyspace}"), Bytes::new());
@@ -184,7 +219,7 @@ impl Catalog {
     /// later keyspace of that name, and so do its fences.
     pub fn finish_drop(&mut self, keyspace: &str) {
         self.keyspaces.remove(keyspace);
-        for kind in [DROPPING, KEEP_CHANGES] {
+        for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED] {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }
     }

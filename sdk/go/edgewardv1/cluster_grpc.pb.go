@@ -45,6 +45,7 @@ const (
 	Cluster_ExportPartition_FullMethodName    = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_ExportChanges_FullMethodName      = "/edgeward.v1.Cluster/ExportChanges"
 	Cluster_KeepChanges_FullMethodName        = "/edgeward.v1.Cluster/KeepChanges"
+	Cluster_TrackRestore_FullMethodName       = "/edgeward.v1.Cluster/TrackRestore"
 	Cluster_RestorePartition_FullMethodName   = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_ListRecords_FullMethodName        = "/edgeward.v1.Cluster/ListRecords"
 	Cluster_InspectPartitions_FullMethodName  = "/edgeward.v1.Cluster/InspectPartitions"
@@ -108,6 +109,8 @@ type ClusterClient interface {
 	ExportChanges(ctx context.Context, in *ExportChangesRequest, opts ...grpc.CallOption) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(ctx context.Context, in *KeepChangesRequest, opts ...grpc.CallOption) (*KeepChangesResponse, error)
+	// What every run of a restore must agree on. It needs level 3.
+	TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -353,6 +356,16 @@ func (c *clusterClient) KeepChanges(ctx context.Context, in *KeepChangesRequest,
 	return out, nil
 }
 
+func (c *clusterClient) TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrackRestoreResponse)
+	err := c.cc.Invoke(ctx, Cluster_TrackRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestorePartitionResponse)
@@ -468,6 +481,8 @@ type ClusterServer interface {
 	ExportChanges(context.Context, *ExportChangesRequest) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error)
+	// What every run of a restore must agree on. It needs level 3.
+	TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -558,6 +573,9 @@ func (UnimplementedClusterServer) ExportChanges(context.Context, *ExportChangesR
 }
 func (UnimplementedClusterServer) KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeepChanges not implemented")
+}
+func (UnimplementedClusterServer) TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrackRestore not implemented")
 }
 func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
@@ -994,6 +1012,24 @@ func _Cluster_KeepChanges_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_TrackRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrackRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).TrackRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_TrackRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).TrackRestore(ctx, req.(*TrackRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestorePartitionRequest)
 	if err := dec(in); err != nil {
@@ -1196,6 +1232,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "KeepChanges",
 			Handler:    _Cluster_KeepChanges_Handler,
+		},
+		{
+			MethodName: "TrackRestore",
+			Handler:    _Cluster_TrackRestore_Handler,
 		},
 		{
 			MethodName: "RestorePartition",

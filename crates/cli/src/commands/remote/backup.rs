@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Target};
+use edgeward_backup::{Backup, Place, Tally, Target};
 use serde_json::json;
 
 use super::output::{Output, printable, relative_time};
@@ -60,6 +60,9 @@ pub(crate) struct Restore {
     /// Also delete every partition that is not in the backup, so that no item exists twice
     #[arg(long, requires = "overwrite", conflicts_with = "partition")]
     delete_others: bool,
+    /// Go on although the restore has named transfers whose items it may lose or double
+    #[arg(long)]
+    accept_loss: bool,
     /// Repeating a restore resumes it. To load the same backup afresh, give a new label
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
@@ -101,12 +104,22 @@ impl Run for Args {
 
 impl Run for Restore {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let Self { backup, into, partition, overwrite, delete_others, label, at: sites, pacing } =
-            self;
+        let Self {
+            backup,
+            into,
+            partition,
+            overwrite,
+            delete_others,
+            accept_loss,
+            label,
+            at: sites,
+            pacing,
+        } = self;
         let (backup, admin) = (open(&backup).await?, pacing.connect(options).await?);
         let keyspace = into.unwrap_or_else(|| backup.manifest.keyspace.clone());
         let partitions = partition.into_iter().map(bytes).collect();
-        let target = Target { keyspace, overwrite, delete_others, label, sites, partitions };
+        let target =
+            Target { keyspace, overwrite, delete_others, accept_loss, label, sites, partitions };
         let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
         warn_of_transfers(&restored.stray_transfers);
         warn_of_cut(&backup.manifest);
@@ -116,9 +129,8 @@ impl Run for Restore {
                 "note: {name} is of the same cut. Restore it too, if items move between the two"
             );
         }
-        let (loaded, done_before, finished) =
-            (restored.loaded, restored.done_before, restored.finished);
-        let occupied: Vec<_> = restored.occupied.iter().map(|name| printable(name)).collect();
+        let Tally { loaded, done_before, finished, occupied } = restored.tally;
+        let occupied: Vec<_> = occupied.iter().map(|name| printable(name)).collect();
         let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
         let others: Vec<_> = restored.others.iter().map(|name| printable(name)).collect();
         warn_of_others(keyspace, &others);

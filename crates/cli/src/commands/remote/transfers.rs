@@ -28,12 +28,7 @@ pub(super) fn warn_of_loose_ends(LooseEnds { live, doubts, unchecked }: &LooseEn
              is lost if it went the other way"
         );
     }
-    for Crossing { id, from, to } in doubts {
-        eprintln!(
-            "warning: nothing shows whether {to} has the item of transfer {id}. If it does not, copy \
-             it from the key ~transfer/out/{id} of {from}, which finishing that transfer deletes"
-        );
-    }
+    doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
     for name in unchecked.iter().take(MOST_WARNINGS) {
         eprintln!("warning: the transfers of {name} could not be checked, and may be cut in two");
     }

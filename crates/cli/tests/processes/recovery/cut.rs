@@ -3,12 +3,16 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use edgeward_client::{Client, Partition, Reason, Transaction, Transfer, TransferError};
+use edgeward_client::api::TransferRecord;
+use edgeward_client::{
+    Client, Partition, Reason, Transaction, Transfer, TransferError, TransferKey,
+};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 use serde_json::{Value as Json, json};
 
 use super::issued::{HOUR, issue};
+use super::text;
 use crate::support::TestCluster;
 
 const KEYSPACES: [&str; 2] = ["local", "other"];
@@ -147,7 +151,7 @@ async fn a_restore_names_or_deletes_the_partitions_that_have_been_given_its_item
 
     late.put("gold", "1").await.unwrap();
     assert_eq!(cluster.run(&restore)["done_before"], 1);
-    assert_eq!(super::text(&late, "gold").await.unwrap(), "1", "a repeat deletes nothing");
+    assert_eq!(text(&late, "gold").await.unwrap(), "1", "a repeat deletes nothing");
 }
 
 /// Makes a sword, and leaves it in a parcel.
@@ -196,7 +200,7 @@ async fn cut_transfers(cluster: &TestCluster, site: &str, take_back: impl FnOnce
     }
     let all = ["arrived", "blocked", "cleared", "given", "late", "later", "recalled"];
     assert_eq!(swords(cluster).await, all.map(|it| format!("sword/{it}")));
-    assert_eq!(super::text(&ada, "sword/blocked").await.unwrap(), "rare");
+    assert_eq!(text(&ada, "sword/blocked").await.unwrap(), "rare");
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(said.contains("2 partitions were not taken back"), "{said}");
 }
@@ -215,6 +219,57 @@ async fn giving_a_zone_up_keeps_each_item_that_is_under_way() {
         format!("lost restore z2 --from {backup} --confirm z2")
     };
     cut_transfers(&cluster, "z2-s0", restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_at_risk() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
+    let version = ada.put("sword", "rare").await.unwrap().version;
+    let record = |is_parcel, other: &'static str| {
+        let (keyspace, partition, key) = ("local".into(), other.into(), "sword".into());
+        let record = TransferRecord { keyspace, partition, key, version, value: "rare".into() };
+        let item = TransferKey { id: "the-id".into(), is_parcel }.item(&record);
+        Transaction::new().put(item.key, item.value)
+    };
+    bob.transact(record(false, "ada")).await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let restore = |name| format!("restore {backup} --overwrite --partition {name}");
+    ada.transact(record(true, "bob").delete("sword")).await.unwrap();
+    bob.transact(Transaction::new().delete("~transfer/in/the-id").put("sword", "rare"))
+        .await
+        .unwrap();
+    cluster.refused(&restore("ada"), "transfer the-id left");
+    ada.delete("~transfer/out/the-id").await.unwrap();
+    cluster.refused(&restore("bob"), "transfer the-id came");
+    assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [None, Some("rare".into())]);
+
+    cluster.run(&restore("bob --accept-loss"));
+    assert_eq!(text(&bob, "sword").await, None);
+    cluster.run(&restore("bob --partition ada --label both"));
+    assert_eq!(text(&ada, "sword").await.unwrap(), "rare");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_item_stays_in_its_parcel_if_the_restored_destination_is_full() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create single --f-d 0");
+    let client = cluster.client().await;
+    let [ada, vault] = ["ada", "vault"].map(|it| client.partition("single", it));
+    for number in 0..256 {
+        vault.put(format!("k{number:03}"), vec![0; (1 << 20) - 40]).await.unwrap();
+    }
+    ada.put("map", vec![1; 5000]).await.unwrap();
+    let transfer = send(&ada, "map", &vault).await;
+    assert!(transfer.finish().await.is_err());
+    let restore =
+        format!("restore {} --overwrite --rate 1000", cluster.back_up("single", "--rate 1000"));
+    assert_eq!(cluster.run(&restore)["loaded"], 2);
+    vault.delete("k000").await.unwrap();
+    ada.unfinished_transfers().await.unwrap()[0].finish().await.unwrap();
+    cluster.refused(&format!("{restore} --partition vault"), "has no room");
+    assert!(vault.get("map").await.unwrap().item.is_some());
 }
 
 /// Like [`pass_round`], by trades among a few players whom all the swords pass through.

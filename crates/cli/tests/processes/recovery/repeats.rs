@@ -1,8 +1,26 @@
 //! Restores that come after another run, another keyspace of the same name, or another cluster.
 
-use edgeward_client::Reason;
+use std::fs;
+use std::time::Duration;
 
-use crate::support::TestCluster;
+use edgeward_client::{Partition, Reason};
+use serde_json::Value as Json;
+
+use super::backup::make_large;
+use super::issued::{HOUR, issue};
+use super::text;
+use crate::support::{TestCluster, until};
+
+/// Runs a restore slowly, and kills it while `large` is half loaded.
+async fn kill_half_way(cluster: &TestCluster, restore: &str, large: &Partition) {
+    let mut restoring = cluster.operator(&format!("{restore} --rate 1")).spawn().unwrap();
+    let read = || large.get("absent").timeout(Duration::from_millis(500));
+    while !read().await.is_err_and(|error| error.message.contains("being restored")) {
+        assert_eq!(restoring.try_wait().unwrap(), None, "it was never seen to be closed");
+    }
+    restoring.kill().unwrap();
+    restoring.wait().unwrap();
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_into_a_new_cluster_uses_no_version_again() {
@@ -21,5 +39,74 @@ async fn a_restore_into_a_new_cluster_uses_no_version_again() {
     for partition in [ada, unsaved, absent] {
         let step = partition.watch("").after(seen).next().await;
         assert_eq!(step.unwrap_err().reason(), Reason::ChangesGone, "{partition:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_deletes_others_once_though_nothing_that_it_loaded_is_left() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    let (game, zoe) = (issue(&client, "game", HOUR).await, client.partition("game", "zoe"));
+    make_large(&game).await;
+    let restore = format!("restore {} --overwrite --delete-others", cluster.back_up("game", ""));
+    zoe.put("gold", "1").await.unwrap();
+    kill_half_way(&cluster, &restore, &game).await;
+    assert_eq!(text(&zoe, "gold").await, None);
+    zoe.put("gold", "1").await.unwrap();
+    let between = issue(&client, "game", HOUR).await;
+    assert_eq!(cluster.run(&restore)["deleted"], 0);
+
+    game.delete_partition().await.unwrap();
+    until("it retires", || cluster.run("ls game")["entries"].as_array().unwrap().len() == 2);
+    assert_eq!(cluster.run(&restore)["deleted"], 0);
+    for partition in [zoe, between] {
+        assert_eq!(text(&partition, "gold").await.unwrap(), "1");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_right_backup_replaces_half_of_a_wrong_one_and_is_restored_again_after_a_drop() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    let [ada, junk] = ["ada", "junk"].map(|it| client.partition("game", it));
+    ada.put("gold", "1").await.unwrap();
+    let right = format!("restore {} --overwrite --delete-others", cluster.back_up("game", ""));
+    make_large(&junk).await;
+    let wrong = format!("restore {} --overwrite", cluster.back_up("game", ""));
+    kill_half_way(&cluster, &wrong, &junk).await;
+    assert_eq!(cluster.run(&right)["deleted"], 1);
+    until("it retires", || super::names(&cluster.run("ls game")["entries"]) == ["ada"]);
+
+    cluster.run("keyspace drop game --confirm game");
+    assert_eq!(cluster.run(&right)["loaded"], 1);
+    assert_eq!(text(&ada, "gold").await.unwrap(), "1");
+    assert_eq!(cluster.run(&right)["done_before"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_resumes_whole_if_only_one_run_has_the_rest_of_its_cut() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create shops");
+    let client = cluster.client().await;
+    let (world, ada) = (client.partition("local", "world"), client.partition("shops", "ada"));
+    make_large(&world).await;
+    ada.put("a-sword", vec![1; 200 << 10]).await.unwrap();
+    let sword = ada.get("a-sword").await.unwrap().item.unwrap();
+    ada.begin_transfer(sword, &world, "a-sword").await.unwrap();
+    let keys = world.count("").await.unwrap().count;
+    let output = cluster.operator("backup create local shops --to backups").output().unwrap();
+    let printed = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>();
+    let path = |it: Json| cluster.folder().join(it["backup"].as_str().unwrap());
+    let backups: Vec<_> = printed.map(|it| path(it.unwrap())).collect();
+    let away = cluster.folder().join("away");
+    for (label, from, to) in [("first", &backups[1], &away), ("second", &away, &backups[1])] {
+        let restore = format!("restore {} --overwrite --label {label}", backups[0].display());
+        kill_half_way(&cluster, &restore, &world).await;
+        fs::rename(from, to).unwrap();
+        cluster.run(&restore);
+        assert_eq!(world.count("").await.unwrap().count, keys, "{label}");
+        assert!(world.get("a-sword").await.unwrap().item.is_some(), "{label}");
     }
 }

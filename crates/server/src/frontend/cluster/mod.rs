@@ -12,6 +12,7 @@ mod refounding;
 mod refusing;
 mod reliance;
 mod renewal;
+mod restores;
 mod returns;
 mod signing_keys;
 mod status;
@@ -238,6 +239,14 @@ impl Cluster for Service {
         Ok(Response::new(Recovery::of(&request)?.keep_changes(request.into_inner()).await?))
     }
 
+    async fn track_restore(
+        &self,
+        request: Request<api::TrackRestoreRequest>,
+    ) -> Answer<api::TrackRestoreResponse> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(restores::track(&caller, timeout, request.get_ref()).await?))
+    }
+
     async fn restore_partition(
         &self,
         request: Request<api::RestorePartitionRequest>,
@@ -327,7 +336,7 @@ fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Resul
         let message = format!("a cluster has at most {MAX_KEYSPACES} keyspaces");
         return Err(Error::new(Reason::CatalogFull, message));
     }
-    catalog.keyspaces.insert(name.to_owned(), keyspace.clone());
+    catalog.add_keyspace(name, keyspace.clone());
     Ok(())
 }
 
