@@ -29,15 +29,14 @@ impl Amendment {
             return image;
         }
         let Image { read_at_ms, expiry, keys, .. } = earlier;
-        // A partition's expiry has no version. It may have been put off before an item came, or brought
+        let keys = base.under(keys.into_iter().collect(), image.keys);
+        if image.moment.is_exact {
+            return Image { read_at_ms, keys, ..image };
+        }
+        // Below level 3 the expiry is of a later version. It may have been put off before an item came, or brought
         // forward once the items had left, so the longer life is the one that loses none.
         let expiry = expiry.zip(image.expiry).map(|(a, b)| max_by_key(a, b, |it| it.at_ms));
-        Image {
-            read_at_ms,
-            expiry,
-            keys: base.under(keys.into_iter().collect(), image.keys),
-            ..image
-        }
+        Image { read_at_ms, expiry, keys, ..image }
     }
 }
 

@@ -143,7 +143,8 @@ impl Ruins {
                         Some(Copies::default())
                     }
                 };
-            Some(Name { home, entry: RebuiltEntry { partition, ..entry }, loss })
+            let expects_trades = holdings.has_trades(&partition);
+            Some(Name { home, entry: RebuiltEntry { partition, expects_trades, ..entry }, loss })
         };
         Ok(names.into_iter().filter_map(name).collect())
     }

@@ -15,6 +15,8 @@ pub struct LooseEnds {
     pub doubts: Vec<Doubt>,
     /// The partitions, keyspaces and backups whose records of transfers could not be read or swept.
     pub unchecked: Vec<String>,
+    /// The salvaged partitions whose trades under way could not be brought back, since that needs level 3.
+    pub dropped_trades: Vec<Bytes>,
 }
 
 /// One such transfer. It displays as advice to an operator.

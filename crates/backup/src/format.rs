@@ -12,11 +12,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::{Amendment, Base};
-use crate::image::{Image, OldImage};
+use crate::image::{Image, Moment, OldImage};
 use crate::{Damaged, Place};
 
-/// Format 3 differs only in that it has no amendments, and is no consistent cut.
-pub(crate) const FORMAT: u32 = 4;
+/// Format 4 has no moments. Format 3 has no amendments either, and is no consistent cut.
+pub(crate) const FORMAT: u32 = 5;
+const FIRST_FORMAT_WITH_MOMENTS: u32 = 5;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
 const OLD_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
@@ -226,15 +227,19 @@ impl Backup {
     pub(crate) async fn segment(&self, number: usize) -> Result<Vec<Image>> {
         let (file, hash) = (segment_name(number), &self.manifest.segments[number]);
         let images: Vec<Image> = match self.manifest.format {
-            OLD_FORMAT => {
-                self.decode::<OldImage>(&file, hash).await?.into_iter().map(Image::from).collect()
-            }
-            _ => self.decode(&file, hash).await?,
+            OLD_FORMAT => self
+                .decode::<OldImage>(&file, hash, |_, _| {})
+                .await?
+                .into_iter()
+                .map(Image::from)
+                .collect(),
+            _ => self.decode(&file, hash, |it: &mut Image, moment| it.moment = moment).await?,
         };
         let mut amendments = BTreeMap::<Bytes, Vec<Amendment>>::new();
         let files = self.manifest.amendments.iter().enumerate();
         for (at, (hash, _)) in files.filter(|(_, (_, amended))| amended.contains(&number)) {
-            for amendment in self.decode::<Amendment>(&amendments_name(at), hash).await? {
+            let set = |it: &mut Amendment, moment| it.image.moment = moment;
+            for amendment in self.decode(&amendments_name(at), hash, set).await? {
                 amendments.entry(amendment.image.name.clone()).or_default().push(amendment);
             }
             let names: BTreeSet<_> = images.iter().map(|it| &it.name).collect();
@@ -248,13 +253,23 @@ impl Backup {
         Ok(images.into_iter().filter_map(amend).collect())
     }
 
-    async fn decode<T: DeserializeOwned>(&self, file: &str, its_hash: &str) -> Result<Vec<T>> {
+    async fn decode<T: DeserializeOwned>(
+        &self,
+        file: &str,
+        its_hash: &str,
+        set_moment: fn(&mut T, Moment),
+    ) -> Result<Vec<T>> {
         let bytes = self.read(file, its_hash).await?;
         let (mut all, mut rest) = (Vec::new(), &bytes[..]);
         while !rest.is_empty() {
             let unreadable = || format!("{} is damaged: {file} cannot be decoded", self.place);
-            let one;
+            let mut one;
             (one, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
+            if self.manifest.format >= FIRST_FORMAT_WITH_MOMENTS {
+                let moment;
+                (moment, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
+                set_moment(&mut one, moment);
+            }
             all.push(one);
         }
         Ok(all)
@@ -277,11 +292,15 @@ impl Writer {
     }
 
     pub(crate) async fn add(&mut self, image: &Image) -> Result<()> {
-        postcard::to_io(image, &mut self.segment)?;
+        postcard::to_io(&(image, &image.moment), &mut self.segment)?;
         self.homes.insert(image.name.clone(), (self.manifest.segments.len(), false));
         self.manifest.partitions += 1;
         self.manifest.keys += image.keys.len() as u64;
         if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
+    }
+
+    pub(crate) fn has(&self, name: &Bytes) -> bool {
+        self.homes.get(name).is_some_and(|(_, is_deleted)| !is_deleted)
     }
 
     /// A partition that has not been added counts as empty.
@@ -294,7 +313,7 @@ impl Writer {
         self.manifest.partitions -= u64::from(image.is_deleted);
         let (bytes, segments) = &mut self.amendments;
         segments.insert(*segment);
-        postcard::to_io(&amendment, &mut *bytes)?;
+        postcard::to_io(&(&amendment, &image.moment), &mut *bytes)?;
         if bytes.len() >= SEGMENT_BYTES { self.end_amendments().await } else { Ok(()) }
     }
 

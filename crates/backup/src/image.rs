@@ -29,6 +29,20 @@ pub(crate) struct Image {
     pub(crate) pinned: Option<String>,
     /// In order.
     pub(crate) keys: Vec<(Bytes, Held)>,
+    /// It is stored after the image or its amendment, from format 5 on.
+    #[serde(skip)]
+    pub(crate) moment: Moment,
+}
+
+/// What tells the states of one version apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    /// No earlier slot of its generation leaves a later state of this version.
+    pub(crate) slot: Option<u64>,
+    /// Whether the expiry is known to be one that this version had.
+    pub(crate) is_exact: bool,
+    /// Its holds and decisions, as a node encodes them. Only a salvaged image has any.
+    pub(crate) unsettled: Bytes,
 }
 
 /// What a key holds.
@@ -85,6 +99,7 @@ impl Image {
             zone: page.zone,
             pinned: page.pinned,
             keys: (0..).zip(page.items).map(key).collect(),
+            moment: Moment { slot: page.slot, is_exact: true, unsettled: page.unsettled },
         }
     }
 }

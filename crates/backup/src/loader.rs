@@ -42,6 +42,7 @@ pub struct Tally {
     pub finished: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
+    pub(crate) dropped_trades: Vec<Bytes>,
 }
 
 /// Sends images to one keyspace.
@@ -158,7 +159,8 @@ impl<'a> Loader<'a> {
     /// With no keys yet.
     fn first_part(&self, image: &Image) -> RestorePartitionRequest {
         // An empty partition whose time is up is deleted before it takes any write.
-        let expiry = if image.is_deleted { Expiry::new(Some(1), None) } else { image.expiry };
+        let is_over = image.is_deleted && image.moment.unsettled.is_empty();
+        let expiry = image.expiry.or(Expiry::new(is_over.then_some(1), None));
         let (version, expires_at_ms) =
             (image.version.max(self.least_version), expiry.map(|it| it.at_ms));
         let provisional_ttl_ms = expiry.and_then(|it| it.provisional_ttl_ms);
@@ -198,6 +200,12 @@ impl<'a> Loader<'a> {
             let pin = image.pinned.as_ref().filter(|_| part.number == 0);
             part.last = chunks.peek().is_none() && pin.is_none();
             part.items.extend(tickets.iter().filter(|_| part.last).cloned());
+            if part.last && !image.moment.unsettled.is_empty() {
+                match self.admin.has_third_level().await? {
+                    true => part.unsettled = image.moment.unsettled.clone(),
+                    false => self.restored.borrow_mut().dropped_trades.push(image.name.clone()),
+                }
+            }
             let outcome = self.send(&part).await?;
             if part.last || outcome != Outcome::Loaded {
                 return Ok(outcome);

@@ -21,6 +21,7 @@ use crate::clock::check_time;
 use crate::evidence::{Errand, Inquiry};
 use crate::image::{Expiry, Image};
 use crate::loader::{Loader, hash, usable_sites};
+use crate::own_copy::Source;
 use crate::rejoin::{Extent, Rejoin};
 use crate::survey::{judge, list};
 use crate::{Admin, Cause, Copies, Holdings, LooseEnds, Loss, Remnant, Saved, Survey, ends};
@@ -59,7 +60,7 @@ pub async fn replace(
     };
     check_time(&survey)?;
     if !survey.ruins.is_empty() {
-        recovery.check(&survey)?;
+        recovery.check(admin, &survey).await?;
         recovery.sites(admin, &survey).await?;
         let Recovery { holdings, empty_if_missing, .. } = *recovery;
         survey.ruins.rebuild(admin, &survey.inquiry, holdings, empty_if_missing).await?;
@@ -84,7 +85,7 @@ pub async fn replace(
         let is_whole_again = survey.is_fence_settled && survey.inquiry.silent.is_empty();
         return if is_whole_again { Ok(Default::default()) } else { Err(not_gone(&survey)) };
     }
-    recovery.check(&survey)?;
+    recovery.check(admin, &survey).await?;
     let (keyspace, sites) = (survey.keyspace().to_owned(), recovery.sites(admin, &survey).await?);
     let total = (survey.lost.len() + survey.awaiting.len()) as u64;
     let mut loader = Loader::new(admin, &keyspace, Replaces::Unfinished, sites, total)?;
@@ -94,7 +95,7 @@ pub async fn replace(
     let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
-    let loose_ends = recovery.load(admin, &loader, &survey, &names).await?;
+    let mut loose_ends = recovery.load(admin, &loader, &survey, &names).await?;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
     if is_repeat
@@ -105,7 +106,9 @@ pub async fn replace(
     {
         return Err(not_gone(&survey));
     }
-    loader.finish().occupied.iter().for_each(|name| _ = names.remove(name));
+    let tally = loader.finish();
+    loose_ends.dropped_trades = tally.dropped_trades;
+    tally.occupied.iter().for_each(|name| _ = names.remove(name));
     let replacement = |partition: Bytes| {
         let saved =
             recovery.holdings.get(&partition).filter(|_| !recovery.holdings.abandons(&partition));
@@ -126,9 +129,22 @@ fn not_gone(survey: &Survey) -> anyhow::Error {
     anyhow!("{}. Nothing was changed{}", survey.why_nothing_is_lost(), earlier.unwrap_or_default())
 }
 
+fn unsaved(node: u32, partition: &Bytes) -> anyhow::Error {
+    anyhow!(
+        "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost salvage`, and \
+         give that backup too, with another --from",
+        partition.escape_ascii()
+    )
+}
+
 impl Recovery<'_> {
-    fn check(&self, survey: &Survey) -> Result<()> {
+    async fn check(&self, admin: &Admin, survey: &Survey) -> Result<()> {
         self.check_salvaged(survey.lost.iter().map(|loss| (&loss.partition, &loss.copies)))?;
+        let check = |loss| self.check_same_version(admin, survey.keyspace(), loss);
+        stream::iter(&survey.lost)
+            .map(Ok)
+            .try_for_each_concurrent(admin.pace.parallel, check)
+            .await?;
         // A lost match that no backup has can only finish. But one that awaits a restore was in some backup.
         let lost =
             survey.lost.iter().map(|it| &it.partition).filter(|it| registry_of(it).is_none());
@@ -145,6 +161,24 @@ impl Recovery<'_> {
         Ok(())
     }
 
+    /// A copy may have a later expiry, pin or hold than a backup of its version.
+    async fn check_same_version(&self, admin: &Admin, keyspace: &str, loss: &Loss) -> Result<()> {
+        let (partition, saved) = (&loss.partition, self.holdings.get(&loss.partition));
+        if let Some(Remnant { node, version, committed, .. }) = loss.copies.remnant
+            && (version == saved.map_or(0, |it| it.version) && !is_registry(partition))
+        {
+            let page = Source { admin, keyspace, partition, node }.end().await?;
+            let copy = Image {
+                unsure: version.saturating_sub(committed),
+                ..Image::of(partition.clone(), 0, page)
+            };
+            let is_newer =
+                saved.map_or(!copy.moment.unsettled.is_empty(), |it| it.is_earlier_than(&copy));
+            ensure!(!is_newer, unsaved(node, partition));
+        }
+        Ok(())
+    }
+
     /// Writing a partition off deletes its copies, so none may have anything that is not saved.
     fn check_salvaged<'b>(
         &self,
@@ -155,11 +189,7 @@ impl Recovery<'_> {
         {
             let saved = self.holdings.get(partition).unwrap_or_default();
             if let Some(Remnant { node, .. }) = remnant.filter(|it| saved.is_older_than(*it)) {
-                bail!(
-                    "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost \
-                     salvage`, and give that backup too, with another --from",
-                    partition.escape_ascii()
-                );
+                return Err(unsaved(node, partition));
             }
             if let Some(it) = damaged.iter().find(|it| !self.holdings.has_fragment(partition, **it))
             {
@@ -299,7 +329,8 @@ impl Recovery<'_> {
             let calls = lost.into_iter().filter_map(|loss| loss.entry).map(|entry| {
                 let abandoned =
                     survey.is_over(&entry.partition) || self.holdings.abandons(&entry.partition);
-                write_off_one(admin, inquiry, entry, abandoned)
+                let expects_trades = self.holdings.has_trades(&entry.partition);
+                write_off_one(admin, inquiry, entry, abandoned, expects_trades)
             });
             let results: Vec<_> =
                 stream::iter(calls).buffered(admin.pace.parallel).try_collect().await?;
@@ -373,6 +404,7 @@ async fn write_off_one(
     inquiry: &Inquiry,
     entry: Entry,
     abandoned: bool,
+    expects_trades: bool,
 ) -> Result<(Bytes, Option<u32>)> {
     let request = WriteOffPartitionRequest {
         keyspace: inquiry.keyspace.clone(),
@@ -381,6 +413,7 @@ async fn write_off_one(
         entry_version: entry.entry_version,
         disks_gone: inquiry.cause == Cause::Disks,
         abandoned,
+        expects_trades,
     };
     let call = admin.change_if(
         async |mut it| it.write_off_partition(request.clone()).await,

@@ -21,9 +21,29 @@ impl Source<'_> {
     pub(crate) async fn read(
         &self,
         part: Part,
+        take: impl FnMut(ExportPartitionResponse) -> Result<()>,
+    ) -> Result<()> {
+        self.read_from(Bytes::new(), part, take).await
+    }
+
+    /// The last page, for what it says of the whole partition.
+    pub(crate) async fn end(&self) -> Result<ExportPartitionResponse> {
+        let mut last = ExportPartitionResponse::default();
+        let take = |page| {
+            last = page;
+            Ok(())
+        };
+        self.read_from(Bytes::from_static(&[u8::MAX; 16]), Part::Whole, take).await?;
+        Ok(last)
+    }
+
+    async fn read_from(
+        &self,
+        start: Bytes,
+        part: Part,
         mut take: impl FnMut(ExportPartitionResponse) -> Result<()>,
     ) -> Result<()> {
-        let (client, mut next) = (&self.admin.client, Some(Bytes::new()));
+        let (client, mut next) = (&self.admin.client, Some(start));
         let mut cluster = client.cluster(Some(self.node)).await?;
         while let Some(start) = next {
             let (keyspace, partition, part) =

@@ -62,7 +62,14 @@ pub(crate) async fn plan(
             None => {
                 plan.lost.push((partition.clone(), copies));
                 let (lost_with, abandoned) = (inquiry.zone.clone(), holdings.abandons(&partition));
-                RebuiltEntry { lost_with, generation, abandoned, ..Default::default() }
+                let expects_trades = holdings.has_trades(&partition);
+                RebuiltEntry {
+                    lost_with,
+                    generation,
+                    abandoned,
+                    expects_trades,
+                    ..Default::default()
+                }
             }
         };
         plan.entries.push(RebuiltEntry { keyspace: inquiry.keyspace.clone(), partition, ..entry });

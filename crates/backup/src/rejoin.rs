@@ -143,6 +143,9 @@ impl<'a> Rejoin<'a> {
     /// and it has room. With no backup it is blank. It may be called again for the same image.
     pub(crate) fn mend(&mut self, mut image: Image, backup: Option<&Manifest>) -> Mended {
         let own = Name { keyspace: self.keyspace.into(), partition: image.name.clone() };
+        if !self.is_restored(&own) {
+            image.moment.unsettled.clear();
+        }
         let mut room = MAX_PARTITION_BYTES.saturating_sub(weight(&image.keys));
         let mut fits = |bytes| room.checked_sub(bytes).map(|left| room = left).is_some();
         let mut surviving = self.live.surviving.get(&image.name).cloned().unwrap_or_default();
@@ -305,7 +308,7 @@ impl<'a> Rejoin<'a> {
             let other = other_end(&record);
             match (is_replaced, self.is_restored(&other), is_parcel) {
                 (false, true, true) => {
-                    self.add_surviving(id, Parcel { source: name.clone(), record })
+                    self.add_surviving(id, Parcel { source: name.clone(), record });
                 }
                 (false, true, false) => _ = self.live.expecting.insert(name.clone()),
                 (true, _, false) => _ = self.live.tickets.insert(id),

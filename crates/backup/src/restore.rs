@@ -40,6 +40,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// A registry says where partitions were. Each restored partition makes a new entry instead.
+    fn wants(&self, name: &Bytes) -> bool {
+        !is_registry(name) && (self.partitions.is_empty() || self.partitions.contains(name))
+    }
+
     /// A restore that goes further or less far is another than the one that may have loaded the whole backup.
     fn mark(&self, backup: &Backup) -> u64 {
         let extent = match (self.partitions.is_empty(), self.delete_others) {
@@ -87,10 +92,6 @@ pub struct Restored {
 
 /// Verifies the whole backup, and only then restores it.
 pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<Restored> {
-    // A registry says where partitions were. Each restored partition makes a new entry instead.
-    let is_wanted = |name: &Bytes| {
-        !is_registry(name) && (target.partitions.is_empty() || target.partitions.contains(name))
-    };
     let is_whole = target.partitions.is_empty() && backup.manifest.salvaged.is_none();
     ensure!(
         !target.delete_others || is_whole && backup.manifest.missing.is_empty(),
@@ -103,12 +104,12 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     let is_copy = target.keyspace != backup.manifest.keyspace;
     let visit = |image: &Image| {
         parcels.note(&backup.manifest, image);
-        if is_wanted(&image.name) && is_copy {
+        if target.wants(&image.name) && is_copy {
             for (key, held) in &image.keys {
                 transfers::note(&mut stray_transfers, &target.keyspace, (key, held));
             }
         }
-        if is_wanted(&image.name) {
+        if target.wants(&image.name) {
             has_tickets |= image.keys.iter().any(|(key, _)| transfers::is_ticket(key));
             names.insert(image.name.clone());
         }
@@ -120,7 +121,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         bail!("{} has no partition named {}", backup.place, name.escape_ascii());
     }
     let loader = target.loader(admin, backup, names.len() as u64).await?;
-    // No transfer names a copy.
+    // No transfer or trade names a copy.
     let named = if is_copy { &BTreeSet::new() } else { &names };
     let (are_replaced, deletes_others) = (target.overwrite, target.delete_others);
     let extent = Extent {
@@ -133,7 +134,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     };
     let mut rejoin = Rejoin::survey(admin, &target.keyspace, (&[backup], parcels), extent).await;
     let mend = async |rejoin: &mut Rejoin<'_>, number| {
-        let images = backup.segment(number).await?.into_iter().filter(|it| is_wanted(&it.name));
+        let images = backup.segment(number).await?.into_iter().filter(|it| target.wants(&it.name));
         anyhow::Ok(Vec::from_iter(images.map(|it| rejoin.mend(it, Some(&backup.manifest)))))
     };
     if has_tickets || rejoin.has_parcels_coming() {
@@ -156,7 +157,8 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         loader.load_all(mend(&mut rejoin, number).await?).await?;
     }
     let tally = loader.finish();
-    let loose_ends = rejoin.finish(&tally.occupied).await;
+    let mut loose_ends = rejoin.finish(&tally.occupied).await;
+    loose_ends.dropped_trades = tally.dropped_trades.clone();
     Ok(Restored { stray_transfers, loose_ends, others, deleted, tally })
 }
 

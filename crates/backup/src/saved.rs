@@ -8,6 +8,7 @@ use edgeward_client::api::{is_registry, registry_of};
 
 use crate::evidence::Rank;
 use crate::image::Image;
+use crate::loader::hash;
 use crate::parcels::Parcels;
 use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 
@@ -40,6 +41,18 @@ pub struct Saved {
     pub(crate) is_deleted: bool,
     /// The last ballot in which its node had accepted writes, if that is known.
     stamp: Option<Rank>,
+    unversioned: Unversioned,
+}
+
+/// What may change while the version stays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Unversioned {
+    /// Of the expiry, the pin, and the trades under way.
+    hash: u64,
+    slot: Option<u64>,
+    ends_ms: u64,
+    is_salvaged: bool,
+    has_trades: bool,
 }
 
 impl Saved {
@@ -50,6 +63,45 @@ impl Saved {
 
     fn of(Remnant { committed, version, stamp, .. }: Remnant) -> Self {
         Self { committed, version, stamp: Some(stamp), ..Self::default() }
+    }
+
+    /// Whether a salvage of `image`, which may lack its keys, would be restored in its place at the same version.
+    pub(crate) fn is_earlier_than(self, image: &Image) -> bool {
+        self.is_followed_by(Self::of_image(image))
+    }
+
+    fn of_image(image: &Image) -> Self {
+        let Image { version, unsure, generation, is_deleted, stamp, expiry, .. } = *image;
+        let rest = postcard::to_stdvec(&(expiry, &image.pinned, &image.moment.unsettled));
+        let unversioned = Unversioned {
+            hash: hash(&rest.expect("writing to memory cannot fail")),
+            slot: image.moment.slot,
+            ends_ms: expiry.map_or(u64::MAX, |it| it.at_ms),
+            is_salvaged: image.read_at_ms == 0,
+            has_trades: !image.moment.unsettled.is_empty(),
+        };
+        let (committed, complete_ms) =
+            (version.saturating_sub(unsure), Some(image.read_at_ms).filter(|ms| *ms > 0));
+        Self {
+            committed,
+            version,
+            complete_ms,
+            backup: 0,
+            generation,
+            is_deleted,
+            stamp,
+            unversioned,
+        }
+    }
+
+    /// Whether `other` is a later state of the same version. With no slots to tell by, the longer life loses no key.
+    fn is_followed_by(self, other: Self) -> bool {
+        let has_slots = self.unversioned.slot.and(other.unversioned.slot).is_some();
+        let rank = |Self { generation, unversioned: it, .. }| {
+            (generation, it.slot.filter(|_| has_slots).unwrap_or(it.ends_ms), it.is_salvaged)
+        };
+        (other.version == self.version && self.is_within(other))
+            && (other.unversioned.hash != self.unversioned.hash && rank(other) > rank(self))
     }
 
     fn is_extended_by(self, other: Self) -> bool {
@@ -65,7 +117,7 @@ impl Saved {
 
     fn better(self, other: Self) -> Self {
         let (surer, other) = (self.max(other), self.min(other));
-        if surer.is_extended_by(other) {
+        if surer.is_extended_by(other) || surer.is_followed_by(other) {
             Self { committed: surer.committed, ..other }
         } else {
             surer
@@ -99,24 +151,16 @@ impl<'a> Holdings<'a> {
             let mut registries = BTreeMap::new();
             let note = |image: &Image| {
                 parcels.note(&backup.manifest, image);
-                let Image { version, unsure, generation, is_deleted, stamp, .. } = *image;
-                let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
-                let this = Saved {
-                    committed: version.saturating_sub(unsure),
-                    version,
-                    complete_ms: read_ms,
-                    backup: at,
-                    generation,
-                    is_deleted,
-                    stamp,
-                };
+                let this = Saved { backup: at, ..Saved::of_image(image) };
                 if is_registry(&image.name) && backup.manifest.salvaged.is_none() {
                     registries.insert(image.name.clone(), this);
                 }
                 let best = older.remove(&image.name).unwrap_or(this);
                 // A later version has all that an earlier one had, so it is complete for as long.
-                let best =
-                    Saved { complete_ms: best.complete_ms.max(read_ms), ..this.better(best) };
+                let best = Saved {
+                    complete_ms: best.complete_ms.max(this.complete_ms),
+                    ..this.better(best)
+                };
                 partitions.insert(image.name.clone(), best);
             };
             backup.verify_each(note).await?;
@@ -169,6 +213,11 @@ impl<'a> Holdings<'a> {
         self.fragments(partition).any(|(_, it)| it.replica == replica)
     }
 
+    /// Whether its image has holds or decisions.
+    pub(crate) fn has_trades(&self, partition: &[u8]) -> bool {
+        self.get(partition).is_some_and(|it| it.unversioned.has_trades)
+    }
+
     /// Whether it is an issued name that cannot go on if it is lost. It never starts again empty.
     pub(crate) fn abandons(&self, partition: &[u8]) -> bool {
         registry_of(partition).is_some() && self.get(partition).is_none_or(|it| it.is_deleted)
@@ -202,6 +251,29 @@ async fn check_origin(admin: &Admin, keyspace: &str, backup: &Backup) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::image::{Expiry, Moment};
+
+    #[test]
+    fn of_one_version_the_later_slot_wins_or_else_the_longer_life() {
+        let saved = |read_at_ms, (slot, at_ms)| {
+            let (expiry, moment) = (Expiry::new(at_ms, None), Moment { slot, ..Moment::default() });
+            Saved::of_image(&Image { version: 1, read_at_ms, expiry, moment, ..Image::default() })
+        };
+        for (backup, salvage, is_salvaged) in [
+            ((Some(5), Some(9)), (Some(6), None), true),
+            ((Some(5), None), (Some(6), Some(9)), true),
+            ((Some(5), Some(9)), (Some(4), None), false),
+            ((Some(5), None), (Some(6), None), false),
+            ((None, Some(9)), (Some(4), None), true),
+            ((None, None), (Some(4), Some(9)), false),
+        ] {
+            let (backup, salvage) = (saved(1, backup), saved(0, salvage));
+            for best in [backup.better(salvage), salvage.better(backup)] {
+                assert_eq!(best.unversioned.is_salvaged, is_salvaged, "{backup:?} {salvage:?}");
+                assert!(!best.is_followed_by(salvage), "the restore would refuse for ever");
+            }
+        }
+    }
 
     #[test]
     fn a_copy_of_a_registry_has_had_an_entry_if_its_tail_has_all_that_the_backup_read() {

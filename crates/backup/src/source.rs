@@ -3,6 +3,9 @@
 //! Most partitions fit in one page, which is a linearizable read. A larger one is read page by page
 //! while a watch follows its changes. Each page is then from some version that the watch has
 //! passed, and edits set whole values, so laying the edits over the pages gives one version.
+//!
+//! **The rule: an image has an expiry that the partition had at that version.** It comes from a page of that
+//! version, or else from the change that followed it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -97,7 +100,7 @@ impl<'a> Source<'a> {
         large: &'l Semaphore,
     ) -> Result<Option<Read<'l, Amendment>>, Error> {
         let mut overlay = Overlay { through: versions.start, ..Overlay::default() };
-        let mut permit = None;
+        let (mut permit, mut summary) = (None, None);
         while overlay.through < versions.end {
             if overlay.through > versions.start && permit.is_none() {
                 permit = large.acquire().await.ok();
@@ -108,10 +111,27 @@ impl<'a> Source<'a> {
             }
             let edits = page.changes.iter().flat_map(|it| &it.edits);
             self.admin.pay(edits.map(|it| it.key.len() + it.value.len()).sum()).await;
+            summary = page.expiries.into_iter().find(|it| it.version == versions.end);
             page.changes.retain(|it| it.version <= versions.end);
             overlay.add_changes(page.changes, page.through.min(versions.end));
         }
-        Ok(Some((overlay.finish(self.name, self.end().await?, None), permit)))
+        let last = self.end().await?;
+        let (is_current, is_deleted) = (version_of(&last) == versions.end, last.deleted);
+        if summary.is_none() && !is_current {
+            let page = self.changes(versions.end, "", keep_ms).await?;
+            summary = page.expiries.into_iter().find(|it| it.version == versions.end);
+            if page.after != versions.end || summary.is_none() && is_deleted {
+                return Ok(None);
+            }
+        }
+        let mut amendment = overlay.finish(self.name, last, None);
+        match summary {
+            Some(it) => {
+                amendment.image.expiry = Expiry::new(it.expires_at_ms, it.provisional_ttl_ms);
+            }
+            None => amendment.image.moment.is_exact = is_current,
+        }
+        Ok(Some((amendment, permit)))
     }
 
     /// Reads a partition that has more than one page.
@@ -131,16 +151,20 @@ impl<'a> Source<'a> {
         let mut overlay = Overlay::default();
         overlay.add(self.step(&mut watch).await?);
         let mut scan = pin!(self.scan());
-        let (keys, last_version) = loop {
+        let keys = loop {
             tokio::select! {
                 scanned = &mut scan => break scanned?,
                 step = watch.next() => overlay.add(step?),
             }
         };
-        while overlay.through < last_version {
-            overlay.add(self.step(&mut watch).await?);
+        let last = self.end().await?;
+        let version = version_of(&last);
+        while overlay.through < version {
+            let mut step = self.step(&mut watch).await?;
+            step.changes.retain(|it| it.version <= version);
+            overlay.add_changes(step.changes, step.through.min(version));
         }
-        let Amendment { image, base } = overlay.finish(self.name, self.end().await?, guessed_ms);
+        let Amendment { image, base } = overlay.finish(self.name, last, guessed_ms);
         Ok(Image { keys: base.under(keys, image.keys), ..image })
     }
 
@@ -149,17 +173,15 @@ impl<'a> Source<'a> {
         self.page(Bytes::from_static(&[u8::MAX; 16])).await
     }
 
-    /// Every page, and the version of the last.
-    async fn scan(&self) -> Result<(BTreeMap<Bytes, Held>, u64), Error> {
-        let (mut keys, mut version, mut next) = (BTreeMap::new(), 0, Some(Bytes::new()));
+    /// Every page.
+    async fn scan(&self) -> Result<BTreeMap<Bytes, Held>, Error> {
+        let (mut keys, mut next) = (BTreeMap::new(), Some(Bytes::new()));
         while let Some(start) = next {
             let mut page = self.page(start).await?;
             next = page.next.take();
-            let image = Image::of(Bytes::new(), 0, page);
-            keys.extend(image.keys);
-            version = image.version;
+            keys.extend(Image::of(Bytes::new(), 0, page).keys);
         }
-        Ok((keys, version))
+        Ok(keys)
     }
 
     async fn page(&self, start: Bytes) -> Result<ExportPartitionResponse, Error> {
@@ -173,6 +195,10 @@ impl<'a> Source<'a> {
         let step = timeout(ATTEMPT + self.admin.client.timeout(), watch.next()).await;
         step.map_err(|_| Error::new(Reason::Unavailable, "its changes did not come in time"))?
     }
+}
+
+fn version_of(page: &ExportPartitionResponse) -> u64 {
+    page.summary.as_ref().map_or(0, |it| it.version)
 }
 
 impl Overlay {

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use edgeward_cluster::{View, shares_host};
 use edgeward_paxos::{Ballot, Configuration, Digest, Log, Slot};
 use edgeward_schema::{
-    Answer, Descriptor, Exported, ExportedChanges, Fragment, HashedEntry, Inspection, IntentView,
-    Location, Note, Remnant, is_directory_tombstone,
+    Answer, Basis, Descriptor, Exported, ExportedChanges, Fragment, HashedEntry, Inspection,
+    IntentView, Location, Note, Remnant, is_directory_tombstone,
 };
-use edgeward_store::{Changes, Export, Rejection, Stage, State, Version};
+use edgeward_store::{Changes, Export, Level, Rejection, Stage, State, Version};
 
 use crate::core::Core;
 use crate::env::Env;
@@ -68,7 +68,9 @@ pub(crate) fn export(
 ) -> Option<Result<Answer, Rejection>> {
     let note = note(core, env)?;
     let page = core.with_state(env, |state, pages| state.export(start, pages))?;
-    Some(page.map(|page| exported((page, note, None), core, env)))
+    let may_say = env.view().catalog().level >= Level::THIRD || core.replica().leader().is_none();
+    let basis = if may_say { Basis::Through(core.log().applied()) } else { Basis::Sound };
+    Some(page.map(|page| exported((page, note, basis), core, env)))
 }
 
 /// The changes that are kept, from as near to `after` as they go.
@@ -104,28 +106,30 @@ pub(crate) fn export_own_copy(
         return residency::load_for_export(core, start, env).then(|| export(core, start, env))?;
     };
     let note = env.intact(scratch.note())?;
-    Some(scratch.export(start, env)?.map(|page| exported((page, note, None), core, env)))
+    let basis = Basis::Through(core.log().matched());
+    Some(scratch.export(start, env)?.map(|page| exported((page, note, basis), core, env)))
 }
 
 /// One page of the keys that a damaged state still has. `None` while it waits for the disk.
 pub(crate) fn export_fragment(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Answer> {
     let (page, note, fragment) = fragment::keys(core, start, env)?;
-    Some(exported((page, note, Some(fragment)), core, env))
+    Some(exported((page, note, Basis::Damaged(fragment)), core, env))
 }
 
 /// One page of the stored bytes of a damaged state. `None` while it waits for the disk.
 pub(crate) fn export_pieces(core: &mut Core, start: &[u8], env: &mut Env) -> Option<Answer> {
     let is_damaged = core.content().is_damaged();
     let page = if is_damaged { fragment::pieces(core, start, env)? } else { Export::default() };
-    Some(exported((page, Note::default(), is_damaged.then(Fragment::default)), core, env))
+    let basis = if is_damaged { Basis::Damaged(Fragment::default()) } else { Basis::Sound };
+    Some(exported((page, Note::default(), basis), core, env))
 }
 
-fn exported(read: (Export, Note, Option<Fragment>), core: &Core, env: &Env) -> Answer {
-    let (page, Note { pinned, .. }, fragment) = read;
+fn exported(read: (Export, Note, Basis), core: &Core, env: &Env) -> Answer {
+    let (page, Note { pinned, .. }, basis) = read;
     let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
     let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
     let stamp = core.log().stamp();
-    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp, fragment }))
+    Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp, basis }))
 }
 
 /// This node's own record of the partition, whoever leads it. `None` while it waits for the disk.

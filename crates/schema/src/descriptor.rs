@@ -32,6 +32,7 @@ pub struct Descriptor<'a> {
     pub keep_changes_until_ms: u64,
     /// Whether it was created for a write that might change nothing. It then begins as deleted, so that it
     /// retires with its results unless something does change it. From level 2 on.
+    /// A tombstone has no such use for it: see [`Self::expects_trades`].
     #[serde(with = "crate::added", skip_serializing_if = "std::ops::Not::not")]
     pub is_tentative: bool,
 }
@@ -53,6 +54,11 @@ impl<'a> Descriptor<'a> {
             keep_changes_until_ms,
             is_tentative: false,
         }
+    }
+
+    /// Of a tombstone: whether it awaits a restore that will bring holds or decisions back.
+    pub fn expects_trades(&self) -> bool {
+        self.is_tentative && self.lost_with.is_some() && !self.is_abandoned
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.

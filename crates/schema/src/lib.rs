@@ -37,9 +37,9 @@ pub use frame::{
 pub use marks::{Keeping, Mark};
 pub use record::{Facts, Judgement, LogRecord, Note, PeerWatermark, Row};
 pub use request::{
-    Address, Answer, Client, Exported, ExportedChanges, Failure, Fate, Fragment, HashedEntry,
-    Inspection, IntentView, Location, MoveRecord, Operation, Reason, Remnant, Request, Response,
-    Soundness, Ticket, Trade, TradePart,
+    Address, Answer, Basis, Client, Exported, ExportedChanges, Failure, Fate, Fragment,
+    HashedEntry, Inspection, IntentView, Location, MoveRecord, Operation, Reason, Remnant, Request,
+    Response, Soundness, Ticket, Trade, TradePart,
 };
 pub use stored::{added, decode, encode};
 pub use timing::{Stage, SyncWait, Timing};

@@ -270,8 +270,26 @@ pub struct Exported {
     pub generation: u32,
     /// The last ballot in which the node accepted slots.
     pub stamp: Ballot,
-    /// If it is of a damaged state, what the page lacks. Such pages make no state that the partition had.
-    pub fragment: Option<Fragment>,
+    /// What it was read from.
+    pub basis: Basis,
+}
+
+/// The state that a page is of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Basis {
+    /// A sound one.
+    Sound,
+    /// A damaged one. Such pages make no state that the partition had.
+    Damaged(Fragment),
+    /// The sound one after this slot. It is sent only from level 3 on.
+    Through(Slot),
+}
+
+impl Exported {
+    /// If it is of a damaged state, what the page lacks.
+    pub fn fragment(&self) -> Option<&Fragment> {
+        if let Basis::Damaged(fragment) = &self.basis { Some(fragment) } else { None }
+    }
 }
 
 /// What a page of a damaged state lacks.

@@ -151,6 +151,7 @@ impl Cluster {
                 source,
                 items,
                 provisional_ttls_ms: [].into(),
+                unsettled: Default::default(),
             };
             let write = Write::Restore(Box::new(part));
             self.ask_system(&address, |cluster| cluster.identify(&write))?;

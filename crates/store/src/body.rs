@@ -315,6 +315,7 @@ fn check_restore(part: &Restore) -> Result<(), Rejection> {
     if part.source.version > MAX_RESTORED_VERSION || part.source.issue_times.len() > MAX_RANGES {
         return Err(Rejection::Malformed);
     }
+    part.parties().ok_or(Rejection::Malformed)?;
     part.items.iter().try_for_each(|item| check_key(&item.key).and(check_value(&item.value)))
 }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::codec::{Cursor, Encode};
+use crate::deadline::Deadline;
 use crate::limits::{MAX_CHANGES_BYTES, MAX_HISTORY_AGE_MS, MAX_HISTORY_BYTES};
 use crate::paged::{Content, Kind, Ledger, Paged, Pager, Sealer};
 use crate::{Change, Changes, Damage, Edit, PageId, Party, RequestId, Version};
@@ -24,6 +25,8 @@ const PARTITION_EXPIRED: u8 = 4;
 const PUT_EXPIRING: u8 = 5;
 /// Has the attempt for its key, and the other partitions for its value.
 const TRADED: u8 = 6;
+/// Has the partition's deadline after its empty key and value.
+const EXPIRY_BEFORE: u8 = 7;
 
 /// The edits of one change, each a kind, a key and a value.
 #[derive(Default)]
@@ -46,6 +49,11 @@ impl Edits {
     pub(crate) fn trade(&mut self, attempt: RequestId, others: &[Party]) {
         let others = postcard::to_stdvec(others).expect("writing to memory cannot fail");
         self.push(TRADED, &attempt.0.to_be_bytes(), &others);
+    }
+
+    pub(crate) fn expiry_before(&mut self, deadline: Option<Deadline>) {
+        self.push(EXPIRY_BEFORE, &[], &[]);
+        Deadline::seal(deadline, &mut self.0);
     }
 
     fn push(&mut self, kind: u8, key: &[u8], value: &[u8]) {
@@ -72,6 +80,13 @@ fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
             TRADED => Edit::Traded {
                 attempt: key.try_into().ok()?,
                 others: postcard::from_bytes(value).ok()?,
+            },
+            EXPIRY_BEFORE => match Deadline::open(&mut cursor)? {
+                _ if !prefix.is_empty() => continue,
+                deadline => Edit::ExpiryBefore {
+                    expires_at_ms: deadline.map(Deadline::at_ms),
+                    provisional_ttl_ms: deadline.and_then(Deadline::provisional_ttl_ms),
+                },
             },
             _ => return None,
         });

@@ -115,6 +115,10 @@ impl Holds {
         self.holds.push(Hold { attempt, others, claims: Claim::of_write(&part), part, growth });
     }
 
+    pub(crate) fn have_deciders(&self) -> bool {
+        self.holds.iter().all(|it| !it.others.is_empty())
+    }
+
     pub(crate) fn held(&self, attempt: RequestId) -> Option<&Hold> {
         self.holds.iter().find(|it| it.attempt == attempt)
     }

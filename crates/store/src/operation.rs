@@ -117,6 +117,13 @@ pub struct Restore {
     pub items: Vec<Item>,
     /// As in [`crate::Export`].
     pub provisional_ttls_ms: BTreeMap<u32, u64>,
+    /// Likewise, in the last part. It needs level 3. Nothing follows it in a write, so it is left out if empty.
+    #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "unless_ended")]
+    pub unsettled: Bytes,
+}
+
+fn unless_ended<'de, D: serde::Deserializer<'de>>(bytes: D) -> Result<Bytes, D::Error> {
+    Ok(Bytes::deserialize(bytes).unwrap_or_default())
 }
 
 /// What a restore may take the place of. Each includes those before it.

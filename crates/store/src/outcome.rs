@@ -140,6 +140,11 @@ pub enum Edit {
         attempt: [u8; 16],
         others: Vec<Party>,
     },
+    /// The whole partition's expiry just before the change. Only backups are shown this.
+    ExpiryBefore {
+        expires_at_ms: Option<u64>,
+        provisional_ttl_ms: Option<u64>,
+    },
 }
 
 /// Another partition of a trade. The store only keeps its names.

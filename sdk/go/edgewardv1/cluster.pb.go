@@ -3288,8 +3288,12 @@ type ExportPartitionResponse struct {
 	Unapplied uint64 `protobuf:"varint,13,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	// For a node's own copy of a registry or a partition of the directory: those of `items` that show a
 	// name to have ended, and the names of all the entries among them.
-	Ends          []*End   `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
-	Listed        [][]byte `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	Ends   []*End   `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
+	Listed [][]byte `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The last slot of the log that it shows. Below level 3, only an own copy has this.
+	Slot *uint64 `protobuf:"varint,16,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// For an own copy: the holds and decisions of the trades under way, in a form that only nodes read.
+	Unsettled     []byte `protobuf:"bytes,17,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3429,6 +3433,20 @@ func (x *ExportPartitionResponse) GetListed() [][]byte {
 	return nil
 }
 
+func (x *ExportPartitionResponse) GetSlot() uint64 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
+}
+
+func (x *ExportPartitionResponse) GetUnsettled() []byte {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
+}
+
 // Asks for a stretch of a partition's changes.
 type ExportChangesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3524,7 +3542,10 @@ type ExportChangesResponse struct {
 	// Whether it has an issued name, and has ended.
 	Finished bool `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`
 	// All up to `through`, whatever their keys.
-	Trades        []*ExportChangesResponse_Trade `protobuf:"bytes,8,rep,name=trades,proto3" json:"trades,omitempty"`
+	Trades []*ExportChangesResponse_Trade `protobuf:"bytes,8,rep,name=trades,proto3" json:"trades,omitempty"`
+	// With no prefix, and from level 3 on: the expiry that the partition had at the end of each version
+	// that one of the changes follows. These have no issue times.
+	Expiries      []*PartitionSummary `protobuf:"bytes,9,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3611,6 +3632,13 @@ func (x *ExportChangesResponse) GetFinished() bool {
 func (x *ExportChangesResponse) GetTrades() []*ExportChangesResponse_Trade {
 	if x != nil {
 		return x.Trades
+	}
+	return nil
+}
+
+func (x *ExportChangesResponse) GetExpiries() []*PartitionSummary {
+	if x != nil {
+		return x.Expiries
 	}
 	return nil
 }
@@ -3977,7 +4005,9 @@ type RestorePartitionRequest struct {
 	// As in `ExportPartitionResponse`.
 	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,10,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A registry, or a partition of the directory, is given these in place of items.
-	Entries       []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In the last part, as `ExportPartitionResponse` gave it. It needs level 3, and write access to the trades' keyspaces.
+	Unsettled     []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4089,6 +4119,13 @@ func (x *RestorePartitionRequest) GetEntries() []*RebuiltEntry {
 	return nil
 }
 
+func (x *RestorePartitionRequest) GetUnsettled() []byte {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
+}
+
 // What a registry or a directory that is being rebuilt is to hold for one name.
 type RebuiltEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4101,7 +4138,9 @@ type RebuiltEntry struct {
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Abandoned  bool   `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Of the name.
-	Keyspace      string `protobuf:"bytes,6,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Keyspace string `protobuf:"bytes,6,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// As in `WriteOffPartitionRequest`.
+	ExpectsTrades bool `protobuf:"varint,7,opt,name=expects_trades,json=expectsTrades,proto3" json:"expects_trades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4176,6 +4215,13 @@ func (x *RebuiltEntry) GetKeyspace() string {
 		return x.Keyspace
 	}
 	return ""
+}
+
+func (x *RebuiltEntry) GetExpectsTrades() bool {
+	if x != nil {
+		return x.ExpectsTrades
+	}
+	return false
 }
 
 // What came of one part.
@@ -4664,7 +4710,9 @@ type WriteOffPartitionRequest struct {
 	// The caller has seen that so many of its disks are gone for good that it can have no leader.
 	DisksGone bool `protobuf:"varint,5,opt,name=disks_gone,json=disksGone,proto3" json:"disks_gone,omitempty"`
 	// For an issued name: there is nothing to restore, so it finishes.
-	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Its restore will bring holds or decisions back, so from level 3 on its trades wait for that.
+	ExpectsTrades bool `protobuf:"varint,7,opt,name=expects_trades,json=expectsTrades,proto3" json:"expects_trades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4737,6 +4785,13 @@ func (x *WriteOffPartitionRequest) GetDisksGone() bool {
 func (x *WriteOffPartitionRequest) GetAbandoned() bool {
 	if x != nil {
 		return x.Abandoned
+	}
+	return false
+}
+
+func (x *WriteOffPartitionRequest) GetExpectsTrades() bool {
+	if x != nil {
+		return x.ExpectsTrades
 	}
 	return false
 }
@@ -6191,7 +6246,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PART_WHOLE\x10\x00\x12\x11\n" +
 	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
-	"\vPART_PIECES\x10\x02\"\xba\x05\n" +
+	"\vPART_PIECES\x10\x02\"\xfa\x05\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -6211,19 +6266,22 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
 	"\tunapplied\x18\r \x01(\x04R\tunapplied\x12$\n" +
 	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x12\x16\n" +
-	"\x06listed\x18\x0f \x03(\fR\x06listed\x1aD\n" +
+	"\x06listed\x18\x0f \x03(\fR\x06listed\x12\x17\n" +
+	"\x04slot\x18\x10 \x01(\x04H\x03R\x04slot\x88\x01\x01\x12\x1c\n" +
+	"\tunsettled\x18\x11 \x01(\fR\tunsettled\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\t\n" +
 	"\a_pinnedB\r\n" +
-	"\v_guessed_ms\"\x97\x01\n" +
+	"\v_guessed_msB\a\n" +
+	"\x05_slot\"\x97\x01\n" +
 	"\x14ExportChangesRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x17\n" +
-	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\xeb\x03\n" +
+	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\xa6\x04\n" +
 	"\x15ExportChangesResponse\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.edgeward.v1.ChangeR\achanges\x12\x18\n" +
@@ -6234,7 +6292,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rfirst_version\x18\x06 \x01(\x04R\ffirstVersion\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\x12@\n" +
-	"\x06trades\x18\b \x03(\v2(.edgeward.v1.ExportChangesResponse.TradeR\x06trades\x1aA\n" +
+	"\x06trades\x18\b \x03(\v2(.edgeward.v1.ExportChangesResponse.TradeR\x06trades\x129\n" +
+	"\bexpiries\x18\t \x03(\v2\x1d.edgeward.v1.PartitionSummaryR\bexpiries\x1aA\n" +
 	"\x05Party\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x1as\n" +
@@ -6265,7 +6324,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05_mark\"d\n" +
 	"\x14TrackRestoreResponse\x12%\n" +
 	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
-	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\"\x8a\x05\n" +
+	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\"\xa8\x05\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -6278,14 +6337,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12k\n" +
 	"\x13provisional_ttls_ms\x18\n" +
 	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
-	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x1aD\n" +
+	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x12\x1c\n" +
+	"\tunsettled\x18\f \x01(\fR\tunsettled\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02\"\xc8\x01\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\xef\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rencoded_floor\x18\x02 \x01(\fR\fencodedFloor\x12\x1b\n" +
@@ -6294,7 +6354,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1a\n" +
-	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\"\xc1\x01\n" +
+	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\x12%\n" +
+	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\xc1\x01\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
 	"\aOutcome\x12\x12\n" +
@@ -6379,7 +6440,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\"<\n" +
 	"\x11FenceZoneResponse\x12'\n" +
-	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\xca\x01\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\xf1\x01\n" +
 	"\x18WriteOffPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -6387,7 +6448,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\x12\x1d\n" +
 	"\n" +
 	"disks_gone\x18\x05 \x01(\bR\tdisksGone\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"<\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\x12%\n" +
+	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"<\n" +
 	"\x19WriteOffPartitionResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x01(\bR\n" +
 	"writtenOff\"\xbf\x02\n" +
@@ -6578,95 +6640,96 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	55, // 25: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
 	92, // 26: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
 	81, // 27: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	5,  // 28: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	47, // 29: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	90, // 30: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	82, // 31: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	60, // 32: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	6,  // 33: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	83, // 34: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	88, // 35: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	89, // 36: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	44, // 37: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	73, // 38: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	74, // 39: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	2,  // 40: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	91, // 41: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	44, // 42: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	80, // 43: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	93, // 44: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	87, // 45: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	91, // 46: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	86, // 47: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	7,  // 48: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	84, // 49: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	85, // 50: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	91, // 51: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	91, // 52: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	44, // 53: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	8,  // 54: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	29, // 55: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	10, // 56: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	12, // 57: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 58: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	42, // 59: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	18, // 60: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	17, // 61: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	20, // 62: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	21, // 63: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	35, // 64: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	36, // 65: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	37, // 66: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	38, // 67: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	40, // 68: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	23, // 69: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	25, // 70: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	27, // 71: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	45, // 72: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	49, // 73: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	51, // 74: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	53, // 75: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	57, // 76: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	59, // 77: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	62, // 78: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	64, // 79: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	66, // 80: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	68, // 81: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	70, // 82: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	9,  // 83: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	30, // 84: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	11, // 85: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	12, // 86: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 87: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	43, // 88: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	19, // 89: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	17, // 90: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 91: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	22, // 92: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	36, // 93: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 94: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 95: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	39, // 96: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	41, // 97: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	24, // 98: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	26, // 99: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	28, // 100: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	46, // 101: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	50, // 102: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	52, // 103: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	54, // 104: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	58, // 105: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	61, // 106: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	63, // 107: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	65, // 108: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	67, // 109: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	69, // 110: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	71, // 111: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	83, // [83:112] is the sub-list for method output_type
-	54, // [54:83] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	47, // 28: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	5,  // 29: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	47, // 30: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	90, // 31: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	82, // 32: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	60, // 33: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	6,  // 34: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	83, // 35: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	88, // 36: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	89, // 37: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	44, // 38: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	73, // 39: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	74, // 40: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	2,  // 41: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	91, // 42: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	44, // 43: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	80, // 44: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	93, // 45: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	87, // 46: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	91, // 47: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	86, // 48: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	7,  // 49: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	84, // 50: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	85, // 51: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	91, // 52: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	91, // 53: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	44, // 54: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	8,  // 55: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	29, // 56: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	10, // 57: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	12, // 58: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	13, // 59: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	42, // 60: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	18, // 61: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	17, // 62: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	20, // 63: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	21, // 64: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	35, // 65: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	36, // 66: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	37, // 67: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	38, // 68: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	40, // 69: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	23, // 70: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	25, // 71: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	27, // 72: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	45, // 73: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	49, // 74: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	51, // 75: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	53, // 76: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	57, // 77: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	59, // 78: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	62, // 79: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	64, // 80: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	66, // 81: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	68, // 82: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	70, // 83: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	9,  // 84: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	30, // 85: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	11, // 86: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	12, // 87: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	14, // 88: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	43, // 89: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	19, // 90: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	17, // 91: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 92: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	22, // 93: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	36, // 94: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	36, // 95: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	36, // 96: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	39, // 97: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	41, // 98: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	24, // 99: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	26, // 100: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	28, // 101: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	46, // 102: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	50, // 103: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	52, // 104: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	54, // 105: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	58, // 106: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	61, // 107: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	63, // 108: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	65, // 109: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	67, // 110: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	69, // 111: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	71, // 112: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	84, // [84:113] is the sub-list for method output_type
+	55, // [55:84] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }

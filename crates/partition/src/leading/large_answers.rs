@@ -44,7 +44,7 @@ fn cost_nanos(answer: &Answer) -> usize {
     let edit = |edit: &Edit| match edit {
         Edit::Put { key, value, .. } => cost(key.len() + value.len()),
         Edit::Deleted { key, .. } => cost(key.len()),
-        Edit::PartitionDeleted { .. } | Edit::Traded { .. } => cost(0),
+        Edit::PartitionDeleted { .. } | Edit::Traded { .. } | Edit::ExpiryBefore { .. } => cost(0),
     };
     match answer {
         Answer::Found(Found { finding, .. }) => match finding {

@@ -443,6 +443,7 @@ fn assert_restores_only() {
             source,
             items,
             provisional_ttls_ms: [].into(),
+            unsettled: Default::default(),
         };
         let body = Body::encode(&Write::Restore(Box::new(part))).unwrap();
         let restored = write(&mut state, RequestId::new(NOW_MS, 4), body).unwrap();

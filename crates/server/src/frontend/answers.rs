@@ -213,6 +213,18 @@ pub(super) fn take_trades(
     changes.iter_mut().filter_map(take).collect()
 }
 
+pub(super) fn take_expiries(changes: &mut [store::Change]) -> Vec<api::PartitionSummary> {
+    let take = |change: &mut store::Change| {
+        let mark = change.edits.pop_if(|it| matches!(it, Edit::ExpiryBefore { .. }));
+        let Some(Edit::ExpiryBefore { expires_at_ms, provisional_ttl_ms }) = mark else {
+            return None;
+        };
+        let (version, issue_times) = (change.version.0 - 1, Vec::new());
+        Some(api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times })
+    };
+    changes.iter_mut().filter_map(take).collect()
+}
+
 pub(super) fn change(change: store::Change) -> api::Change {
     use api::edit::Kind;
     let edit = |edit| {
@@ -221,7 +233,9 @@ pub(super) fn change(change: store::Change) -> api::Change {
         let (kind, key, value, expired) = match edit {
             Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
             Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
-            Edit::Traded { .. } => unreachable!("a backup is told of these apart"),
+            Edit::Traded { .. } | Edit::ExpiryBefore { .. } => {
+                unreachable!("a backup is told of these apart")
+            }
             Edit::PartitionDeleted { expired } => {
                 (Kind::PartitionDeleted, Default::default(), Default::default(), expired)
             }

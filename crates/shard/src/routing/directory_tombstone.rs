@@ -15,8 +15,8 @@ use edgeward_schema::{
     Address, Answer, Descriptor, Failure, Operation, Request, is_directory_tombstone,
 };
 use edgeward_store::{
-    Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, Restore, Retention,
-    State, Version,
+    Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore,
+    Retention, State, Version,
 };
 use edgeward_topology::{NodeId, Topology};
 
@@ -46,13 +46,19 @@ pub struct WriteOff<'a> {
     zone: &'a str,
     is_abandoned: bool,
     unix_ms: u64,
+    expects_trades: bool,
 }
 
 impl<'a> WriteOff<'a> {
     /// As lost with or in `zone`, at an agreed time. An issued name that `is_abandoned` has nothing to
     /// restore, and finishes.
     pub fn new(zone: &'a str, is_abandoned: bool, unix_ms: u64) -> Self {
-        Self { zone, is_abandoned, unix_ms }
+        Self { zone, is_abandoned, unix_ms, expects_trades: false }
+    }
+
+    /// See [`Descriptor::expects_trades`].
+    pub fn expecting_trades(self, expects_trades: bool) -> Self {
+        Self { expects_trades, ..self }
     }
 
     /// The entry for a directory that is being rebuilt. The partition may have had later generations
@@ -79,13 +85,14 @@ impl<'a> WriteOff<'a> {
     }
 
     fn next(self, address: &'a Address, first_version: Version) -> Descriptor<'a> {
-        let Self { zone, is_abandoned, unix_ms } = self;
+        let Self { zone, is_abandoned, unix_ms, expects_trades } = self;
         let blank = Descriptor::new(address);
         Descriptor {
             version: version_after_loss(unix_ms).max(Version(first_version.0 + 1)),
             retention: Retention::refusing_before(unix_ms),
             lost_with: Some(zone),
             is_abandoned: is_abandoned && blank.issued_name().is_some(),
+            is_tentative: expects_trades,
             ..blank
         }
     }
@@ -166,6 +173,16 @@ impl Listing {
     }
 }
 
+fn has_forgotten(ended: &Descriptor, operation: &Operation, id: RequestId, now_ms: u64) -> bool {
+    match operation {
+        // A settlement would take that for the end of a hold or a decision that is yet to come back.
+        Operation::Write { body, .. } if ended.expects_trades() && body.settles_trade() => false,
+        // What only a restore's time refuses is let in again if the clocks are set back, so that is no fence.
+        Operation::Write { body, .. } if body.is_inquiry() => ended.retention.has_forgotten(id),
+        _ => ended.has_forgotten(id, now_ms),
+    }
+}
+
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
 pub(super) fn answer(
@@ -177,19 +194,14 @@ pub(super) fn answer(
     let descriptor = tombstone.map(Descriptor::of);
     let version = descriptor.as_ref().map_or(Version(0), |descriptor| descriptor.version);
     let issued = IssuedName::parse(address.name());
-    // What only a restore's time refuses is let in again if the clocks are set back, so that is no fence.
     let needs_fence = matches!(operation, Operation::Write { body, .. } if body.is_inquiry());
-    let has_forgotten = |it: &Descriptor, id| match needs_fence {
-        true => it.retention.has_forgotten(id),
-        false => it.has_forgotten(id, now_ms),
-    };
     let finding = match operation {
         _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
             return Some(Err(Failure::Finished));
         }
         Operation::Write { id, .. }
         | Operation::Read(Read::Outcome(id) | Read::OutcomeFor(id, _))
-            if descriptor.as_ref().is_some_and(|it| has_forgotten(it, *id)) =>
+            if descriptor.as_ref().is_some_and(|it| has_forgotten(it, operation, *id, now_ms)) =>
         {
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }

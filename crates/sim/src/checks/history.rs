@@ -273,7 +273,7 @@ fn change(change: &Change) -> history::Change {
         Edit::Put { key, value, .. } => Some((number(key), Some(Value::of(value)))),
         Edit::Deleted { key, .. } => Some((number(key), None)),
         Edit::PartitionDeleted { .. } => None,
-        Edit::Traded { .. } => unreachable!("no watcher sees it"),
+        Edit::Traded { .. } | Edit::ExpiryBefore { .. } => unreachable!("no watcher sees it"),
     };
     match change.edits.iter().map(edit).collect() {
         Some(edits) => history::Change::Edits { version, edits },

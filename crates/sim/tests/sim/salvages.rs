@@ -74,7 +74,8 @@ fn check_each_page(value_bytes: usize) -> Result<(), Violation> {
         // The first reading may meet the damage halfway.
         pages(&mut cluster, own_copy)?;
         let pages = pages(&mut cluster, own_copy)?;
-        let (given, fragments) = (items(&pages), pages.iter().filter_map(|it| it.fragment.clone()));
+        let (given, fragments) =
+            (items(&pages), pages.iter().filter_map(|it| it.fragment().cloned()));
         let gaps: Vec<_> = fragments.clone().flat_map(|it| it.gaps).collect();
         assert!(given == whole || fragments.clone().count() == pages.len());
         if fragments.clone().any(|it| it.unapplied > 0) {
@@ -98,7 +99,7 @@ fn a_replica_whose_head_is_damaged_gives_the_keys_and_the_bytes_of_its_pages()
     cluster.wait(40_000)?;
     cluster.rot(NODES[0], 0, true);
     let keys = pages(&mut cluster, own_copy)?;
-    assert!(keys.iter().all(|it| it.fragment.as_ref().unwrap().gaps == [(Bytes::new(), None)]));
+    assert!(keys.iter().all(|it| it.fragment().unwrap().gaps == [(Bytes::new(), None)]));
     let (keys, pieces) =
         (items(&keys), items(&pages(&mut cluster, |start| Operation::ExportPieces { start })?));
     for item in whole {

@@ -141,8 +141,10 @@ impl Contents {
             Ok(WriteView::Put(put)) => return keys.preload_leaf(put.key, pager).map(drop),
             Ok(WriteView::Transaction { conditions, actions }) => (conditions, actions),
             Ok(WriteView::Restore(part)) => {
-                let mut items = part.items.iter();
-                return items.try_for_each(|item| keys.preload_leaf(&item.key, pager).map(drop));
+                let (mut items, holds) = (part.items.iter(), part.holds().unwrap_or_default());
+                items.try_for_each(|item| keys.preload_leaf(&item.key, pager).map(drop))?;
+                let mut held = holds.unsettled().filter_map(|(attempt, _)| holds.held(attempt));
+                return held.try_for_each(|it| self.preload_for_write(&it.part, turn, pager));
             }
             Ok(
                 WriteView::DeletePartition

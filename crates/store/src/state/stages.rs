@@ -46,6 +46,9 @@ pub struct Export {
     pub provisional_ttls_ms: BTreeMap<u32, u64>,
     /// Where the next page begins, if there is more.
     pub next: Option<Bytes>,
+    /// Its holds and decisions, encoded, in the last page. Only the node that has read it has this.
+    #[serde(skip)]
+    pub unsettled: Bytes,
 }
 
 /// The restores that a partition has taken. Few have any, so it is boxed.
@@ -129,7 +132,15 @@ impl State {
             provisional_ttls_ms.extend(ttl_ms.map(|ttl_ms| (at, ttl_ms)));
         }
         let summary = contents.summary();
-        Ok(Ok(Export { summary, deleted: contents.deleted, items, provisional_ttls_ms, next }))
+        let unsettled = if next.is_none() { contents.export_unsettled() } else { Bytes::new() };
+        Ok(Ok(Export {
+            summary,
+            deleted: contents.deleted,
+            items,
+            provisional_ttls_ms,
+            next,
+            unsettled,
+        }))
     }
 
     /// Like [`State::export`] of a damaged state: the keys that can be read, and the ranges that cannot.
@@ -141,7 +152,8 @@ impl State {
         let provisional_ttls_ms = ttls.collect();
         let items = spared.items.into_iter().map(|(item, _)| item).collect();
         let (summary, deleted, next) = (contents.summary(), contents.deleted, spared.next);
-        (Export { summary, deleted, items, provisional_ttls_ms, next }, spared.gaps)
+        let unsettled = Bytes::new();
+        (Export { summary, deleted, items, provisional_ttls_ms, next, unsettled }, spared.gaps)
     }
 
     /// For [`State::export_spared`] alone: the keys in one page of a state whose head is lost.
@@ -217,7 +229,7 @@ impl Contents {
         self.restores.as_ref().filter(|it| it.mark == mark).map_or(0, |it| it.parts)
     }
 
-    fn obstacle(&self, part: &Restore) -> Option<Obstacle> {
+    pub(super) fn obstacle(&self, part: &Restore) -> Option<Obstacle> {
         let is_allowed = match part.replaces {
             Replaces::Unfinished => false,
             Replaces::Empty => self.keys.size() == 0,
@@ -267,6 +279,7 @@ impl Contents {
             for times in &part.source.issue_times {
                 self.retention.refuse(times.clone(), self.now_ms);
             }
+            self.restore_unsettled(part, pager)?;
         }
         Ok(())
     }

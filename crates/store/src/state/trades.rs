@@ -106,6 +106,12 @@ impl Contents {
                 TradeStep::Decide(Decision { attempt, .. }) => (part, Some(attempt)),
                 _ => (part, Some(id)),
             },
+            // The hold may be waiting for a decider that the same restore has yet to load.
+            Ok(WriteView::Restore(part))
+                if self.level >= crate::Level::THIRD && self.obstacle(&part).is_some() =>
+            {
+                return Way::Free;
+            }
             _ => (body, None),
         };
         let oldest =

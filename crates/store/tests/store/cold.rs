@@ -229,7 +229,16 @@ impl Dice {
         let items = (0..100).map(item).collect();
         let (source, provisional_ttls_ms) = (Summary::default(), [(3, 1000)].into());
         let replaces = Replaces::Anything;
-        let part = Restore { mark, number, is_last, replaces, source, items, provisional_ttls_ms };
+        let part = Restore {
+            mark,
+            number,
+            is_last,
+            replaces,
+            source,
+            items,
+            provisional_ttls_ms,
+            unsettled: Default::default(),
+        };
         Write::Restore(Box::new(part))
     }
 

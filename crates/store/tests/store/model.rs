@@ -236,7 +236,9 @@ impl Model {
                         keys.remove(&key);
                         provisional.remove(&key);
                     }
-                    Edit::PartitionDeleted { .. } | Edit::Traded { .. } => {
+                    Edit::PartitionDeleted { .. }
+                    | Edit::Traded { .. }
+                    | Edit::ExpiryBefore { .. } => {
                         unreachable!("no action does that")
                     }
                 }

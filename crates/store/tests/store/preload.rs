@@ -140,6 +140,7 @@ fn the_parts_of_a_restore_find_their_leaves() {
                 issue_times: vec![],
             },
             items: (0..50).map(item).collect(),
+            unsettled: Default::default(),
         };
         write_cold(&mut state, &mut pages, &Write::Restore(Box::new(part)));
     }

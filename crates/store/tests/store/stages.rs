@@ -25,6 +25,7 @@ fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
         source: SOURCE,
         items,
         provisional_ttls_ms: [].into(),
+        unsettled: Default::default(),
     }))
 }
 
@@ -37,8 +38,16 @@ fn restore_backup(original: &mut Replica, copy: &mut Replica) {
     let export = export.expect("it is open");
     let (source, items, replaces) = (export.summary, export.items, Replaces::Empty);
     let provisional_ttls_ms = export.provisional_ttls_ms;
-    let part =
-        Restore { mark: 1, number: 0, is_last: true, replaces, source, items, provisional_ttls_ms };
+    let part = Restore {
+        mark: 1,
+        number: 0,
+        is_last: true,
+        replaces,
+        source,
+        items,
+        provisional_ttls_ms,
+        unsettled: Default::default(),
+    };
     copy.write(&Write::Restore(Box::new(part))).expect("the copy is empty");
 }
 

@@ -252,6 +252,7 @@ fn empty_restore() -> Write {
         source,
         items: vec![],
         provisional_ttls_ms,
+        unsettled: Default::default(),
     };
     Write::Restore(Box::new(restore))
 }
@@ -269,6 +270,28 @@ fn a_backup_and_a_restore_wait_for_a_hold_and_a_decision_outlasts_the_restore() 
     replica.write(&empty_restore()).unwrap();
     assert_eq!(replica.value("gems"), None);
     assert!(is_committed(replica.step(attempt, None, TradeStep::Inquire)));
+}
+
+#[test]
+fn a_restore_brings_back_a_salvages_holds_and_decisions_unless_a_commit_could_fail() {
+    let mut lost = Replica::new();
+    let [id, decided] = [(); 2].map(|()| lost.next_id());
+    assert!(is_committed(lost.send(id, decision(decided))));
+    let held = lost.hold(add("gems", 5));
+    let unsettled = lost.state.export(b"", &mut lost.pages).unwrap().unwrap().unsettled;
+    let Write::Restore(blank) = empty_restore() else { unreachable!() };
+    for (before, after) in [("1", "6"), ("no number", "no number")] {
+        let (key, value) = (text("gems"), text(before));
+        let items = vec![Item { key, value, version: Version(0), expires_at_ms: None }];
+        let part = Restore { items, unsettled: unsettled.clone(), ..*blank.clone() };
+        let mut replica = Replica::new();
+        replica.write(&Write::Restore(Box::new(part))).unwrap();
+        assert!(is_committed(replica.step(decided, None, TradeStep::Inquire)));
+        replica.step(held, None, TradeStep::Commit).ok();
+        assert_eq!(replica.value("gems"), Some(text(after)));
+    }
+    let torn = Restore { unsettled: unsettled.slice(..unsettled.len() / 2), ..*blank };
+    assert_eq!(Body::encode(&Write::Restore(Box::new(torn))), Err(Rejection::Malformed));
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Pair {
             source,
             items,
             provisional_ttls_ms: [].into(),
+            unsettled: Default::default(),
         };
         _ = self.write(id, &Write::Restore(Box::new(part)), clock);
     }

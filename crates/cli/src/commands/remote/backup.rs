@@ -129,7 +129,7 @@ impl Run for Restore {
                 "note: {name} is of the same cut. Restore it too, if items move between the two"
             );
         }
-        let Tally { loaded, done_before, finished, occupied } = restored.tally;
+        let Tally { loaded, done_before, finished, occupied, .. } = restored.tally;
         let occupied: Vec<_> = occupied.iter().map(|name| printable(name)).collect();
         let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
         let others: Vec<_> = restored.others.iter().map(|name| printable(name)).collect();

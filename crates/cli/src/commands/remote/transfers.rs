@@ -20,7 +20,14 @@ pub(super) fn warn_of_cut(Manifest { crossings, unsettled, .. }: &Manifest) {
 }
 
 /// Says what a restore beside live partitions could not mend.
-pub(super) fn warn_of_loose_ends(LooseEnds { live, doubts, unchecked }: &LooseEnds) {
+pub(super) fn warn_of_loose_ends(
+    LooseEnds { live, doubts, unchecked, dropped_trades }: &LooseEnds,
+) {
+    for name in dropped_trades.iter().map(|it| it.escape_ascii()) {
+        eprintln!(
+            "warning: {name} had trades under way, which below level 3 may be left half applied"
+        );
+    }
     if *live > 0 {
         eprintln!(
             "warning: {live} partitions were not taken back. An item that a trade or a transfer moved \

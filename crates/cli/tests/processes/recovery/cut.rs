@@ -310,3 +310,41 @@ async fn a_backup_holds_each_trade_whole_or_not_at_all() {
     assert!(output.status.success(), "{output:?}");
     check_restore(&cluster, &output.stdout).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_gives_each_partition_the_expiry_that_it_had_with_those_keys() {
+    let cluster = TestCluster::running(1, &[]);
+    let (client, is_over) = (cluster.client().await, AtomicBool::new(false));
+    // A match is told to expire only once it has paid its stake out.
+    let play = async |number: u64| {
+        let player = client.partition("local", format!("player-{number}"));
+        let [add, take] =
+            [Transaction::new().put("stake", "1"), Transaction::new().delete("stake")];
+        while !is_over.load(Relaxed) {
+            let game = issue(&client, "local", HOUR).await;
+            for (from, to) in [(&player, &game), (&game, &player)] {
+                client.trade([(from, take.clone()), (to, add.clone())]).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(100 + 10 * number)).await;
+            }
+            game.expire(Some(HOUR / 2)).await.unwrap();
+        }
+    };
+    let back_up = async {
+        let mut command = cluster.operator("backup create local --to backups --rate 1");
+        for number in 0..100 {
+            client.partition("local", format!("idle-{number}")).put("gold", "1").await.unwrap();
+        }
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await;
+        is_over.store(true, Relaxed);
+        super::printed(&output.unwrap(), 0)
+    };
+    let (backup, _) = tokio::join!(back_up, join_all((0..12).map(play)));
+    cluster.run(&format!("restore {} --into copy", backup["backup"].as_str().unwrap()));
+    cluster.run("export copy --to lines");
+    let lines = std::fs::read_to_string(cluster.folder().join("lines")).unwrap();
+    let lines: Vec<Json> = lines.lines().map(|it| it.parse().unwrap()).collect();
+    for stake in lines.iter().filter(|it| it["key"] == "stake") {
+        let mut own = lines.iter().filter(|it| it["partition"] == stake["partition"]);
+        assert!(own.all(|it| it["expires_at_ms"].is_null()), "{stake}");
+    }
+}

@@ -14,6 +14,7 @@ mod premises;
 mod recorders;
 mod repeats;
 mod retire;
+mod salvages;
 mod schedule;
 
 use std::io;

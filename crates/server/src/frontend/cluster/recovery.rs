@@ -15,13 +15,13 @@ use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
+    Address, Answer, Basis, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
     IssuedName, Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness,
     WriteOff, is_registry,
 };
 use edgeward_store::{
-    Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
-    Write,
+    Body, Finding, Item, Level, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary,
+    Version, Write,
 };
 use edgeward_topology::{NodeId, Topology};
 use futures_util::future::{join_all, try_join_all};
@@ -190,11 +190,11 @@ impl Recovery {
         let response = self.call(address, export, None).await;
         let leader = response.leader.unwrap_or(self.caller.handle.me());
         let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
-        if exported.fragment.is_some() != (part != Part::Whole) {
-            let state = if exported.fragment.is_some() { "damaged" } else { "not damaged" };
+        if exported.fragment().is_some() != (part != Part::Whole) {
+            let state = if exported.fragment().is_some() { "damaged" } else { "not damaged" };
             return Err(Error::new(Reason::NoSuchPartition, format!("this copy is {state}")));
         }
-        let fragment = exported.fragment.unwrap_or_default();
+        let fragment = exported.fragment().cloned().unwrap_or_default();
         let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
         let Summary { version, expires_at_ms, provisional_ttl_ms, issue_times } = page.summary;
         let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
@@ -224,6 +224,8 @@ impl Recovery {
             stamp: Some(answers::ballot(exported.stamp)),
             gaps: fragment.gaps.into_iter().map(|(start, end)| api::Gap { start, end }).collect(),
             unapplied: fragment.unapplied,
+            slot: if let Basis::Through(slot) = exported.basis { Some(slot.0) } else { None },
+            unsettled: if own_copy { page.unsettled } else { Bytes::new() },
         })
     }
 
@@ -239,6 +241,7 @@ impl Recovery {
         let Answer::ExportedChanges(mut it) = answer else { unreachable!("it exported changes") };
         Ok(api::ExportChangesResponse {
             after: it.after.0,
+            expiries: answers::take_expiries(&mut it.changes.changes),
             trades: answers::take_trades(&mut it.changes.changes),
             changes: it.changes.changes.into_iter().map(answers::change).collect(),
             through: it.changes.through.0,
@@ -287,6 +290,7 @@ impl Recovery {
         let entries = request.entries.iter().map(|entry| self.rebuild(&address, entry));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let mut part = part(request);
+        super::restores::check_trades(&self.caller, &self.catalog, &address, &part)?;
         part.items.extend(entries);
         if address == Address::root() {
             // Nothing can change the catalog while the root is closed, so a node's copy is the truth.
@@ -448,6 +452,7 @@ impl Recovery {
             entry_version,
             disks_gone,
             abandoned,
+            expects_trades,
         } = request;
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
@@ -467,8 +472,10 @@ impl Recovery {
             listing.lost_with.is_some()
         } else if listing.entry_version.0 == entry_version {
             self.caller.check_token(&self.caller.handle.catalog())?;
-            let (id, body) =
-                (RequestId::REPEATABLE, listing.write_off(self.how(&zone, abandoned)?));
+            let (id, body) = (
+                RequestId::REPEATABLE,
+                listing.write_off(self.how(&zone, abandoned, expects_trades)?),
+            );
             let answer =
                 answer(self.call(home.clone(), Operation::Write { id, body }, None).await)?;
             // It may have arrived twice, and failed only the second time.
@@ -486,9 +493,10 @@ impl Recovery {
         let address = address(&entry.keyspace, &entry.partition)?;
         let is_its = Listing::place(&address, self.topology()).is_some_and(|(it, _)| it == *home);
         let rebuilt = match entry.encoded_floor.is_empty() {
-            true => {
-                Some(self.how(&entry.lost_with, entry.abandoned)?.entry(&address, entry.generation))
-            }
+            true => Some(
+                self.how(&entry.lost_with, entry.abandoned, entry.expects_trades)?
+                    .entry(&address, entry.generation),
+            ),
             false => Listing::rebuilt(&address, &entry.encoded_floor),
         };
         let misplaced = || Error::new(Reason::Malformed, "this is no entry of that partition");
@@ -497,7 +505,12 @@ impl Recovery {
     }
 
     /// Versions, generations and request IDs go on from the time, so it must not be a guess.
-    fn how<'a>(&self, zone: &'a str, is_abandoned: bool) -> Result<WriteOff<'a>, Error> {
+    fn how<'a>(
+        &self,
+        zone: &'a str,
+        is_abandoned: bool,
+        expects_trades: bool,
+    ) -> Result<WriteOff<'a>, Error> {
         if self.topology().zone_named(zone).is_none() {
             return Err(Error::new(
                 Reason::NoSuchSite,
@@ -507,7 +520,8 @@ impl Recovery {
         if !self.caller.handle.has_agreed_time() {
             return Err(answers::failure(&Failure::no_agreed_time()));
         }
-        Ok(WriteOff::new(zone, is_abandoned, self.caller.handle.unix_ms()))
+        let how = WriteOff::new(zone, is_abandoned, self.caller.handle.unix_ms());
+        Ok(how.expecting_trades(expects_trades && self.catalog.level >= Level::THIRD))
     }
 
     /// A backup takes a step for every partition, so only the steps that begin something, or that
@@ -700,5 +714,6 @@ pub(super) fn part(request: api::RestorePartitionRequest) -> Restore {
     };
     let items = items.into_iter().map(item).collect();
     let provisional_ttls_ms = request.provisional_ttls_ms.into_iter().collect();
-    Restore { mark, number, is_last: last, replaces, source, items, provisional_ttls_ms }
+    let unsettled = request.unsettled;
+    Restore { mark, number, is_last: last, replaces, source, items, provisional_ttls_ms, unsettled }
 }

@@ -1,10 +1,10 @@
-//! What the catalog keeps of restores, since it must outlast every partition that they load.
+//! What the catalog keeps of restores, since it must outlast every partition that they load, and which trades they may bring back.
 
 use std::time::Duration;
 
-use edgeward_api::{self as api, Error, Reason};
-use edgeward_node::{Catalog, Failure};
-use edgeward_store::Level;
+use edgeward_api::{self as api, Access, Error, Reason};
+use edgeward_node::{Address, Catalog, Failure, is_registry};
+use edgeward_store::{Level, Party, Restore};
 
 use super::catalog::change_catalog;
 use crate::frontend::caller::Caller;
@@ -38,6 +38,30 @@ pub(super) async fn track(
         keyspace_birth: catalog.birth(name),
         others_deleted: mark.is_some_and(|mark| catalog.is_cleared_by(name, mark)),
     })
+}
+
+/// Leaders will settle these with their other partitions, so the caller must be one who could have made them.
+pub(super) fn check_trades(
+    caller: &Caller,
+    catalog: &Catalog,
+    address: &Address,
+    part: &Restore,
+) -> Result<(), Error> {
+    if part.unsettled.is_empty() {
+        return Ok(());
+    }
+    check_level(catalog)?;
+    let malformed =
+        || Error::new(Reason::Malformed, "these are no trades that a node has exported");
+    let parties = part.parties().ok_or_else(malformed)?;
+    for Party { keyspace, name } in parties.into_iter().chain([Party::from(address)]) {
+        requests::check_keyspace_name(&keyspace)?;
+        caller.check_keyspace(Access::Write, Some(&keyspace))?;
+        if is_registry(&requests::partition_name(&name)?) {
+            return Err(malformed());
+        }
+    }
+    Ok(())
 }
 
 fn check_level(catalog: &Catalog) -> Result<(), Error> {

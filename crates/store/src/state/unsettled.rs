@@ -1,0 +1,85 @@
+//! Carries holds and decisions from a salvaged replica into the partition that is restored from it.
+//!
+//! **The rule: a partition opens with them in place,** so that its trades end as if it had only been away.
+
+use bytes::Bytes;
+
+use super::Contents;
+use crate::body::{ActionView, WriteView};
+use crate::holds::{Holds, Unsettled};
+use crate::limits::{MAX_TRADE_PARTS, MAX_UNSETTLED_BYTES};
+use crate::paged::Pager;
+use crate::transaction::Plan;
+use crate::{Clock, Damage, Party, RequestId, Restore, Version};
+
+impl Restore {
+    /// The other partitions of its trades under way. `None` if those are malformed.
+    pub fn parties(&self) -> Option<Vec<Party>> {
+        let (holds, mut all) = (self.holds()?, Vec::new());
+        for (attempt, it) in holds.unsettled() {
+            let parties = match (it, holds.held(attempt)) {
+                (Unsettled::Decision(holders), _) => holders,
+                (_, hold) => match WriteView::parse(&hold?.part) {
+                    Ok(WriteView::Put(_) | WriteView::Transaction { .. }) => &hold?.others,
+                    _ => return None,
+                },
+            };
+            if attempt == RequestId::REPEATABLE || !(1..MAX_TRADE_PARTS).contains(&parties.len()) {
+                return None;
+            }
+            all.extend_from_slice(parties);
+        }
+        Some(all)
+    }
+
+    pub(super) fn holds(&self) -> Option<Holds> {
+        if self.unsettled.is_empty() {
+            return Some(Holds::default());
+        }
+        // The last hold that a partition takes may go past its limit.
+        let is_sound = |it: &Holds| it.have_deciders() && it.memory() <= 4 * MAX_UNSETTLED_BYTES;
+        postcard::from_bytes(&self.unsettled).ok().filter(is_sound)
+    }
+}
+
+impl Contents {
+    pub(super) fn export_unsettled(&self) -> Bytes {
+        let encode = |it| postcard::to_stdvec(it).expect("writing to memory cannot fail").into();
+        self.holds.as_deref().map(encode).unwrap_or_default()
+    }
+
+    /// Call it once the keys are loaded.
+    pub(super) fn restore_unsettled(
+        &mut self,
+        part: &Restore,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let saved = part.holds().expect("the write was checked");
+        for (attempt, it) in saved.unsettled() {
+            if let Unsettled::Decision(holders) = it {
+                self.change_holds(|it| it.decide(attempt, holders.to_vec()));
+            } else if let Some(hold) = saved.held(attempt)
+                && let Some(growth) = self.growth_if_sure(&hold.part, pager)?
+            {
+                self.change_holds(|it| {
+                    it.hold(attempt, hold.others.clone(), hold.part.clone(), growth);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// A commit cannot fail, so a caller's word for a hold is not taken. Its conditions are not tested
+    /// again, since the restore has changed every version.
+    fn growth_if_sure(&mut self, part: &[u8], pager: &mut Pager) -> Result<Option<u64>, Damage> {
+        let claims = crate::holds::Claim::of_write(part);
+        if self.holds.as_ref().is_some_and(|it| it.oldest_against(&claims).is_some()) {
+            return Ok(None);
+        }
+        let (_, mut actions) = WriteView::steps(part);
+        actions.retain(|it| !matches!(it, ActionView::Get { .. }));
+        let clock = Clock { now_ms: self.now_ms, level: self.level, ..Clock::default() };
+        let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
+        Ok(plan.ok().map(|it| it.growth.max(0) as u64))
+    }
+}
