@@ -103,7 +103,7 @@ Two commits would do if all parts prepared at once, and that were the decision. 
 Those are new stored forms, and any dark part would block all the others.
 
 A holder that goes dark after the decision now leaves the outcome unknown, and for good if that outlasts the result. A decision does not name the client's ID, only its time,
-so `Outcome` also waits for any other request of that millisecond in the decider.
+so below level 3 `Outcome` also waits for any other request of that millisecond in the decider.
 
 **What is left.** Somebody who reads the decider before the answer, and then writes another key of a holder, can still get the earlier version. No design in which other keys go on can always get this right.
 A holder that is cut off cannot tell a trade that was decided and read before a write from one that will be decided because of that write. It must give the write its version without knowing which.
@@ -126,4 +126,4 @@ That is done only after the catalog has been read afresh. A dropped holder, or a
 
 One holder may have committed, and another is then released. The second cannot learn from the first, in which a commit leaves nothing that a release and a plain write would not.
 Every holder could keep a copy of the decision, at the price of a fourth commit in each trade of three or more. That was not built, since the decider's own part is lost all the same.
-Such a trade has never been answered as applied.
+Level 3 [builds it](bugs/holders-that-disagreed.md) after all.

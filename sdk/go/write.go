@@ -124,7 +124,7 @@ func ofRepeat(err error, options []WriteOption) error {
 	}
 	// These are the ID's remembered result, or faults of the request itself.
 	reason := failure.Reason
-	holdsForAll := reason == ErrNoSuchKeyspace || ErrUnsafeChange <= reason && reason <= ErrRequestIDReused
+	holdsForAll := ErrUnsafeChange <= reason && reason <= ErrRequestIDReused
 	if id := settingsOf(options).id; id != "" && !holdsForAll {
 		failure.Message += "; an earlier call with this request ID may have applied"
 		failure.Fate, failure.RequestID = ErrUnknownOutcome, id

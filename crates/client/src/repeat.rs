@@ -21,6 +21,5 @@ fn qualify(mut error: Error, id: RequestId) -> Error {
 
 /// These are the ID's remembered result, or faults of the request itself.
 fn holds_for_every_attempt(reason: Reason) -> bool {
-    matches!(reason, Reason::NoSuchKeyspace)
-        || (Reason::UnsafeChange as i32..=Reason::RequestIdReused as i32).contains(&(reason as i32))
+    (Reason::UnsafeChange as i32..=Reason::RequestIdReused as i32).contains(&(reason as i32))
 }

@@ -470,6 +470,11 @@ pub enum Failure {
     NoName(Shortage),
     #[error("trades need level 2: upgrade every node, and run `edgeward cluster finalize`")]
     NoTradesYet,
+    #[error(
+        "a trade that gets a key which it has written needs level 3: upgrade every node, and run \
+         `edgeward cluster finalize`"
+    )]
+    NoVersionsYet,
 }
 
 impl Failure {
@@ -503,6 +508,7 @@ impl Failure {
             | Self::Pinned(_)
             | Self::NoName(_)
             | Self::NoTradesYet
+            | Self::NoVersionsYet
             | Self::Rejected(_) => Fate::Refused,
         }
     }

@@ -19,10 +19,20 @@ pub struct Leftover {
     pub decider: Address,
     /// The partitions to tell.
     pub holders: Vec<Address>,
-    /// Whether no others have prepared it. Otherwise the decision must stay.
-    pub are_all: bool,
-    /// Whether it is known to have committed.
-    pub is_committed: bool,
+    /// The other partitions that may have prepared it. While there are any, the decision must stay.
+    pub peers: Vec<Address>,
+    /// What is known of it.
+    pub standing: Standing,
+}
+
+/// What is known of an attempt that is left over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Its decider has yet to say.
+    Undecided,
+    /// Its decider may have lost the decision, so the holders must agree among themselves.
+    Orphaned,
+    Committed,
 }
 
 /// Checks the limits, and that each part is a transaction in another client's partition.

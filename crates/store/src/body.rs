@@ -8,7 +8,9 @@ use crate::limits::{
     MAX_RANGE_DELETES, MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_range, check_value,
 };
 use crate::retention::MAX_RANGES;
-use crate::{Compare, Rejection, Restore, Sender, TradeStep, Version, Write};
+use crate::{
+    Compare, Decision, Level, Rejection, Restore, Sender, TradeStep, Verdict, Version, Write,
+};
 
 /// A [`Write`], encoded once and then passed around as it is, and who sent it if a client did.
 ///
@@ -48,6 +50,33 @@ impl Body {
     #[inline]
     pub fn is_trade(&self) -> bool {
         is_trade(&self.0)
+    }
+
+    /// The lowest level at which a step of a trade is known, and gives a right answer.
+    #[cold]
+    pub fn trade_level(&self) -> Level {
+        match self.trade_step() {
+            Some(
+                TradeStep::Conclude(_)
+                | TradeStep::Poll
+                | TradeStep::Follow
+                | TradeStep::Decide(Decision { verdict: Verdict::Stopped(_), .. }),
+            ) => Level::THIRD,
+            _ if self.gets_own_write() => Level::THIRD,
+            _ => Level::TRADES,
+        }
+    }
+
+    /// Whether it gets a key that an earlier action of its own may have set.
+    pub fn gets_own_write(&self) -> bool {
+        WriteView::writing_actions(own_part(&self.0))
+            .iter()
+            .any(|it| matches!(it, ActionView::Get { .. }))
+    }
+
+    /// Whether it is a [`TradeStep::Release`].
+    pub fn is_release(&self) -> bool {
+        matches!(self.trade_step(), Some(TradeStep::Release))
     }
 
     /// Whether it is a [`TradeStep::Prepare`].
@@ -258,6 +287,22 @@ impl<'a> WriteView<'a> {
             Ok(Self::Transaction { conditions, actions }) => (conditions, actions),
             _ => Default::default(),
         }
+    }
+
+    /// A transaction's actions, without the gets of keys that it has not set. They need no large value.
+    pub(crate) fn writing_actions(bytes: &'a [u8]) -> Vec<ActionView<'a>> {
+        let ((_, mut actions), mut set) = (Self::steps(bytes), Vec::new());
+        actions.retain(|action| {
+            match *action {
+                ActionView::Get { key } => return set.contains(&key),
+                ActionView::Put(PutView { key, .. })
+                | ActionView::Add { key, .. }
+                | ActionView::Max { key, .. } => set.push(key),
+                ActionView::Delete { .. } | ActionView::DeleteRange { .. } => {}
+            }
+            true
+        });
+        actions
     }
 
     /// Accepts only a write that is within the limits.

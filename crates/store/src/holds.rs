@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView};
+use crate::endings::Endings;
 use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::MAX_UNSETTLED_BYTES;
 use crate::{Party, Read, RequestId};
@@ -14,6 +15,9 @@ pub(crate) struct Holds {
     holds: Vec<Hold>,
     /// The attempts that have committed here, each with the partitions that may yet have to hear of it.
     decisions: Vec<(RequestId, Vec<Party>)>,
+    /// It is encoded after the rest, and only if it has anything.
+    #[serde(skip)]
+    pub(crate) endings: Endings,
 }
 
 /// A part that is certain to succeed, as long as its keys stay as they are.
@@ -39,14 +43,37 @@ pub(crate) struct Claim {
 /// What a partition must ask of others, if an attempt's coordinator has not done so.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Unsettled<'a> {
-    /// It holds keys, and this partition knows what became of the attempt.
-    Hold(&'a Party),
+    /// It holds keys. These are the trade's other partitions, and the first knows what became of the attempt.
+    Hold(&'a [Party]),
+    /// Likewise, but only the other holders' word counts now.
+    Polled(&'a [Party]),
+    /// Its part has applied, and theirs may still be held.
+    Commit(&'a [Party]),
     /// The attempt has committed, and these partitions may still hold keys.
     Decision(&'a [Party]),
 }
 
 impl Holds {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        match self.endings.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.endings)),
+        }
+        .expect("writing to memory cannot fail")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        match postcard::take_from_bytes(bytes).ok()? {
+            (holds, []) => Some(holds),
+            (holds, rest) => Some(Self { endings: postcard::from_bytes(rest).ok()?, ..holds }),
+        }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
+        self.has_only_records() && self.endings.is_empty()
+    }
+
+    pub(crate) fn has_only_records(&self) -> bool {
         self.holds.is_empty() && self.decisions.is_empty()
     }
 
@@ -96,13 +123,18 @@ impl Holds {
         }
     }
 
-    /// A trade's outcome is not told until every part has its version. A decision names only its attempt,
-    /// which has the time of the client's ID.
+    /// A trade's outcome is not told until every part has its version. A decision from below level 3 names
+    /// only its attempt, which has the time of the client's ID.
     pub(crate) fn hold_up(&self, read: &Read) -> bool {
-        match read.request_id() {
-            Some(id) => self.decisions.iter().any(|(it, _)| it.issued_ms() == id.issued_ms()),
-            None => self.oldest_against(Claim::of_read(read).as_slice()).is_some(),
-        }
+        let Some(id) = read.request_id() else {
+            return self.oldest_against(Claim::of_read(read).as_slice()).is_some();
+        };
+        let other_id = read.sender().map_or(id, |it| it.other_id);
+        let mut decisions = self.decisions.iter().filter(|it| it.0.issued_ms() == id.issued_ms());
+        decisions.any(|(attempt, _)| {
+            let ids = self.endings.requests_of(*attempt);
+            ids.is_empty() || ids.contains(&id) || ids.contains(&other_id)
+        })
     }
 
     pub(crate) fn hold(
@@ -124,6 +156,7 @@ impl Holds {
     }
 
     pub(crate) fn release(&mut self, attempt: RequestId) -> Option<Hold> {
+        self.endings.forget_poll(attempt);
         Some(self.holds.remove(self.holds.iter().position(|it| it.attempt == attempt)?))
     }
 
@@ -139,13 +172,20 @@ impl Holds {
         self.decisions.iter().any(|(it, _)| *it == attempt)
     }
 
-    pub(crate) fn clear(&mut self, attempt: RequestId) {
-        self.decisions.retain(|(it, _)| *it != attempt);
+    /// Returns the holders of the decision, if it had one.
+    pub(crate) fn clear(&mut self, attempt: RequestId) -> Vec<Party> {
+        self.endings.clear(attempt);
+        self.decisions.extract_if(.., |it| it.0 == attempt).flat_map(|(_, all)| all).collect()
     }
 
     pub(crate) fn unsettled(&self) -> impl Iterator<Item = (RequestId, Unsettled<'_>)> {
-        let holds = self.holds.iter().map(|it| (it.attempt, Unsettled::Hold(&it.others[0])));
-        holds.chain(self.decisions.iter().map(|(it, holders)| (*it, Unsettled::Decision(holders))))
+        let holds = self.holds.iter().map(|it| match self.endings.is_polled(it.attempt) {
+            true => (it.attempt, Unsettled::Polled(&it.others)),
+            false => (it.attempt, Unsettled::Hold(&it.others)),
+        });
+        let commits = self.endings.commits().map(|(it, others, _)| (it, Unsettled::Commit(others)));
+        let decisions = self.decisions.iter().map(|(it, all)| (*it, Unsettled::Decision(all)));
+        holds.chain(commits).chain(decisions)
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -161,7 +201,15 @@ impl Holds {
                 + it.claims.iter().map(claim).sum::<usize>()
         };
         let holders = self.decisions.iter().flat_map(|(_, holders)| holders).map(Party::size);
-        self.holds.iter().map(hold).chain(holders).sum::<usize>() + 48 * self.decisions.len()
+        self.holds.iter().map(hold).chain(holders).sum::<usize>()
+            + 48 * self.decisions.len()
+            + self.endings.memory()
+    }
+}
+
+impl Hold {
+    pub(crate) fn may_write(&self) -> bool {
+        self.claims.iter().any(|it| it.is_write)
     }
 }
 

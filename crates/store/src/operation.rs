@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Item, Party, Rejection, Verdict, Version, limits};
+use crate::{CommitRecord, Item, Party, Rejection, Verdict, Version, limits};
 
 /// Names one write, so that it takes effect at most once. Laid out as a UUIDv7: the top 48 bits
 /// are its issue time, in milliseconds since 1970.
@@ -81,8 +81,14 @@ pub enum TradeStep {
     Release,
     /// Asks a decider for the attempt's decision. If it has none, it fences the attempt.
     Inquire,
-    /// Drops the decision, now that nothing is held for it.
+    /// Drops the decision, now that nothing is held for it. In a holder, it drops the record of the commit.
     Clear,
+    /// Like `Clear` in a decider, which first completes the trade's result from its holders' records.
+    Conclude(Vec<(Party, CommitRecord)>),
+    /// Asks a holder whether it has committed. If not, it takes no `Commit` from then on.
+    Poll,
+    /// Like `Commit`, for a hold that was polled, since another holder has committed.
+    Follow,
 }
 
 /// What a coordinator asks of a decider.

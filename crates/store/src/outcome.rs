@@ -44,6 +44,31 @@ impl Written {
         self.failed_condition.map_or(self, |condition| Self::failed(count + condition))
     }
 
+    /// Marks the items that a prepared part wrote itself as those of the trade's holder with this number.
+    pub fn await_commit(&mut self, holder: usize) {
+        self.items_at(Version(0)).for_each(|item| item.version = pending_version(holder));
+    }
+
+    /// Gives those items what the holder's commit gave them, and says whether it had any. With no record the part
+    /// was lost, and their version is from before any that the partition can have again.
+    pub fn complete(&mut self, holder: usize, record: Option<&CommitRecord>) -> bool {
+        let mut expiries_ms = record.iter().flat_map(|it| it.expiries_ms.iter().copied());
+        let mut had_any = false;
+        for item in self.items_at(pending_version(holder)) {
+            item.version = record.map_or(Version(1), |it| it.version);
+            item.expires_at_ms = expiries_ms.next().unwrap_or(item.expires_at_ms);
+            had_any = true;
+        }
+        had_any
+    }
+
+    pub(crate) fn items_at(&mut self, version: Version) -> impl Iterator<Item = &mut Item> {
+        self.results.iter_mut().filter_map(move |it| match it {
+            ActionResult::Got(Some(item)) if item.version == version => Some(item),
+            _ => None,
+        })
+    }
+
     /// The bytes of the keys and values that its gets returned.
     #[inline]
     pub fn read_bytes(&self) -> usize {
@@ -59,6 +84,20 @@ impl ActionResult {
             _ => 0,
         }
     }
+}
+
+/// No partition gets near these versions, and no client is shown one.
+fn pending_version(holder: usize) -> Version {
+    Version(u64::MAX - holder as u64)
+}
+
+/// What a holder of a trade could not tell before its commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    /// The partition's version just afterwards.
+    pub version: Version,
+    /// Of each item that the part wrote and then got, in order.
+    pub expiries_ms: Vec<Option<u64>>,
 }
 
 /// What one action of a transaction gave.
@@ -83,6 +122,10 @@ pub enum ActionResult {
     },
     /// A decider adds this to its answer while it has the attempt's decision. No client sees it.
     Committed,
+    /// A holder's answer while it has the record of the attempt's commit. No client sees it.
+    Recorded(CommitRecord),
+    /// A holder's answer to a commit that came after a poll, and did nothing. No client sees it.
+    Polled,
 }
 
 /// The answer to a [`crate::Read`].
@@ -235,6 +278,19 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    /// Whether a transaction meets it in its actions, once its conditions have held.
+    pub fn is_of_action(&self) -> bool {
+        matches!(
+            self,
+            Self::NotAnInteger { .. }
+                | Self::Overflow { .. }
+                | Self::TransferInRange { .. }
+                | Self::TransactionTooLarge { .. }
+                | Self::PartitionFull { .. }
+                | Self::ResultsFull { .. }
+        )
+    }
+
     /// A part's rejection as that of its trade, whose earlier parts have so many actions.
     pub fn after_actions(mut self, count: u32) -> Self {
         if let Self::NotAnInteger { action }

@@ -104,6 +104,13 @@ impl Run {
         self.receipts.insert(self.position(id), Receipt { id, marks, outcome });
     }
 
+    /// The caller has checked that `id` is there.
+    pub(crate) fn replace(&mut self, id: RequestId, outcome: &Outcome) {
+        let marks = self.receipts.remove(self.position(id)).marks;
+        *self = self.copy(&self.receipts);
+        self.insert(id, marks, outcome);
+    }
+
     #[inline]
     pub(crate) fn prefetch(&self) {
         edgeward_prefetch::tail(&self.receipts);

@@ -16,6 +16,19 @@ pub enum Verdict {
     Failed(u32),
     /// One could not do its part.
     Refused(Rejection),
+    /// All their conditions hold, but an action cannot be done. It needs level 3.
+    Stopped(Stopped),
+}
+
+/// What a decider needs to tell whether its own part would have stopped one transaction sooner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stopped {
+    /// The first of the other parts' errors.
+    pub rejection: Rejection,
+    /// Whether that part comes before the decider's.
+    pub is_before: bool,
+    /// How many conditions and actions the parts before the decider's have.
+    pub steps_before: (u32, u32),
 }
 
 /// What a decider needs to make the result of a whole trade from that of its own part.

@@ -88,8 +88,7 @@ export function failWrite(error: unknown, given: string | undefined, birthZone?:
 /** These are the ID's remembered result, or faults of the request itself. */
 function holdsForEveryAttempt(reason: Reason): boolean {
   const number = REASON[reason as keyof typeof REASON];
-  const isOfRequest = number >= REASON.unsafe_change && number <= REASON.request_id_reused;
-  return isOfRequest || reason === "no_such_keyspace";
+  return number >= REASON.unsafe_change && number <= REASON.request_id_reused;
 }
 
 /** @internal */

@@ -47,6 +47,10 @@ async fn a_repeat_guesses_no_zone_and_does_not_deny_the_first_call() -> Result<(
         assert_eq!(sdk.ask(order(sdk, 0, PATIENT_MS, write(&id, 5))).await.version, 1, "{name}");
         let guess = failure(sdk, 1, PATIENT_MS, issue(Some(&id), None)).await;
         assert_eq!(guess.fate, Fate::Refused, "{name}: {guess:?}");
+        // The keyspace may have been dropped since the first call.
+        let dropped =
+            Order::new(CLIENT_SITES[0], ("winter".into(), name.into()), PATIENT_MS, write(&id, 5));
+        assert_eq!(sdk.ask(dropped).await.failure.map(|it| it.fate), Some(Fate::Unknown), "{name}");
 
         let id = RequestId::generate().to_string();
         let mut names = Vec::new();

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
-use edgeward_schema::trade::Leftover;
+use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Failure, Operation, Request};
-use edgeward_store::{Rejection, RequestId, State, Unsettled};
+use edgeward_store::{Party, Rejection, RequestId, State, Unsettled};
 
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
@@ -93,14 +93,8 @@ impl Trades {
         let Some(state) = core.content().cached() else { return };
         (open.review_at, open.is_stuck) = (env.now() + REVIEW_EVERY, false);
         for (attempt, it) in state.unsettled().filter(|(it, _)| open.suspects.contains(it)) {
-            let own = core.descriptor().address();
-            let (decider, holders, is_committed) = match it {
-                Unsettled::Hold(decider) => (decider.into(), vec![own], false),
-                Unsettled::Decision(all) => (own, all.iter().map(Address::from).collect(), true),
-            };
-            open.is_stuck |= !is_committed;
-            let leftover =
-                Leftover { attempt, decider, holders, are_all: is_committed, is_committed };
+            let leftover = leftover(attempt, &it, core.descriptor().address());
+            open.is_stuck |= leftover.standing != Standing::Committed;
             env.push(Effect::Settle(Box::new(leftover)));
         }
         open.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
@@ -130,6 +124,24 @@ impl Trades {
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
         self.0.take_if(|_| !state.has_unsettled());
     }
+}
+
+fn leftover(attempt: RequestId, unsettled: &Unsettled, own: Address) -> Leftover {
+    let addresses = |parties: &[Party]| Vec::from_iter(parties.iter().map(Address::from));
+    let (others, standing) = match *unsettled {
+        Unsettled::Hold(others) => (others, Standing::Undecided),
+        Unsettled::Polled(others) => (others, Standing::Orphaned),
+        Unsettled::Commit(others) => (others, Standing::Committed),
+        Unsettled::Decision(all) => {
+            let (holders, standing) = (addresses(all), Standing::Committed);
+            return Leftover { attempt, decider: own, holders, peers: Vec::new(), standing };
+        }
+    };
+    let (mut holders, mut peers) = (vec![own], addresses(&others[1..]));
+    if standing == Standing::Committed {
+        holders.append(&mut peers);
+    }
+    Leftover { attempt, decider: Address::from(&others[0]), holders, peers, standing }
 }
 
 fn is_held_up(operation: &Operation, state: &State) -> bool {

@@ -110,7 +110,7 @@ fn reason(failure: &Failure) -> Reason {
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::NoName(_) => Reason::PartitionFull,
-        Failure::NoTradesYet => Reason::NoSuchRoute,
+        Failure::NoTradesYet | Failure::NoVersionsYet => Reason::NoSuchRoute,
         Failure::Rejected(it) => rejection(it).reason(),
         Failure::InDoubt(it) => reason(it),
     }
@@ -162,7 +162,10 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
     use api::action_result::{DeletedRange, Got, Kind, Max};
     let result = |result| api::ActionResult {
         kind: match result {
-            ActionResult::Put | ActionResult::Committed => None,
+            ActionResult::Put
+            | ActionResult::Committed
+            | ActionResult::Recorded(_)
+            | ActionResult::Polled => None,
             ActionResult::Deleted { existed } => Some(Kind::Existed(existed)),
             ActionResult::Added { sum } => Some(Kind::Sum(sum)),
             ActionResult::Got(got) => Some(Kind::Got(Got { item: got.map(item) })),

@@ -15,7 +15,7 @@ use edgeward_store::{Finding, Found, Read};
 use edgeward_topology::NodeId;
 
 use crate::requests::{DirectoryRequest, ReplyTo};
-use crate::traffic::Traffic;
+use crate::traffic::{ForRouter, TradeEvent, Traffic};
 
 /// One read is under way at a time, however many requests wait. They are pending requests, which
 /// bounds them.
@@ -47,6 +47,12 @@ pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failu
     let parts = match &request.operation {
         _ if fences_name(request) => return None,
         Operation::Trade(_) if catalog.level < Level::TRADES => return Some(Failure::NoTradesYet),
+        Operation::Trade(trade)
+            if catalog.level < Level::THIRD
+                && trade.parts.iter().any(|it| it.body.gets_own_write()) =>
+        {
+            return Some(Failure::NoVersionsYet);
+        }
         Operation::Trade(trade) => &trade.parts[..],
         _ => &[],
     };
@@ -125,6 +131,11 @@ fn refuse(key: RequestKey, failure: Failure, traffic: &mut Traffic, view: View) 
         }
         Operation::Write { body, .. } if body.settles_trade() => {
             traffic.fail(key, Failure::Finished, view);
+        }
+        Operation::Trade(trade)
+            if matches!(failure, Failure::NoSuchKeyspace(_)) && !trade.only_reads() =>
+        {
+            traffic.for_router().push_back(ForRouter::Trade(TradeEvent::Refused(key, failure)));
         }
         _ => traffic.fail(key, failure, view),
     }

@@ -2,22 +2,24 @@
 //!
 //! **The rule: once a decider may have been asked to commit, only its word releases a hold.**
 //!
+//! **Nothing is held until the decider has been found.** It may be dark. An inquirer takes `finished` for final,
+//! which it is not for a name that is yet to be issued. And an inquiry would create a name that a player may not.
+//!
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
 //! **A client hears that its trade applied only once every part has its version.** Holds let writes to other
 //! keys by, so the client's next write could otherwise get an earlier one.
 
-use edgeward_schema::trade::{self, Leftover, ends_ms};
+use edgeward_schema::trade::{self, Leftover, Standing, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::MAX_TRANSACTION_READ_BYTES;
 use edgeward_store::{
-    ActionResult, Body, Decision, Party, Prepared, Read, Rejection, RequestId, TradeStep, Verdict,
-    Written,
+    ActionResult, Body, Decision, Finding, Found, Level, Party, Prepared, Read, Rejection,
+    RequestId, Stopped, TradeStep, Verdict, Written,
 };
 use edgeward_topology::NodeId;
 
 use super::errand::{Errand, Progress};
-use super::settlements::shows_nothing_is_left;
 
 pub(super) struct Attempt {
     trade: Trade,
@@ -28,33 +30,43 @@ pub(super) struct Attempt {
     read_bytes: usize,
     /// The partitions that may hold keys, and that have not been told to release them.
     holders: Vec<Address>,
-    has_asked_decider: bool,
-    /// What another attempt gave, while the decider is asked whether all its parts have applied.
-    earlier_result: Option<Written>,
+    /// The first part so far whose conditions hold and whose actions cannot be done.
+    stopped: Option<(usize, Rejection)>,
+    stage: Stage,
+}
+
+/// What it waits to hear.
+enum Stage {
+    Locating,
+    /// That a player's decider has been created, within its share of names.
+    Creating,
+    Preparing,
+    /// Whether an earlier call has made the trade, which is otherwise refused like this.
+    Recalling(Failure),
+    Deciding,
+    /// Another attempt's result, which is whole once all its parts have applied.
+    Confirming,
 }
 
 impl Attempt {
     pub(super) fn begin(trade: Trade, errand: &mut Errand) -> Self {
+        Self::begin_unless(None, trade, errand)
+    }
+
+    pub(super) fn begin_unless(
+        refusal: Option<Failure>,
+        trade: Trade,
+        errand: &mut Errand,
+    ) -> Self {
         let (id, decider) =
             (errand.draw_id(trade.id.issued_ms()), trade::decider(&trade, errand.view().catalog()));
-        let (results, holders) = (vec![None; trade.parts.len()], Vec::new());
-        let mut this = Self {
-            trade,
-            id,
-            decider,
-            results,
-            read_bytes: 0,
-            holders,
-            has_asked_decider: false,
-            earlier_result: None,
-        };
-        let part = &this.trade.parts[decider];
-        // No hold may come before such a decider is known to exist. An inquirer takes `finished` for final, which it
-        // is not for a name that is yet to be issued. And it would create a partition that this caller may not.
-        if ends_ms(part).is_some() || part.origin == NodeId::NOBODY {
-            errand.ask(Some(decider), part, Operation::Locate);
-        } else {
-            this.prepare(errand);
+        let (results, holders, stage) =
+            (vec![None; trade.parts.len()], Vec::new(), Stage::Locating);
+        let mut this =
+            Self { trade, id, decider, results, read_bytes: 0, holders, stopped: None, stage };
+        match refusal {
+            Some(failure) => this.look_up(Stage::Recalling(failure), errand),
+            None => errand.ask(Some(decider), &this.trade.parts[decider], Operation::Locate),
         }
         this
     }
@@ -69,7 +81,7 @@ impl Attempt {
             errand.ask(Some(number), part, Operation::Write { id, body });
             self.holders.push(part.address.clone());
         }
-        self.results[decider] = Some(Vec::new());
+        (self.results[decider], self.stage) = (Some(Vec::new()), Stage::Preparing);
         self.decide_if_prepared(errand);
     }
 
@@ -86,38 +98,79 @@ impl Attempt {
         errand: &mut Errand,
     ) -> Progress {
         let Some(number) = part.map(usize::from) else { return self.on_decided(result, errand) };
-        if self.has_asked_decider {
-            return Progress::Waiting;
-        }
-        let (conditions, actions) = self.trade.steps_before(number);
-        let verdict = match result {
+        let part = &self.trade.parts[number];
+        match (&self.stage, result) {
+            (Stage::Recalling(_) | Stage::Deciding | Stage::Confirming, _) => {}
             _ if !errand.is_awaited() => return self.give_up(Progress::Again, errand),
-            Ok(Answer::Written(it)) if let Some(failed) = it.failed_condition => {
-                Verdict::Failed(conditions + failed)
+            (Stage::Locating, Err(Failure::NoSuchPartition)) if part.origin != NodeId::NOBODY => {
+                if errand.is_players() {
+                    // It changes nothing, but its result keeps the partition for as long as the trade's would.
+                    let (id, body) = (
+                        errand.draw_id(self.id.issued_ms()),
+                        Body::of_trade(None, TradeStep::Release),
+                    );
+                    errand.ask(Some(number), part, Operation::Write { id, body });
+                    self.stage = Stage::Creating;
+                } else {
+                    self.prepare(errand);
+                }
             }
-            Ok(Answer::Written(it)) => {
-                self.read_bytes += it.read_bytes();
-                self.results[number] = Some(it.results);
-                self.decide_if_prepared(errand);
-                return Progress::Waiting;
-            }
-            Ok(_located) => {
+            (Stage::Preparing, Ok(Answer::Written(it))) => self.on_prepared(number, it, errand),
+            (_, Ok(_)) | (Stage::Creating, Err(Failure::Rejected(Rejection::Abandoned))) => {
                 self.prepare(errand);
-                return Progress::Waiting;
             }
-            Err(Failure::Rejected(Rejection::Abandoned)) => {
-                return self.give_up(Progress::Again, errand);
-            }
-            Err(Failure::Rejected(rejection)) => Verdict::Refused(rejection.after_actions(actions)),
-            Err(Failure::Finished) => Verdict::Refused(Rejection::Finished),
+            (_, Err(failure)) => return self.on_failure(number, failure, errand),
+        }
+        Progress::Waiting
+    }
+
+    fn on_prepared(&mut self, number: usize, mut written: Written, errand: &mut Errand) {
+        if let Some(failed) = written.failed_condition {
+            return self
+                .ask_decider(Verdict::Failed(self.trade.steps_before(number).0 + failed), errand);
+        }
+        written.await_commit(number - usize::from(number > self.decider));
+        self.read_bytes += written.read_bytes();
+        self.results[number] = Some(written.results);
+        self.decide_if_prepared(errand);
+    }
+
+    fn on_failure(&mut self, number: usize, failure: Failure, errand: &mut Errand) -> Progress {
+        let progress = match failure {
+            Failure::Rejected(Rejection::Abandoned) => Progress::Again,
+            Failure::Rejected(rejection) => return self.on_rejected(number, rejection, errand),
+            Failure::Finished => return self.on_rejected(number, Rejection::Finished, errand),
             // A hold whose fate is unknown still changes nothing.
-            Err(failure) if failure.fate() == Fate::Unknown => {
+            _ if failure.fate() == Fate::Unknown => {
                 let why = "a partition of the trade did not answer in time".into();
-                return self.give_up(Progress::Done(Err(Failure::Unavailable(why))), errand);
+                Progress::Done(Err(Failure::Unavailable(why)))
             }
-            Err(failure) => return self.give_up(Progress::Done(Err(failure)), errand),
+            _ if failure.fate() == Fate::Refused && number != self.decider => {
+                self.look_up(Stage::Recalling(failure), errand);
+                Progress::Waiting
+            }
+            _ => Progress::Done(Err(failure)),
         };
-        self.ask_decider(verdict, errand);
+        self.give_up(progress, errand)
+    }
+
+    /// One transaction tests every condition before any action, so an action's error waits for the other parts.
+    fn on_rejected(
+        &mut self,
+        number: usize,
+        rejection: Rejection,
+        errand: &mut Errand,
+    ) -> Progress {
+        let rejection = rejection.after_actions(self.trade.steps_before(number).1);
+        if rejection.is_of_action() && errand.view().catalog().level >= Level::THIRD {
+            if self.stopped.as_ref().is_none_or(|(first, _)| number < *first) {
+                self.stopped = Some((number, rejection));
+            }
+            self.results[number] = Some(Vec::new());
+            self.decide_if_prepared(errand);
+        } else {
+            self.ask_decider(Verdict::Refused(rejection), errand);
+        }
         Progress::Waiting
     }
 
@@ -125,12 +178,18 @@ impl Attempt {
         if self.results.contains(&None) {
             return;
         }
-        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
-            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
+        if let Some((number, rejection)) = self.stopped.take() {
+            let (is_before, steps_before) =
+                (number < self.decider, self.trade.steps_before(self.decider));
             return self.ask_decider(
-                Verdict::Refused(Rejection::TransactionTooLarge { size, limit }),
+                Verdict::Stopped(Stopped { rejection, is_before, steps_before }),
                 errand,
             );
+        }
+        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
+            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
+            let too_large = Rejection::TransactionTooLarge { size, limit };
+            return drop(self.on_rejected(self.results.len() - 1, too_large, errand));
         }
         let mut results = std::mem::take(&mut self.results).into_iter().flatten();
         let prepared = Prepared {
@@ -144,6 +203,7 @@ impl Attempt {
 
     fn ask_decider(&mut self, verdict: Verdict, errand: &mut Errand) {
         let may_commit = matches!(verdict, Verdict::Prepared(_));
+        let needs_part = may_commit || matches!(verdict, Verdict::Stopped(_));
         if !may_commit {
             errand.release(self.id, std::mem::take(&mut self.holders));
         }
@@ -156,17 +216,43 @@ impl Attempt {
             verdict,
         };
         let mut body =
-            Body::of_trade(may_commit.then_some(&part.body), TradeStep::Decide(decision));
+            Body::of_trade(needs_part.then_some(&part.body), TradeStep::Decide(decision));
         body.set_sender(self.trade.sender);
-        self.has_asked_decider = true;
+        self.stage = Stage::Deciding;
         errand.set_in_doubt(true);
         errand.ask(None, part, Operation::Write { id: self.trade.id, body });
     }
 
+    fn look_up(&mut self, stage: Stage, errand: &mut Errand) {
+        let Trade { id, sender, ref parts } = self.trade;
+        let read = sender.map_or(Read::Outcome(id), |it| Read::OutcomeFor(id, it));
+        errand.ask(None, &parts[self.decider], Operation::Read(read));
+        self.stage = stage;
+    }
+
+    fn on_looked_up(&mut self, result: Result<Answer, Failure>, errand: &mut Errand) -> Progress {
+        let outcome = result.map(|answer| match answer {
+            Answer::Found(Found { finding: Finding::Outcome(outcome), .. }) => outcome,
+            other => unreachable!("a lookup was answered with {other:?}"),
+        });
+        Progress::Done(match (&self.stage, outcome) {
+            // Only a write can tell whether that result is this trade's.
+            (Stage::Recalling(_), Ok(Some(_))) if errand.is_awaited() => {
+                self.ask_decider(Verdict::Refused(Rejection::RequestIdReused), errand);
+                return Progress::Waiting;
+            }
+            (Stage::Recalling(refusal), outcome) => outcome.and(Err(refusal.clone())),
+            (_, Ok(Some(Ok(written)))) => Ok(written),
+            (_, Err(failure @ Failure::Rejected(_))) if failure.fate() == Fate::Unknown => {
+                Err(failure)
+            }
+            _ => Err(Failure::TimedOut),
+        })
+    }
+
     fn on_decided(&mut self, result: Result<Answer, Failure>, errand: &mut Errand) -> Progress {
-        if let Some(written) = self.earlier_result.take() {
-            let is_settled = result.err().is_none_or(|it| shows_nothing_is_left(&it));
-            return Progress::Done(if is_settled { Ok(written) } else { Err(Failure::TimedOut) });
+        if !matches!(self.stage, Stage::Deciding) {
+            return self.on_looked_up(result, errand);
         }
         match result {
             Ok(Answer::Written(written)) => self.on_result(written, errand),
@@ -179,7 +265,7 @@ impl Attempt {
                 if failure.fate() == Fate::Unknown || matches!(failure, Failure::Rejected(_)) =>
             {
                 if !self.holders.is_empty() {
-                    errand.settle(self.leftover(false), None);
+                    errand.settle(self.leftover(Standing::Undecided));
                 }
                 Progress::Done(Err(failure))
             }
@@ -194,34 +280,32 @@ impl Attempt {
     fn on_result(&mut self, mut written: Written, errand: &mut Errand) -> Progress {
         // Without the mark it is another attempt's result, or all have committed already.
         let is_own = written.results.pop_if(|it| *it == ActionResult::Committed).is_some();
-        let mut held = self.trade.parts.iter().enumerate().filter(|it| it.0 != self.decider);
-        let must_wait = written.failed_condition.is_none()
-            && errand.is_awaited()
-            && held.any(|(_, part)| !part.body.only_reads());
+        let held = self.trade.parts.iter().enumerate().filter(|it| it.0 != self.decider);
+        let writers = (0..).zip(held).filter(|(_, (_, part))| !part.body.only_reads());
+        let writers = Vec::from_iter(writers.map(|(place, _)| place));
+        let must_wait =
+            written.failed_condition.is_none() && errand.is_awaited() && !writers.is_empty();
         match (is_own, must_wait) {
             (true, true) => {
-                errand.settle(self.leftover(true), Some(written));
+                errand.settle_and_answer(self.leftover(Standing::Committed), written, writers);
                 Progress::Settling
             }
             (true, false) => {
-                errand.settle(self.leftover(true), None);
+                errand.settle(self.leftover(Standing::Committed));
                 Progress::Done(Ok(written))
             }
             (false, true) => {
-                let Trade { id, sender, ref parts } = self.trade;
-                let read = sender.map_or(Read::Outcome(id), |it| Read::OutcomeFor(id, it));
-                errand.ask(None, &parts[self.decider], Operation::Read(read));
-                self.earlier_result = Some(written);
+                self.look_up(Stage::Confirming, errand);
                 self.give_up(Progress::Waiting, errand)
             }
             (false, false) => self.give_up(Progress::Done(Ok(written)), errand),
         }
     }
 
-    fn leftover(&mut self, is_committed: bool) -> Leftover {
+    fn leftover(&mut self, standing: Standing) -> Leftover {
         let (decider, holders) =
             (self.trade.parts[self.decider].address.clone(), std::mem::take(&mut self.holders));
-        Leftover { attempt: self.id, decider, holders, are_all: true, is_committed }
+        Leftover { attempt: self.id, decider, holders, peers: Vec::new(), standing }
     }
 
     /// Releases the holds that no settlement has taken on.

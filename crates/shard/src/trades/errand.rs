@@ -7,7 +7,7 @@ use edgeward_schema::{Address, Failure, Operation, Request, TradePart};
 use edgeward_store::{RequestId, Written};
 use rand::Rng;
 
-use super::settlements::{Settlements, release};
+use super::settlements::{Settlements, WaitingCall, release};
 use crate::requests::TradeAsker;
 use crate::traffic::Traffic;
 
@@ -77,9 +77,23 @@ impl<'a> Errand<'a> {
         });
     }
 
-    /// The client is given `result` once every holder has committed.
-    pub(super) fn settle(&mut self, leftover: Leftover, result: Option<Written>) {
-        self.settlements.begin(leftover, result.map(|it| (self.key, it)), self.traffic, self.view);
+    pub(super) fn is_players(&self) -> bool {
+        self.traffic.requests()[self.key].request().player.is_some()
+    }
+
+    pub(super) fn settle(&mut self, leftover: Leftover) {
+        self.settlements.begin(leftover, None, self.traffic, self.view);
+    }
+
+    /// The client is given `written` once every holder has committed. Those at the places of `writers` write.
+    pub(super) fn settle_and_answer(
+        &mut self,
+        leftover: Leftover,
+        written: Written,
+        writers: Vec<usize>,
+    ) {
+        let call = Some(WaitingCall::new(self.key, written, writers));
+        self.settlements.begin(leftover, call, self.traffic, self.view);
     }
 
     /// For an attempt that can never commit.

@@ -1,6 +1,7 @@
 //! The mistakes that tests plant in a coordinator. In a shipped build this does nothing.
 
 use edgeward_paxos::{Mistake, Outbox};
+use edgeward_schema::trade::Standing;
 use edgeward_schema::{Answer, Failure, Fate};
 use edgeward_store::{Rejection, Version};
 
@@ -19,11 +20,11 @@ pub(crate) fn distort(mut event: TradeEvent, outbox: &Outbox) -> TradeEvent {
         {
             it.version = Version(0);
         }
-        TradeEvent::Leftover(it) => {
-            it.are_all |= outbox.makes(Mistake::ClearingForOneHolder);
-            it.is_committed |= outbox.makes(Mistake::CommittingUnasked);
+        TradeEvent::Leftover(it) if outbox.makes(Mistake::ClearingForOneHolder) => it.peers.clear(),
+        TradeEvent::Leftover(it) if outbox.makes(Mistake::CommittingUnasked) => {
+            it.standing = Standing::Committed;
         }
-        TradeEvent::Answer(..) => {}
+        TradeEvent::Answer(..) | TradeEvent::Leftover(_) | TradeEvent::Refused(..) => {}
     }
     event
 }

@@ -4,6 +4,7 @@
 //! client's retry makes another attempt. `journal/trades.md` has the protocol.
 
 mod attempt;
+mod backoff;
 mod errand;
 mod mistakes;
 mod reading;
@@ -12,21 +13,17 @@ mod settlements;
 
 use std::collections::BTreeMap;
 
-use edgeward_cluster::{View, ms};
+use edgeward_cluster::View;
 use edgeward_partition::RequestKey;
 use edgeward_schema::{Answer, Failure, Operation, Response, Stage};
-use rand::Rng;
 
-use crate::requests::{Place, TradeAsker};
+use crate::requests::TradeAsker;
 use crate::traffic::{TradeEvent, Traffic};
 use attempt::Attempt;
 use errand::{Errand, Progress};
 pub(crate) use mistakes::distort;
 use reading::Reading;
 use settlements::Settlements;
-
-/// An attempt that has met an older one's hold is made again at a tick within about this time.
-const BACKOFF_MS: u64 = 20;
 
 /// Each call and settlement has a request in the table, which therefore bounds them.
 #[derive(Default)]
@@ -56,7 +53,17 @@ impl Trades {
     /// Begins an attempt at a client's trade, whose level and keyspaces the catalog has.
     #[cold]
     pub(crate) fn begin(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
-        let pending = &mut traffic.requests_mut()[key];
+        self.begin_unless(None, key, traffic, view);
+    }
+
+    fn begin_unless(
+        &mut self,
+        refusal: Option<Failure>,
+        key: RequestKey,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(pending) = traffic.requests_mut().get_mut(key) else { return };
         pending.stage_timer().enter(Stage::Replication, view.now());
         let Operation::Trade(trade) = pending.operation().clone() else { return };
         if let Err(rejection) = edgeward_schema::trade::check(&trade) {
@@ -66,7 +73,7 @@ impl Trades {
         let errand = &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
         let call = match trade.only_reads() {
             true => Call::Reading(Box::new(Reading::begin(*trade, errand))),
-            false => Call::Changing(Box::new(Attempt::begin(*trade, errand))),
+            false => Call::Changing(Box::new(Attempt::begin_unless(refusal, *trade, errand))),
         };
         self.calls.insert(self.last_number, (key, call));
     }
@@ -74,9 +81,10 @@ impl Trades {
     pub(crate) fn on_event(&mut self, event: TradeEvent, traffic: &mut Traffic, view: View) {
         let (number, part, result) = match event {
             TradeEvent::Leftover(it) => return self.settlements.adopt(*it, traffic, view),
+            TradeEvent::Refused(key, it) => return self.begin_unless(Some(it), key, traffic, view),
             TradeEvent::Answer(TradeAsker::Nobody, _) => return,
-            TradeEvent::Answer(TradeAsker::Settlement(number), result) => {
-                return self.settlements.on_answer(number, result, traffic, view);
+            TradeEvent::Answer(TradeAsker::Settlement { number, place }, result) => {
+                return self.settlements.on_answer((number, place), result, traffic, view);
             }
             TradeEvent::Answer(TradeAsker::Call { number, part }, result) => (number, part, result),
         };
@@ -99,10 +107,7 @@ impl Trades {
         match progress {
             Progress::Waiting => return,
             Progress::Settling => {}
-            Progress::Again => {
-                let until = view.now() + ms(traffic.rng().random_range(0..BACKOFF_MS));
-                traffic.requests_mut().update(key, |it| it.set_place(Place::Resting { until }));
-            }
+            Progress::Again => backoff::rest(key, traffic, view),
             Progress::Done(result) => {
                 let result = result.map(Answer::Written);
                 traffic.finish(key, Response::of(result), view);

@@ -249,7 +249,9 @@ fn action(action: &Action) -> history::Action {
 
 fn written(written: &Written) -> history::Written {
     let effect = |result: &ActionResult| match result {
-        ActionResult::Committed => unreachable!("no client sees it"),
+        ActionResult::Committed | ActionResult::Recorded(_) | ActionResult::Polled => {
+            unreachable!("no client sees it")
+        }
         ActionResult::Put => history::Effect::Put,
         ActionResult::Deleted { existed } => history::Effect::Deleted { existed: *existed },
         ActionResult::Added { sum } => history::Effect::Added { sum: *sum },

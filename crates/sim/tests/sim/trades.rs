@@ -1,5 +1,7 @@
 //! Transactions across partitions.
 
+mod endings;
+
 use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,
 };

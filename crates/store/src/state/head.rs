@@ -87,7 +87,7 @@ impl Contents {
             sealer.head.push(self.level.above_first);
         }
         if let Some(holds) = &self.holds {
-            sealer.head.string(&postcard::to_stdvec(holds).expect("writing to memory cannot fail"));
+            sealer.head.string(&holds.encode());
         }
     }
 
@@ -124,7 +124,7 @@ impl Contents {
             level: Level { above_first: head.byte().unwrap_or(0) },
             holds: match head.is_empty() {
                 true => None,
-                false => Some(postcard::from_bytes(head.string()?).ok()?),
+                false => Some(Box::new(Holds::decode(head.string()?)?)),
             },
         })
     }

@@ -13,7 +13,7 @@ use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
 use crate::transaction::{check_load, needs_value};
-use crate::{Clock, Damage, Pages, Read, TradeStep, Version};
+use crate::{Clock, Damage, Pages, Read, RequestId, TradeStep, Version};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Turn {
@@ -54,13 +54,13 @@ impl State {
         match CommandView::parse(command) {
             // Results leave memory when they are sealed, even if all the keys stay.
             Some(CommandView::Write { id, sender, body, .. }) if is_resident => {
-                contents.preload_fence(body, &mut pager)?;
+                contents.preload_other_results(id, body, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)
             }
             Some(CommandView::Write { id, sender, body, clock }) => {
                 contents.preload_for_clock(clock, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)?;
-                contents.preload_fence(body, &mut pager)?;
+                contents.preload_other_results(id, body, &mut pager)?;
                 // A commit reads no value.
                 if let Some(part) =
                     contents.holds.as_ref().and_then(|it| Some(it.held(id)?.part.clone()))
@@ -118,16 +118,25 @@ impl Contents {
         self.preload_expiry(clock, pager)
     }
 
-    /// A decision looks for a result under its attempt's ID too.
+    /// A decision looks for a result under its attempt's ID too, and its end for those under the client's.
     #[inline]
-    fn preload_fence(&mut self, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
-        if is_trade(body)
-            && let Ok(WriteView::Trade { step, .. }) = WriteView::parse(body)
-            && let TradeStep::Decide(decision) = *step
-        {
-            self.results.preload(decision.attempt, None, pager)?;
-        }
-        Ok(())
+    fn preload_other_results(
+        &mut self,
+        id: RequestId,
+        body: &[u8],
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let Some(Ok(WriteView::Trade { step, .. })) =
+            is_trade(body).then(|| WriteView::parse(body))
+        else {
+            return Ok(());
+        };
+        let ids = match *step {
+            TradeStep::Decide(decision) => vec![decision.attempt],
+            TradeStep::Clear | TradeStep::Conclude(_) => self.requests_of(id),
+            _ => Vec::new(),
+        };
+        ids.into_iter().try_for_each(|id| self.results.preload(id, None, pager))
     }
 
     fn preload_for_write(

@@ -180,7 +180,7 @@ impl Contents {
             && self.history.is_none()
             && self.retention.kept_until_ms().is_none()
         {
-            self.stage = Stage::Retired;
+            (self.stage, self.holds) = (Stage::Retired, None);
         }
     }
 
@@ -284,8 +284,12 @@ impl Contents {
         Ok(())
     }
 
-    /// Deleted, with no restore, expiry or trade under way: only a new write could change it.
+    /// Deleted, with no restore, expiry or trade under way: only a new write could change it. The records of
+    /// its commits do not count, since nothing is left of those parts for others to agree with.
     fn is_deleted_and_still(&self) -> bool {
-        self.deleted && self.stage == Stage::Open && self.deadline.is_none() && self.holds.is_none()
+        self.deleted
+            && self.stage == Stage::Open
+            && self.deadline.is_none()
+            && self.holds.as_ref().is_none_or(|it| it.has_only_records())
     }
 }

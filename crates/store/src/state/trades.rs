@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use super::{Contents, State};
-use crate::body::{ActionView, WriteView, own_part};
+use crate::body::{WriteView, own_part};
 use crate::holds::{Claim, Holds, Unsettled};
 use crate::paged::Pager;
 use crate::remembered::Remembered;
@@ -15,7 +15,7 @@ use crate::result_run::{Marks, Outcome};
 use crate::transaction::{self, Plan};
 use crate::{
     ActionResult, Body, Clock, Damage, Decision, Level, Party, Prepared, Read, Rejection,
-    RequestId, Sender, TradeStep, Verdict, Version, Written, limits,
+    RequestId, Sender, Stopped, TradeStep, Verdict, Version, Written, limits,
 };
 
 /// All that is remembered under an attempt's ID has this, so that the first step's result stands.
@@ -138,29 +138,22 @@ impl Contents {
             _ => None,
         };
         let fingerprint = if step.is_some() { ATTEMPT_FINGERPRINT } else { fingerprint };
-        let mut results = Vec::new();
         match step {
             Some(TradeStep::Decide(decision)) => {
                 return self.decide_once((id, sender), (body, load), &decision, clock, pager);
             }
             // Holds and decisions outlast results, so these come before any test of the ID.
-            Some(TradeStep::Commit) => self.commit(id, clock, pager)?,
-            Some(TradeStep::Clear) => self.change_holds(|it| it.clear(id)),
-            Some(TradeStep::Release) if self.change_holds(|it| it.release(id)).is_some() => {}
-            Some(TradeStep::Inquire) if self.has_decided(id) => {
-                results.push(ActionResult::Committed);
+            Some(step) if let Some(outcome) = self.settle(id, &step, clock, pager)? => {
+                return Ok(outcome);
             }
-            Some(TradeStep::Inquire) => return self.fence(id, clock, pager).map(Err),
-            _ => {
-                let load = match self.way(id, body) {
-                    Way::Free => load,
-                    Way::Waits => Err(Rejection::Held),
-                    Way::GivesUp => Err(Rejection::Abandoned),
-                };
-                return self.write_once((id, sender), (body, load), fingerprint, clock, pager);
-            }
+            _ => {}
         }
-        Ok(Ok(Written { version: self.version, failed_condition: None, results }))
+        let load = match self.way(id, body) {
+            Way::Free => load,
+            Way::Waits => Err(Rejection::Held),
+            Way::GivesUp => Err(Rejection::Abandoned),
+        };
+        self.write_once((id, sender), (body, load), fingerprint, clock, pager)
     }
 
     /// A step whose ID is new, and that no hold is in the way of.
@@ -175,14 +168,14 @@ impl Contents {
             TradeStep::Prepare { decider, others } => {
                 self.prepare(id, (part, [vec![decider], others].concat()), clock, pager)
             }
-            TradeStep::Decide(decision) => self.decide(part, decision, clock, pager),
+            TradeStep::Decide(decision) => self.decide((id, part), decision, clock, pager),
             // A release that comes first keeps the preparation out.
             _ => Ok(Err(Rejection::Abandoned)),
         }
     }
 
     /// Makes sure that the attempt never commits, whatever the clocks do and even if a restore revives the partition.
-    fn fence(
+    pub(super) fn fence(
         &mut self,
         attempt: RequestId,
         clock: Clock,
@@ -238,7 +231,8 @@ impl Contents {
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
-        let plan = match self.plan_part(part, self.read_budget.room(), clock, pager)? {
+        // The version that it will make is not known yet.
+        let plan = match self.plan_part(part, Version(0), self.read_budget.room(), clock, pager)? {
             Ok(plan) => plan,
             Err(outcome) => return Ok(outcome),
         };
@@ -249,7 +243,7 @@ impl Contents {
 
     fn decide(
         &mut self,
-        part: &[u8],
+        (id, part): (RequestId, &[u8]),
         Decision { attempt, holders, verdict, .. }: Decision,
         clock: Clock,
         pager: &mut Pager,
@@ -258,6 +252,19 @@ impl Contents {
             Verdict::Prepared(prepared) => prepared,
             Verdict::Failed(condition) => return Ok(Ok(Written::failed(condition))),
             Verdict::Refused(rejection) => return Ok(Err(rejection)),
+            Verdict::Stopped(Stopped {
+                rejection,
+                is_before,
+                steps_before: (conditions, actions),
+            }) => {
+                return Ok(
+                    match self.plan_part(part, Version(0), self.read_budget.room(), clock, pager)? {
+                        Err(Ok(failed)) => Ok(failed.after_conditions(conditions)),
+                        Err(Err(own)) if !is_before => Err(own.after_actions(actions)),
+                        _ => Err(rejection),
+                    },
+                );
+            }
         };
         // Its nodes will soon forget that name, holds and all.
         if clock.is_agreed && ends_ms.is_some_and(|it| it <= self.now_ms) {
@@ -268,7 +275,8 @@ impl Contents {
         let Some(read_room) = self.read_budget.room().checked_sub(whole.read_bytes()) else {
             return Ok(Err(Rejection::ResultsFull { limit: limits::MAX_REMEMBERED_READ_BYTES }));
         };
-        let plan = match self.plan_part(part, read_room, clock, pager)? {
+        let version = if self.level >= Level::THIRD { self.next_version() } else { Version(0) };
+        let plan = match self.plan_part(part, version, read_room, clock, pager)? {
             Ok(plan) => plan,
             Err(Ok(failed)) => return Ok(Ok(failed.after_conditions(conditions_before))),
             Err(Err(rejection)) => return Ok(Err(rejection.after_actions(at as u32))),
@@ -278,33 +286,19 @@ impl Contents {
         }
         if !holders.is_empty() {
             self.change_holds(|it| it.decide(attempt, holders));
+            if self.level >= Level::THIRD {
+                self.change_holds(|it| it.endings.add_request(attempt, id));
+            }
         }
         whole.results.splice(at..at, plan.results);
         Ok(Ok(whole))
     }
 
-    fn commit(
-        &mut self,
-        attempt: RequestId,
-        clock: Clock,
-        pager: &mut Pager,
-    ) -> Result<(), Damage> {
-        let Some(hold) = self.change_holds(|it| it.release(attempt)) else { return Ok(()) };
-        let (_, mut actions) = WriteView::steps(&hold.part);
-        actions.retain(|it| !matches!(it, ActionView::Get { .. }));
-        let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
-        let effects = plan.expect("its keys are unchanged, and its room was reserved").effects;
-        if effects.is_empty() {
-            Ok(())
-        } else {
-            self.carry_out(&effects, Some((attempt, &hold.others)), pager)
-        }
-    }
-
-    /// The plan, or else the part's outcome. The version that it will make is not known yet.
+    /// The plan, or else the part's outcome.
     fn plan_part<'a>(
         &mut self,
         part: &'a [u8],
+        version: Version,
         read_room: usize,
         clock: Clock,
         pager: &mut Pager,
@@ -312,11 +306,11 @@ impl Contents {
         let ((conditions, actions), keys) = (WriteView::steps(part), &mut self.keys);
         Ok(match transaction::failed_condition(&conditions, keys, pager)? {
             Some(condition) => Err(Ok(Written::failed(condition))),
-            None => Plan::make(&actions, Version(0), clock, read_room, keys, pager)?.map_err(Err),
+            None => Plan::make(&actions, version, clock, read_room, keys, pager)?.map_err(Err),
         })
     }
 
-    fn has_decided(&self, attempt: RequestId) -> bool {
+    pub(super) fn has_decided(&self, attempt: RequestId) -> bool {
         self.holds.as_ref().is_some_and(|it| it.has_decided(attempt))
     }
 

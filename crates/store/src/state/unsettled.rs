@@ -18,7 +18,7 @@ impl Restore {
         let (holds, mut all) = (self.holds()?, Vec::new());
         for (attempt, it) in holds.unsettled() {
             let parties = match (it, holds.held(attempt)) {
-                (Unsettled::Decision(holders), _) => holders,
+                (Unsettled::Decision(others) | Unsettled::Commit(others), _) => others,
                 (_, hold) => match WriteView::parse(&hold?.part) {
                     Ok(WriteView::Put(_) | WriteView::Transaction { .. }) => &hold?.others,
                     _ => return None,
@@ -38,13 +38,13 @@ impl Restore {
         }
         // The last hold that a partition takes may go past its limit.
         let is_sound = |it: &Holds| it.have_deciders() && it.memory() <= 4 * MAX_UNSETTLED_BYTES;
-        postcard::from_bytes(&self.unsettled).ok().filter(is_sound)
+        Holds::decode(&self.unsettled).filter(is_sound)
     }
 }
 
 impl Contents {
     pub(super) fn export_unsettled(&self) -> Bytes {
-        let encode = |it| postcard::to_stdvec(it).expect("writing to memory cannot fail").into();
+        let encode = |it: &Holds| it.encode().into();
         self.holds.as_deref().map(encode).unwrap_or_default()
     }
 
@@ -65,6 +65,14 @@ impl Contents {
                     it.hold(attempt, hold.others.clone(), hold.part.clone(), growth);
                 });
             }
+        }
+        for (attempt, _) in saved.unsettled().filter(|it| matches!(it.1, Unsettled::Polled(_))) {
+            if self.holds.as_ref().is_some_and(|it| it.held(attempt).is_some()) {
+                self.change_holds(|it| it.endings.set_polled(attempt));
+            }
+        }
+        for (attempt, others, record) in saved.endings.commits() {
+            self.change_holds(|it| it.endings.add_commit(attempt, others.to_vec(), record.clone()));
         }
         Ok(())
     }

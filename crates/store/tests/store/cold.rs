@@ -37,7 +37,7 @@ macro_rules! kinds {
 
 kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish);
 kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade);
-kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear);
+kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
 kinds!(Action: Put, Delete, Add, Get, Max, DeleteRange);
 kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor);
@@ -125,9 +125,15 @@ impl Dice {
         };
         let (id, step) = match (self.prepared.pop(), self.below(8)) {
             (Some(held), roll) => {
-                (held, if roll == 0 { TradeStep::Release } else { TradeStep::Commit })
+                self.prepared.extend((roll == 1).then_some(held));
+                let steps =
+                    [TradeStep::Release, TradeStep::Poll, TradeStep::Commit, TradeStep::Commit];
+                (held, steps.get(roll as usize).cloned().unwrap_or(TradeStep::Follow))
             }
-            (None, 0) => (id, self.pick(&[TradeStep::Inquire, TradeStep::Clear])),
+            (None, 0) => (
+                id,
+                self.pick(&[TradeStep::Inquire, TradeStep::Clear, TradeStep::Conclude(vec![])]),
+            ),
             (None, 1..4) => (id, TradeStep::Decide(decision)),
             (None, _) => {
                 self.prepared.push(id);

@@ -241,6 +241,71 @@ fn the_outcome_of_a_trade_is_told_only_once_its_decision_is_cleared() {
     assert!(replica.read(&Read::Outcome(id)).is_ok());
 }
 
+#[test]
+fn a_hold_that_was_polled_commits_only_after_another_holder() {
+    let mut replica = Replica::at(Level::THIRD);
+    let attempt = replica.hold(add("gold", 1));
+    let mut said = |step| replica.step(attempt, None, step).map(|it| it.results);
+    let record = ActionResult::Recorded(CommitRecord { version: Version(1), expiries_ms: vec![] });
+    assert_eq!(said(TradeStep::Poll), Ok(vec![]));
+    assert_eq!(said(TradeStep::Commit), Ok(vec![ActionResult::Polled]));
+    for step in [TradeStep::Follow, TradeStep::Poll, TradeStep::Commit] {
+        assert_eq!(said(step), Ok(vec![record.clone()]));
+    }
+    replica.end(attempt, TradeStep::Clear);
+    assert!(!replica.state.has_unsettled() && replica.value("gold") == Some(text("1")));
+}
+
+#[test]
+fn a_decider_that_was_written_off_does_not_vouch_for_an_attempt_from_before() {
+    let mut replica = Replica::at(Level::THIRD);
+    replica.state = State::new(Version(START_MS * 1000), Retention::refusing_before(START_MS));
+    let answers = [START_MS - 1, START_MS + 30_000, START_MS + 90_000]
+        .map(|ms| replica.step(RequestId::new(ms, 1), None, TradeStep::Inquire).unwrap_err());
+    assert_eq!(
+        answers,
+        [Rejection::RequestIdExpired, Rejection::RequestIdExpired, Rejection::Abandoned]
+    );
+}
+
+#[test]
+fn every_copy_of_a_result_is_completed_and_no_other_outcome_waits() {
+    let mut replica = Replica::at(Level::THIRD);
+    let [id, copy, attempt, other] = [(); 4].map(|()| replica.next_id());
+    let sword = |version, expires_at_ms| {
+        let item =
+            Item { key: text("sword"), value: text("1"), version: Version(version), expires_at_ms };
+        ActionResult::Got(Some(item))
+    };
+    let mut held =
+        Written { version: Version(0), failed_condition: None, results: vec![sword(0, Some(5))] };
+    held.await_commit(0);
+    let verdict =
+        Verdict::Prepared(Prepared { results_after: held.results, ..Prepared::default() });
+    let step =
+        TradeStep::Decide(Decision { attempt, fingerprint: 7, holders: vec![party()], verdict });
+    let mut body = Body::of_trade(Some(&part([])), step);
+    replica.send(id, body.clone()).unwrap();
+    body.set_sender(Some(Sender { subject: 1, other_id: copy }));
+    replica.send(id, body).unwrap();
+    replica.reopen();
+    assert_eq!(
+        [id, copy, other].map(|it| replica.read(&Read::Outcome(it)).is_ok()),
+        [false, false, true]
+    );
+
+    let record = CommitRecord { version: Version(9), expiries_ms: vec![Some(8)] };
+    replica.end(attempt, TradeStep::Conclude(vec![(party(), record)]));
+    let whole =
+        Written { version: Version(0), failed_condition: None, results: vec![sword(9, Some(8))] };
+    for it in [id, copy] {
+        assert_eq!(
+            replica.read(&Read::Outcome(it)).unwrap().finding,
+            Finding::Outcome(Some(Ok(whole.clone())))
+        );
+    }
+}
+
 fn empty_restore() -> Write {
     let (replaces, source, provisional_ttls_ms) =
         (Replaces::Anything, Summary::default(), [].into());

@@ -209,7 +209,7 @@ namespace Edgeward.Dispatch
 
         /// <summary>These are the ID's remembered result, or faults of the request itself.</summary>
         private static bool HoldsForEveryAttempt(ErrorReason reason) =>
-            reason == ErrorReason.NoSuchKeyspace || reason >= ErrorReason.UnsafeChange && reason <= ErrorReason.RequestIdReused;
+            reason >= ErrorReason.UnsafeChange && reason <= ErrorReason.RequestIdReused;
     }
 
     /// <summary>A call that decodes its response straight into its task's result.</summary>

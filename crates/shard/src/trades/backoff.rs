@@ -1,0 +1,22 @@
+//! When a trade is attempted again.
+
+use edgeward_cluster::{View, ms};
+use edgeward_partition::RequestKey;
+use rand::Rng;
+
+use crate::requests::Place;
+use crate::traffic::Traffic;
+
+/// The second attempt comes at a tick within about this time.
+const FIRST_MS: u64 = 20;
+/// That time doubles so often at most. Each attempt costs commits, and its holds are in the others' way.
+const DOUBLINGS: u32 = 6;
+
+pub(super) fn rest(key: RequestKey, traffic: &mut Traffic, view: View) {
+    let Some(misses) = traffic.requests().get(key).map(|it| it.misses()) else { return };
+    let until = view.now() + ms(traffic.rng().random_range(0..FIRST_MS << misses.min(DOUBLINGS)));
+    traffic.requests_mut().update(key, |it| {
+        it.add_miss();
+        it.set_place(Place::Resting { until });
+    });
+}
