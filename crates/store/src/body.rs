@@ -9,7 +9,8 @@ use crate::limits::{
 };
 use crate::retention::MAX_RANGES;
 use crate::{
-    Compare, Decision, Level, Rejection, Restore, Sender, TradeStep, Verdict, Version, Write,
+    Compare, Decision, Level, Rejection, RequestId, Restore, Sender, TradeStep, Verdict, Version,
+    Write,
 };
 
 /// A [`Write`], encoded once and then passed around as it is, and who sent it if a client did.
@@ -160,6 +161,15 @@ impl Body {
     pub fn only_reads(&self) -> bool {
         let reads = |it: &ActionView| matches!(it, ActionView::Get { .. });
         matches!(WriteView::decode(&self.0), Ok(WriteView::Transaction { actions, .. }) if actions.iter().all(reads))
+    }
+
+    /// Whether it stands for a read: it is a step of a trade, or leaves no result, and has no action but gets.
+    pub fn is_look(&self, id: RequestId) -> bool {
+        let reads = |it: &ActionView| matches!(it, ActionView::Get { .. });
+        match self.is_trade() {
+            true => WriteView::steps(own_part(&self.0)).1.iter().all(reads),
+            false => id == RequestId::REPEATABLE && self.only_reads(),
+        }
     }
 
     /// The keys of its gets, in order.

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView};
+use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView, own_part};
 use crate::endings::Endings;
 use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::MAX_UNSETTLED_BYTES;
-use crate::{Party, Read, RequestId};
+use crate::{Body, Party, Read, RequestId};
 
 /// Few partitions have any at one time, so it is boxed, and dropped once it is empty.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub(crate) struct Claim {
     end: Option<Vec<u8>>,
     is_write: bool,
 }
+
+/// All the keys that one request reads or writes.
+pub struct Claims(pub(crate) Vec<Claim>);
 
 /// What a partition must ask of others, if an attempt's coordinator has not done so.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,9 +86,13 @@ impl Holds {
 
     /// The oldest attempt whose hold is in the way of these claims.
     pub(crate) fn oldest_against(&self, claims: &[Claim]) -> Option<RequestId> {
+        self.against(claims).min()
+    }
+
+    pub(crate) fn against(&self, claims: &[Claim]) -> impl Iterator<Item = RequestId> {
         let is_against =
             |hold: &&Hold| hold.claims.iter().any(|held| claims.iter().any(|it| it.meets(held)));
-        self.holds.iter().filter(is_against).map(|hold| hold.attempt).min()
+        self.holds.iter().filter(is_against).map(|hold| hold.attempt)
     }
 
     pub(crate) fn oldest(&self) -> Option<RequestId> {
@@ -204,6 +211,28 @@ impl Holds {
         self.holds.iter().map(hold).chain(holders).sum::<usize>()
             + 48 * self.decisions.len()
             + self.endings.memory()
+    }
+}
+
+impl Claims {
+    /// Of a write, or of the part in a step of a trade.
+    pub fn of_write(body: &Body) -> Self {
+        Self(Claim::of_write(own_part(&body.0)))
+    }
+
+    /// The lookup of an outcome has none.
+    pub fn of_read(read: &Read) -> Self {
+        Self(Vec::from_iter(Claim::of_read(read)))
+    }
+
+    /// It reads every key.
+    pub fn of_export() -> Self {
+        Self(vec![Claim::everything(false)])
+    }
+
+    /// Whether either writes a key that the other names.
+    pub fn meet(&self, other: &Self) -> bool {
+        self.0.iter().any(|own| other.0.iter().any(|it| it.meets(own)))
     }
 }
 

@@ -69,3 +69,13 @@ fn a_token_must_allow_every_part_and_a_repeat_over_http_applies_once() {
         "5\n5\n"
     );
 }
+
+#[test]
+fn a_players_trade_is_not_refused_for_the_debt_of_its_own_first_part() {
+    let cluster = TestCluster::running(1, &[]);
+    let rules = "--access write --keyspace local --partition-prefix ada/ --rate 5";
+    let parts = format!("'local/ada/a: put map {}' 'local/ada/b: add gold 7'", "x".repeat(100_000));
+    let line =
+        format!("EDGEWARD_TOKEN=$(edgeward token create ada {rules}) edgeward trade {parts}");
+    assert!(run(&cluster, 0, &line).contains('7'));
+}

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
 use edgeward_schema::trade::{Leftover, Standing};
-use edgeward_schema::{Address, Failure, Operation, Request};
-use edgeward_store::{Party, Rejection, RequestId, State, Unsettled};
+use edgeward_schema::{Address, Failure, Operation};
+use edgeward_store::{Body, Claims, Party, Rejection, RequestId, State, Unsettled};
 
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
@@ -17,7 +17,7 @@ use crate::residency;
 
 /// What is unsettled at two reviews in a row is taken out of its coordinator's hands.
 const REVIEW_EVERY: Duration = ms(1000);
-/// Overlapping holds could keep a scan waiting for ever. After this long, no more are taken until it is served.
+/// Overlapping holds could keep a scan waiting for ever. After this long, no more are taken in its way until it is served.
 const STARVED_AFTER: Duration = ms(250);
 /// Each is looked at after every commit.
 const MAX_WAITING: usize = 256;
@@ -31,8 +31,25 @@ struct Open {
     review_at: Instant,
     /// The attempts that were unsettled at the last review.
     suspects: BTreeSet<RequestId>,
-    /// Whether that review found an old hold, which refusing new ones would not end.
-    is_stuck: bool,
+    /// Those that were so at the one before, too. Refusing new holds would not help what waits for these.
+    stuck: BTreeSet<RequestId>,
+}
+
+impl Open {
+    /// Whether this preparation would keep a starved request waiting. It yields to no younger attempt, so the oldest gets through.
+    fn would_starve(&self, attempt: RequestId, body: &Body, state: &State, env: &Env) -> bool {
+        let own = Claims::of_write(body);
+        let starved = self.waiting.iter().filter(|(_, since)| env.now() - *since >= STARVED_AFTER);
+        starved.filter_map(|(key, _)| env.shard().request(*key)).any(|it| {
+            let claims = match &it.operation {
+                Operation::Write { id, body } if body.is_trade() && *id >= attempt => return false,
+                Operation::Write { body, .. } => Claims::of_write(body),
+                Operation::Read(read) => Claims::of_read(read),
+                _ => Claims::of_export(),
+            };
+            claims.meet(&own) && !state.holds_against(&claims).any(|it| self.stuck.contains(&it))
+        })
+    }
 }
 
 impl Trades {
@@ -53,20 +70,14 @@ impl Trades {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
-        if matches!(operation, Operation::Write { id, body } if state.would_put_expiry_off(*id, body))
+        if let Operation::Write { id, body } = operation
+            && body.prepares_trade()
+            && (state.would_put_expiry_off(*id, body) || open.would_starve(*id, body, state, env))
         {
             return Err(Failure::Rejected(Rejection::Abandoned));
         }
-        // An outcome waits for a decision, which new holds do not prolong.
-        let awaits_hold = |it: &Request| !matches!(&it.operation, Operation::Read(read) if read.request_id().is_some());
-        let is_starved = |&(key, since): &(RequestKey, Instant)| {
-            env.now() - since >= STARVED_AFTER && env.shard().request(key).is_some_and(awaits_hold)
-        };
-        let prepares = matches!(operation, Operation::Write { body, .. } if body.prepares_trade());
         let must_wait = is_held_up(operation, state);
-        if prepares && !open.is_stuck && open.waiting.iter().any(is_starved)
-            || must_wait && open.waiting.len() >= MAX_WAITING
-        {
+        if must_wait && open.waiting.len() >= MAX_WAITING {
             return Err(Failure::Overloaded);
         }
         open.waiting.extend(must_wait.then_some((key, env.now())));
@@ -91,10 +102,10 @@ impl Trades {
         env.wake(env.now() + REVIEW_EVERY);
         residency::load_head(core, env);
         let Some(state) = core.content().cached() else { return };
-        (open.review_at, open.is_stuck) = (env.now() + REVIEW_EVERY, false);
+        (open.review_at, open.stuck) = (env.now() + REVIEW_EVERY, BTreeSet::new());
         for (attempt, it) in state.unsettled().filter(|(it, _)| open.suspects.contains(it)) {
             let leftover = leftover(attempt, &it, core.descriptor().address());
-            open.is_stuck |= leftover.standing != Standing::Committed;
+            open.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
         }
         open.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
@@ -114,7 +125,7 @@ impl Trades {
                 waiting: Vec::new(),
                 review_at,
                 suspects: BTreeSet::new(),
-                is_stuck: false,
+                stuck: BTreeSet::new(),
             })
         });
         let shard = env.shard();

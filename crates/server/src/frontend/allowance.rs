@@ -117,8 +117,13 @@ impl Allowance {
     /// Charges for a request of this size, or refuses it at no charge.
     pub(super) fn take(&self, bytes: usize, now_us: u64) -> Result<(), Error> {
         self.refuse_for(self.account.served.wait_us(now_us))?;
-        self.charge_bytes(UNIT_BYTES + bytes, now_us);
+        self.take_more(bytes, now_us);
         Ok(())
+    }
+
+    /// Charges as much for a further part of a request that has been taken.
+    pub(super) fn take_more(&self, bytes: usize, now_us: u64) {
+        self.charge_bytes(UNIT_BYTES + bytes, now_us);
     }
 
     /// Charges for the lifetime of a name that is to be issued, or refuses it at no charge.

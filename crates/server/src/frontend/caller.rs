@@ -17,7 +17,7 @@ use super::allowance::Allowance;
 use super::answers::{self, Asked};
 use super::connection::Connection;
 use super::issuing::{self, Terms};
-use super::player::{Cost, Player};
+use super::player::{Cost, Piece, Player};
 use super::quota::{Pool, Room};
 use super::token::Token;
 use super::{request_ids, requests};
@@ -201,7 +201,7 @@ impl Caller {
             if matches!(request, call::Request::Watch(_)) { Pool::Watches } else { Pool::Calls };
         let (asked, request, issues) = match request {
             call::Request::Trade(trade) => self.check_trade(trade, timeout, keyspaces, catalog)?,
-            request => self.check(request, timeout, keyspaces, catalog)?,
+            request => self.check((request, Piece::First), timeout, keyspaces, catalog)?,
         };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
@@ -226,9 +226,12 @@ impl Caller {
                 "give the request ID to the trade, and none to its parts",
             ));
         }
-        let check =
-            |part| Ok(self.check(call::Request::Transact(part), timeout, keyspaces, catalog)?.1);
-        let parts: Vec<Request> = call.parts.drain(..).map(check).collect::<Result<_, Error>>()?;
+        let check = |(number, part)| {
+            let piece = if number == 0 { Piece::First } else { Piece::Later };
+            Ok(self.check((call::Request::Transact(part), piece), timeout, keyspaces, catalog)?.1)
+        };
+        let parts: Vec<Request> =
+            call.parts.drain(..).enumerate().map(check).collect::<Result<_, Error>>()?;
         let operation = requests::operation(call::Request::Trade(call), || self.handle.unix_ms())?;
         if let (Some(_), Operation::Trade(trade)) = (self.player(), &operation) {
             super::player::check_id(trade.id, &self.handle)?;
@@ -243,6 +246,12 @@ impl Caller {
                 trade.parts.push(TradePart::new(address, origin, body));
             }
         }
+        if let Operation::Trade(trade) = &mut request.operation
+            && self.is_observer
+            && trade.only_reads()
+        {
+            trade.parts.iter_mut().for_each(|it| it.origin = NodeId::NOBODY);
+        }
         Ok((asked, request, false))
     }
 
@@ -250,7 +259,7 @@ impl Caller {
     #[inline]
     fn check(
         &self,
-        request: call::Request,
+        (request, piece): (call::Request, Piece),
         timeout: Duration,
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
@@ -278,7 +287,7 @@ impl Caller {
         let mut request = Request { address, origin, player: None, timeout_ms, operation };
         self.token().inspect(|token| request_ids::assign(&mut request.operation, token));
         if let Some((player, role)) = self.player().zip(role) {
-            player.confine(&mut request, role, &self.handle)?;
+            player.confine(&mut request, role, piece, &self.handle)?;
         }
         match &terms {
             Some(terms) => terms.name(&mut request)?,

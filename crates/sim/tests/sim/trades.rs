@@ -1,6 +1,7 @@
 //! Transactions across partitions.
 
 mod endings;
+mod neighbours;
 
 use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::{Contents, State};
 use crate::body::{WriteView, own_part};
-use crate::holds::{Claim, Holds, Unsettled};
+use crate::holds::{Claim, Claims, Holds, Unsettled};
 use crate::paged::Pager;
 use crate::remembered::Remembered;
 use crate::result_run::{Marks, Outcome};
@@ -39,6 +39,11 @@ impl State {
     /// Its holds and decisions, by their attempts.
     pub fn unsettled(&self) -> impl Iterator<Item = (RequestId, Unsettled<'_>)> {
         self.contents.holds.iter().flat_map(|holds| holds.unsettled())
+    }
+
+    /// The attempts whose holds are in the way.
+    pub fn holds_against(&self, claims: &Claims) -> impl Iterator<Item = RequestId> {
+        self.contents.holds.iter().flat_map(|holds| holds.against(&claims.0))
     }
 
     /// Whether the read would be refused as [`Rejection::Held`].

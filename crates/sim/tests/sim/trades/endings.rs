@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-fn steps(actions: impl IntoIterator<Item = Action>) -> Transaction {
+pub(super) fn steps(actions: impl IntoIterator<Item = Action>) -> Transaction {
     Transaction { conditions: vec![], actions: Vec::from_iter(actions) }
 }
 
@@ -18,7 +18,7 @@ fn forge() -> Transaction {
 }
 
 impl Market {
-    fn join(&mut self, name: &str, node: u16) -> Result<Address, Violation> {
+    pub(super) fn join(&mut self, name: &str, node: u16) -> Result<Address, Violation> {
         let it = Address::new(self.ada.keyspace().clone(), name.to_owned().into());
         self.write(node, &it, &Write::Transaction(add("gold", 0)))?.expect("it is calm");
         Ok(it)
