@@ -79,7 +79,7 @@ fn a_cluster_at_the_second_level_trades_but_tells_no_item_without_its_version()
     market.check_retires(&market.bob.clone())
 }
 
-/// Bob is cut off as Ada decides. Eve hears of the decision, unless the coordinator dies and Ada is cut off too.
+/// Bob is cut off as Ada decides. Eve hears of the decision, unless the coordinator dies first.
 #[test]
 fn the_surviving_parts_agree_when_their_decider_is_written_off() -> Result<(), Violation> {
     for has_eve_heard in [true, false] {
@@ -89,10 +89,10 @@ fn the_surviving_parts_agree_when_their_decider_is_written_off() -> Result<(), V
         let payout = market.cluster.draw_trade(COORDINATOR, &parts);
         market.ask_until_proposed(payout)?;
         market.cluster.isolate(market.cluster.zone(ZoneId(1)));
-        if !has_eve_heard {
-            market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
-        }
-        market.cluster.wait(300)?;
+        market.cluster.wait(if has_eve_heard { 300 } else { 10 })?;
+        market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
+        market.cluster.inflict(Harm::Kill.on(market.cluster.zone(ZoneId(0))));
+        market.cluster.wait(3000)?;
         market.cluster.heal();
         market.cluster.inflict(Harm::Kill.on(market.cluster.zone(ZoneId(0))));
         market.cluster.wait(2 * RESULT_TTL_MS)?;
@@ -153,6 +153,7 @@ fn a_repeat_gets_its_result_although_a_holders_keyspace_has_gone() -> Result<(),
     let first = market.ask(prize.clone())?.expect("it is calm");
     market.write(6, &pot, &Write::DeletePartition)?.expect("it is calm");
     market.drop_keyspace_of(&pot)?;
+    market.cluster.wait(5000)?;
     assert_eq!(market.ask(prize)?, Ok(first));
     assert_eq!(market.ask(late)?, Err(Failure::NoSuchKeyspace("winter".into())));
     Ok(())
