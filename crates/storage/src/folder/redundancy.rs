@@ -68,7 +68,9 @@ impl Redundancy {
 
     /// Rebuilds what it can of a closed engine, and adds the names to `mended`. What it cannot is left as it is.
     pub(super) fn mend(&mut self, check: Check, mended: &mut Vec<String>) -> Result<(), Error> {
-        let manifest = Manifest::read(&self.engine).or_else(|error| {
+        // No flush was confirmed on a manifest that cannot be listed, since `update` lists it first.
+        let own = Manifest::read(&self.engine).and_then(|it| it.listed().map(|_| it));
+        let manifest = own.or_else(|error| {
             let copy = self.load(MANIFEST)?.and_then(|it| Manifest::decode(&it));
             let copy = copy.filter(|it| self.has_files_of(it)).ok_or(error)?;
             for (name, bytes) in copy.files() {

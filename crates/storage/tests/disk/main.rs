@@ -8,5 +8,6 @@ mod io_errors;
 mod mending;
 mod model;
 mod room;
+mod runs;
 mod seals;
 mod simulated;
