@@ -517,3 +517,18 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     run(&cluster, 0, "edgeward del local/bob --start slot/5");
     assert_eq!(bob.count("").await.unwrap().count, 0);
 }
+
+/// A node of a test build stops if its turn takes a request that is newer than the turn's time.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_is_stamped_with_a_time_from_before_it_arrived() {
+    let cluster = TestCluster::running(1, &["--io-threads", "2"]);
+    let lock_often = async |chest: u32| {
+        let chest = cluster.client().await.partition("local", format!("chest-{chest}"));
+        for _ in 0..100 {
+            chest.put_for("lock", "ada", Duration::from_secs(3600)).await.unwrap();
+            join_all((0..8).map(|_| chest.get("lock").into_future())).await;
+        }
+    };
+    join_all((0..16).map(lock_often)).await;
+    assert!((0..3).all(|node| !cluster.log(NodeId(node)).contains("newer than its turn")));
+}
