@@ -4,6 +4,8 @@
 //! text, or `{"base64": "..."}` if they are not UTF-8. Integers are numbers, or decimal strings
 //! if a double cannot hold them. Fields keep their names, and an enum's values are lower case
 //! without their prefix: `"not_equal"`.
+//!
+//! **Nothing that a request says is skipped.** An unknown field, a name that comes twice and a null are errors.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -18,6 +20,7 @@ use prost_reflect::{
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::{Map, Value as Json, json};
 
+pub use crate::json_text::parse;
 use crate::{DESCRIPTORS, Error, Reason};
 
 /// JavaScript and `jq` read every number as a double, which rounds larger integers without an error.
@@ -139,11 +142,16 @@ pub(crate) fn short_name(value: &EnumValueDescriptor) -> String {
 fn read_fields(descriptor: &MessageDescriptor, json: &Json) -> Result<DynamicMessage, String> {
     let object = json.as_object().ok_or("expected an object")?;
     let mut message = DynamicMessage::new(descriptor.clone());
-    for (name, json) in object.iter().filter(|(_, json)| !json.is_null()) {
+    for (name, json) in object {
         let field = descriptor.get_field_by_name(name).ok_or_else(|| {
             let known: Vec<_> = descriptor.fields().map(|field| field.name().to_owned()).collect();
             format!("there is no field {name:.40}; there are: {}", known.join(", "))
         })?;
+        if json.is_null() && takes_null(descriptor) {
+            continue;
+        } else if json.is_null() {
+            return Err(format!("{name}: it is null; give a value, or leave the field out"));
+        }
         let rivals = field.containing_oneof();
         let mut rivals = rivals.iter().flat_map(|oneof| oneof.fields());
         if let Some(rival) = rivals.find(|rival| message.has_field(rival)) {
@@ -153,6 +161,12 @@ fn read_fields(descriptor: &MessageDescriptor, json: &Json) -> Result<DynamicMes
         message.set_field(&field, value);
     }
     Ok(message)
+}
+
+/// A null is often a NaN or a variable that was never set. Only in a plain read can it do no harm.
+fn takes_null(message: &MessageDescriptor) -> bool {
+    ["Count", "Get", "List", "Scan", "Watch"].iter().any(|it| message.name().starts_with(it))
+        && message.name().ends_with("Request")
 }
 
 fn read_field(field: &FieldDescriptor, json: &Json) -> Result<Value, String> {

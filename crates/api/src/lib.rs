@@ -4,6 +4,7 @@
 mod codec;
 mod error;
 pub mod json;
+mod json_text;
 mod request_id;
 pub mod schema;
 mod stream;

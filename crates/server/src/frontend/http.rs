@@ -1,7 +1,7 @@
 //! The API as HTTP and JSON. Each request becomes a gRPC call inside the process.
 //!
 //! `/v1/create-keyspace` is `CreateKeyspace`, and so on for every method but the batched stream.
-//! Fields come from the JSON body and the query string. `/v1/kv/...` is a shorthand for keys.
+//! Fields come from the JSON body and the query string, each once. `/v1/kv/...` is a shorthand for keys.
 
 use std::convert::Infallible;
 use std::error::Error as _;
@@ -10,7 +10,8 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use bytes::Bytes;
@@ -44,7 +45,17 @@ pub(super) fn routes(grpc: Router) -> Router {
         .route("/v1/{method}", any(by_method))
         .route("/v1/kv/{keyspace}/{partition}", any(by_key))
         .route("/v1/kv/{keyspace}/{partition}/{*key}", any(by_key))
+        .layer(map_response(forbid_storing))
         .with_state(grpc)
+}
+
+/// A browser would give a stored answer again after "Back", however old, and whoever asks.
+async fn forbid_storing(mut response: Response) -> Response {
+    response
+        .headers_mut()
+        .entry(header::CACHE_CONTROL)
+        .or_insert(HeaderValue::from_static("no-store"));
+    response
 }
 
 async fn index() -> Response {
@@ -72,7 +83,7 @@ async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
     let serve = async {
         let (mut call, body) = Call::read(request).await?;
         Preconditions::read(&call.headers, !is_question(&method))?.require_none()?;
-        call.fields.extend(parse(&body)?);
+        call.add(parse(&body)?)?;
         drop(body);
         let mut messages = call.make(grpc, &method).await?;
         // An error that comes before the first message can still have its status code.
@@ -100,12 +111,16 @@ async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
     };
     let serve = async {
         let (mut call, body) = Call::read(request).await?;
-        call.fields.extend(named);
+        call.add(named)?;
+        if name != "put" && !parse(&body).is_ok_and(|it| it.is_empty()) {
+            let message = "this route takes no body: give its fields in the query string";
+            return Err(Error::new(Reason::Malformed, message));
+        }
         match name {
             "scan" => scan_keys(call, grpc).await,
             "get" => get_key(call, grpc).await,
             "put" => {
-                call.fields.insert("value".into(), json::write_bytes(&body));
+                call.add([("value".into(), json::write_bytes(&body))])?;
                 write_key(call, grpc, name).await
             }
             _ => write_key(call, grpc, name).await,
@@ -173,7 +188,6 @@ impl Call {
         let query = head.uri.query().unwrap_or_default().replace('+', " ");
         let pairs = query.split('&').filter(|pair| !pair.is_empty());
         let pairs = pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "")));
-        let fields = pairs.map(|(name, value)| (name.to_owned(), unescape(value))).collect();
         let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|error| {
             let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
             let known = causes.find_map(|cause| match cause.downcast_ref::<Status>() {
@@ -182,7 +196,21 @@ impl Call {
             });
             known.unwrap_or_else(|| Error::new(Reason::Malformed, "the body was cut short"))
         })?;
-        Ok((Self { caller, headers: head.headers, fields }, body))
+        http_headers::require_plain_body(&head.headers)?;
+        let mut call = Self { caller, headers: head.headers, fields: Fields::new() };
+        call.add(pairs.map(|(name, value)| (name.to_owned(), unescape(value))))?;
+        Ok((call, body))
+    }
+
+    /// The path, the query string and the body may repeat each other, but must not disagree.
+    fn add(&mut self, fields: impl IntoIterator<Item = (String, Json)>) -> Result<(), Error> {
+        for (name, value) in fields {
+            if self.fields.get(&name).is_some_and(|earlier| *earlier != value) {
+                return Err(Error::new(Reason::Malformed, format!("{name:.40} comes twice")));
+            }
+            self.fields.insert(name, value);
+        }
+        Ok(())
     }
 
     async fn make_unary<T: Message + Default>(self, grpc: Router, name: &str) -> Result<T, Error> {
@@ -238,9 +266,12 @@ pub(super) fn parse(body: &[u8]) -> Result<Fields, Error> {
         let message = format!("the JSON has over {MAX_REQUEST_ENTRIES} fields and list entries");
         return Err(Error::new(Reason::RequestTooLarge, message));
     }
-    serde_json::from_slice(body).map_err(|error| {
-        Error::new(Reason::Malformed, format!("expected a JSON object: {:.200}", error.to_string()))
-    })
+    let problem = match json::parse(body) {
+        Ok(Json::Object(fields)) => return Ok(fields),
+        Ok(_) => "it is another kind of value".into(),
+        Err(error) => error.to_string(),
+    };
+    Err(Error::new(Reason::Malformed, format!("expected a JSON object: {problem:.200}")))
 }
 
 /// Bounds what parsing would allocate, by counting the punctuation outside strings.

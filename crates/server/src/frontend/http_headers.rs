@@ -29,6 +29,19 @@ pub(super) fn apply_idempotency_key(
     Ok(())
 }
 
+/// Refuses a body that is a fragment or is compressed, which would be stored as the whole value.
+pub(super) fn require_plain_body(headers: &HeaderMap) -> Result<(), Error> {
+    let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter();
+    let message = if headers.contains_key(header::CONTENT_RANGE) {
+        "Content-Range: a value can only be written whole"
+    } else if encodings.any(|it| !it.as_bytes().eq_ignore_ascii_case(b"identity")) {
+        "Content-Encoding: a body is taken as it is, so leave this header out"
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(Reason::Malformed, message))
+}
+
 /// A key's entity tag is the version that last wrote it.
 pub(super) fn etag(version: u64) -> [(HeaderName, String); 1] {
     [(header::ETAG, format!("\"{version}\""))]

@@ -187,3 +187,49 @@ async fn a_watch_is_a_stream_of_lines() {
     let edit = json!({ "kind": "put", "key": "k", "value": "v", "expired": false });
     assert_eq!(line().await["changes"], json!([{ "version": 1, "edits": [edit] }]));
 }
+
+#[tokio::test]
+async fn a_write_that_cannot_be_honoured_in_full_changes_nothing() {
+    let server = Server::start().await;
+    assert_eq!(server.http("PUT", KEY, "10").await.0, 200);
+    let transact = "/v1/transact?keyspace=local&partition=p";
+    let bodies = [
+        r#"{"conditions":[{"key":"k","exists":false}],"conditions":[],"actions":[{"delete":{"key":"k"}}]}"#,
+        r#"{"conditions":null,"actions":[{"delete":{"key":"k"}}]}"#,
+        r#"{"actions":[{"add":{"key":"k","delta":1},"add":{"key":"k","delta":2}}]}"#,
+        r#"{"actions":[{"delete_range":{"prefix":null}}]}"#,
+        r#"{"actions":[{"delete_range":{"start":"a","end":null}}]}"#,
+        r#"{"actions":[{"add":{"key":"k","delta":null}}]}"#,
+        r#"{"actions":[{"put":{"key":"k","value":"1","ttl_ms":null}}]}"#,
+        r#"{"request_id":null,"actions":[{"delete":{"key":"k"}}]}"#,
+        r#"{"partition":"q","actions":[{"delete":{"key":"k"}}]}"#,
+    ];
+    let others = [
+        ("PUT", KEY, Some(("content-range", "bytes 0-0/2")), "7"),
+        ("PUT", KEY, Some(("content-encoding", "gzip")), "7"),
+        ("PUT", "/v1/kv/local/p/k?value=7", None, ""),
+        ("PUT", "/v1/kv/local/p/k?ttl_ms=9000&ttl_ms=1", None, "7"),
+        ("DELETE", "/v1/kv/local/p/k?key=other", None, ""),
+        ("DELETE", KEY, None, r#"{"request_id":"1798773589000-a"}"#),
+    ];
+    let posts = bodies.map(|body| ("POST", transact, None, body));
+    for (verb, path, header, body) in posts.into_iter().chain(others) {
+        let (_, answer, _) = server.http_with(verb, path, header.as_slice(), body).await;
+        assert_eq!(answer["error"]["reason"], "malformed", "{verb} {path} {header:?} {body}");
+    }
+    let scan = r#"{"keyspace":"local","partition":"p","start":null}"#;
+    let (_, page) = server.http("POST", "/v1/scan?keyspace=local", scan).await;
+    assert_eq!(page["items"], json!([{ "key": "k", "value": "10", "version": 1 }]));
+}
+
+#[tokio::test]
+async fn no_answer_may_be_stored_by_a_browser() {
+    let server = Server::start().await;
+    assert_eq!(server.http("PUT", KEY, "10").await.0, 200);
+    for path in
+        [KEY, "/v1/kv/local/p/k?raw", "/v1/kv/local/p/absent", "/v1/list-keyspaces", "/v1/get"]
+    {
+        let answer = server.send("GET", path, &server.token, "").await;
+        assert_eq!(answer.headers()["cache-control"], "no-store", "{path}");
+    }
+}

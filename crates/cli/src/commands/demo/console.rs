@@ -62,7 +62,8 @@ impl<M: prost::Message + prost::Name + Default, S: Send + Sync> FromRequest<S> f
     async fn from_request(request: Request, state: &S) -> Result<Self, Response> {
         let body =
             Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?;
-        let json = serde_json::from_slice(&body).map_err(|it| Error::new(Reason::Malformed, it));
+        let json = edgeward_client::api::json::parse(&body)
+            .map_err(|it| Error::new(Reason::Malformed, it));
         json.and_then(|json| from_json(&json)).map(Self).map_err(|error| answer(Err(error)))
     }
 }

@@ -97,7 +97,7 @@ impl SignerArgs {
 }
 
 fn parse_rule(text: &str) -> Result<Rule> {
-    Ok(json::from_json(&serde_json::from_str(text)?)?)
+    Ok(json::from_json(&json::parse(text.as_bytes())?)?)
 }
 
 /// Such as `edit in ["local"]: partitions ["ada"], keys with prefixes ["settings/"]`.
