@@ -61,6 +61,12 @@ impl RequestId {
         })
     }
 
+    /// The ID of the next write of a series, so that a repeat of the series repeats every write.
+    #[must_use]
+    pub fn successor(self) -> Self {
+        Self::at((self.0 >> 80) as u64, xxhash_rust::xxh3::xxh3_128(&self.0.to_be_bytes()))
+    }
+
     /// The 16-byte form.
     pub fn to_bytes(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes())

@@ -158,12 +158,8 @@ impl Partition {
         operation!(self, Pin, PinRequest {})
     }
 
-    /// One step of a watch.
-    pub(crate) fn changes(
-        &self,
-        prefix: Bytes,
-        after: Option<u64>,
-    ) -> Operation<api::WatchResponse> {
+    /// One step of a [watch](Self::watch), which ends at its timeout like any other call.
+    pub fn changes(&self, prefix: Bytes, after: Option<u64>) -> Operation<api::WatchResponse> {
         operation!(self, Watch, WatchRequest { prefix, after })
     }
 }

@@ -7,6 +7,7 @@ mod certificates;
 mod clients;
 mod clocks;
 mod cold;
+mod commands;
 mod demo;
 mod deploy;
 mod dev;

@@ -9,14 +9,13 @@ use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::action::DeleteRange;
 use edgeward_client::api::action_result::Kind;
-use edgeward_client::api::{Change, Edit, ScanResponse, WriteResponse, edit};
+use edgeward_client::api::{Change, Edit, WriteResponse, edit};
 use edgeward_client::{Error, Fate, Operation, Partition, RequestId, Transaction};
 
+use super::long_scan::LongScan;
 use super::output::{Output, printable, relative_time};
 use super::{Run, Target, bytes};
 use crate::connection::Options;
-
-const PAGE_KEYS: u32 = 1000;
 
 #[derive(clap::Args)]
 pub(super) struct Once {
@@ -146,7 +145,7 @@ impl Run for Del {
     }
 }
 
-/// Only the first write has the request ID that was given.
+/// With a request ID, every write has one that follows from it. A repeat then meets all their results.
 async fn delete_range(
     partition: &Partition,
     range: DeleteRange,
@@ -169,7 +168,7 @@ async fn delete_range(
             )?;
             return Ok(true);
         }
-        once.request_id = None;
+        once.request_id = once.request_id.map(RequestId::successor);
     }
 }
 
@@ -255,20 +254,8 @@ impl Run for Scan {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let partition = self.target.open(options).await?;
         let prefix = bytes(self.prefix.unwrap_or_default());
-        let ((mut start, mut end), mut all) = (self.bounds.into_bytes(), ScanResponse::default());
-        while let left @ 1.. = self.limit - all.items.len() as u32 {
-            let scan =
-                partition.scan(prefix.clone()).start(start.clone()).limit(left.min(PAGE_KEYS));
-            let scan = end.iter().cloned().fold(scan, |scan, end| scan.end(end));
-            let mut page = if self.reverse { scan.reverse() } else { scan }.await?;
-            all.items.append(&mut page.items);
-            all = ScanResponse { items: all.items, ..page };
-            match all.next.clone() {
-                Some(next) if self.reverse => end = Some(next),
-                Some(next) => start = next,
-                None => break,
-            }
-        }
+        let ((start, end), reverse, limit) = (self.bounds.into_bytes(), self.reverse, self.limit);
+        let all = LongScan { prefix, start, end, reverse, limit }.read(&partition).await?;
         let mut text = "KEY\tVERSION\tEXPIRES\tVALUE\n".to_owned();
         for item in &all.items {
             let (key, value) = (printable(&item.key), printable(&item.value));

@@ -9,6 +9,7 @@ mod invite;
 mod keys;
 mod keyspace;
 mod lines;
+mod long_scan;
 mod lost;
 mod outage;
 mod output;

@@ -1,5 +1,6 @@
 //! `edgeward txn` and `issue`, and their little language.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -93,22 +94,37 @@ impl Run for Txn {
 impl Run for Trade {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = self.once.connect(options.connect()).await?;
-        let mut steps = [self.conditions, self.actions].concat();
-        steps.sort_by(|one, other| one.0.cmp(&other.0));
-        let parts = Vec::from_iter(steps.chunk_by(|one, other| one.0 == other.0).map(|own| {
+        // The parts are in the order in which the actions first name them, and then the conditions.
+        let mut addresses = Vec::new();
+        for (address, _) in self.actions.iter().chain(&self.conditions) {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        let parts = Vec::from_iter(addresses.iter().map(|&address| {
+            let own = || self.conditions.iter().chain(&self.actions).filter(|it| it.0 == *address);
             let transaction = Transaction {
-                conditions: own.iter().flat_map(|(_, step)| step.1.conditions.clone()).collect(),
-                actions: own.iter().flat_map(|(_, step)| step.1.actions.clone()).collect(),
+                conditions: own().flat_map(|(_, step)| step.1.conditions.clone()).collect(),
+                actions: own().flat_map(|(_, step)| step.1.actions.clone()).collect(),
             };
-            let (keyspace, name) = own[0].0.clone();
-            (client.partition(keyspace, name), transaction)
+            (client.partition(address.0.clone(), address.1.clone()), transaction)
         }));
-        let written =
+        let mut written =
             self.once.write(client.trade(parts.iter().map(|it| (&it.0, it.1.clone())))).await?;
-        let (conditions, actions): (Vec<_>, Vec<_>) =
-            steps.into_iter().map(|(_, step)| step).partition(|step| step.1.actions.is_empty());
+        let places = typed_places(&self.conditions, &addresses);
+        written.failed_condition = written.failed_condition.map(|sent| places[sent as usize]);
+        let results = typed_places(&self.actions, &addresses).into_iter().zip(written.results);
+        written.results = BTreeMap::from_iter(results).into_values().collect();
+        let [conditions, actions] = [self.conditions, self.actions]
+            .map(|steps| Vec::from_iter(steps.into_iter().map(|(_, step)| step)));
         show(&written, "Done", (&conditions, &actions), output)
     }
+}
+
+/// Where each step was typed, in the order of the parts, which is that of the answer.
+fn typed_places(steps: &[PlacedStep], addresses: &[&(String, String)]) -> Vec<u32> {
+    let own = |address| (0..).zip(steps).filter(move |(_, step)| &step.0 == address);
+    addresses.iter().copied().flat_map(own).map(|(place, _)| place).collect()
 }
 
 fn show(
