@@ -1,6 +1,7 @@
 package edgeward
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,7 @@ func (p Partition) Transfer(ctx context.Context, key string, destination Partiti
 // partition. It leaves only if it is unchanged since, so the caller can check it first.
 func (p Partition) BeginTransfer(ctx context.Context, item Item, destination Partition, newKey string) (Transfer, error) {
 	id := string(NewRequestID())
+	item.Value = bytes.Clone(item.Value) // The transfer outlives this call.
 	ticket, ticketErr := p.encodeRecord(item.Key, nil, item.Version)
 	parcel, parcelErr := destination.encodeRecord(newKey, item.Value, 0)
 	if err := errors.Join(ticketErr, parcelErr); err != nil {

@@ -49,3 +49,15 @@ func TestATransferThatFailsAtEachStep(t *testing.T) {
 		})
 	}
 }
+
+func TestATransferKeepsItsItemWhenTheCallersBufferIsUsedAgain(t *testing.T) {
+	onFakeTime(t, "begun", func(t *testing.T) {
+		ada, _ := connectToFakes(t, func(uint32, *pb.Call) *pb.Reply { return wrote(1) })
+		item := Item{Key: "sword", Value: []byte("sword +2"), Version: 1}
+		transfer, err := ada.BeginTransfer(t.Context(), item, ada.client.Partition("local", "bob"), "sword")
+		copy(item.Value, "to bob")
+		if err != nil || string(transfer.Value) != "sword +2" {
+			t.Errorf("%q is on its way: %v", transfer.Value, err)
+		}
+	})
+}

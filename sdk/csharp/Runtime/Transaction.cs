@@ -82,7 +82,7 @@ namespace Edgeward
         /// Removes the lowest keys of a range, and never more than 1,000.
         /// Its result has <see cref="ActionResult.DeletedCount"/> and <see cref="ActionResult.HasMore"/>.
         /// </summary>
-        public Transaction DeleteRange(KeyRange range, int limit = 1000)
+        public Transaction DeleteRange(KeyRange range, int? limit = null)
         {
             if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
             return End(BeginAction(ActionMessage.KindCase.DeleteRange), ActionDeleteRangeMessage.Encode(_steps, range.Start, range.End, range.KeyPrefix, limit));

@@ -30,6 +30,13 @@ namespace Edgeward.Tests
                 Assert.Equal(1000, Enumerable.Range(0, 1000).Select(i => RequestIds.Create(DateTimeOffset.MaxValue)).Distinct().Count());
             });
 
+            suite.Test("wire: a range delete with no limit sends none, as in every SDK that may repeat it", () =>
+            {
+                Func<Transaction, int> size = it => it.WriteTo(new ProtoWriter()).Length;
+                KeyRange quests = KeyRange.Prefix("quest/");
+                Assert.Equal(new ProtoWriter().Integer(4, 1000).Length, size(new Transaction().DeleteRange(quests, 1000)) - size(new Transaction().DeleteRange(quests)));
+            });
+
             suite.Test("wire: a refusal stays one if an unknown field follows it", () =>
             {
                 Bytes refusal = new ProtoWriter().Integer(1, (int)ErrorReason.PartitionFull).Integer(2, (int)Fate.Refused).ToArray();
