@@ -197,7 +197,7 @@ pub(super) fn answer(
     let needs_fence = matches!(operation, Operation::Write { body, .. } if body.is_inquiry());
     let finding = match operation {
         _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
-            return Some(Err(Failure::Finished));
+            return Some(Err(ended(operation)));
         }
         Operation::Write { id, .. }
         | Operation::Read(Read::Outcome(id) | Read::OutcomeFor(id, _))
@@ -217,7 +217,7 @@ pub(super) fn answer(
         }
         _ if let Some(name) = issued => {
             let is_birth = name.is_asked_for_by(operation) && may_be_issued && tombstone.is_none();
-            return (!is_birth).then_some(Err(Failure::Finished));
+            return (!is_birth).then_some(Err(ended(operation)));
         }
         // One whose condition fails must still leave its result, or a late attempt could yet apply.
         Operation::Write { body, .. } if body.only_reads() => {
@@ -258,6 +258,17 @@ pub(super) fn answer(
         Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => Finding::Outcome(None),
     };
     Some(Ok(Answer::Found(Found { version, finding })))
+}
+
+/// What an issued name says once nothing is left of it. To a watcher, `Finished` means that it has had
+/// every change, and nobody knows that any more.
+fn ended(operation: &Operation) -> Failure {
+    match operation {
+        Operation::Changes { after, .. } if *after != Operation::FROM_NOW => {
+            Failure::Rejected(Rejection::ChangesGone { oldest: Version(after.0 + 1) })
+        }
+        _ => Failure::Finished,
+    }
 }
 
 /// What keeps a restore from a name that has been deleted, after the restores with these `marks`.

@@ -342,6 +342,26 @@ fn a_watcher_sees_the_end_and_is_then_told_that_the_match_has_finished() -> Resu
     Ok(())
 }
 
+#[test]
+fn a_watcher_that_returns_to_a_retired_match_is_told_that_changes_are_gone() -> Result<(), Violation>
+{
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, 40_000)?;
+    cluster.delete(it)?;
+    for when in ["within its lifetime", "after it"] {
+        cluster.wait(25_000)?;
+        assert_eq!(get(&mut cluster, AWAY, it)?, Err(Failure::Finished));
+        let told =
+            cluster.ask(AWAY, it, Operation::Changes { after: Version(1), prefix: "".into() })?;
+        assert!(
+            matches!(told, Err(Failure::Rejected(Rejection::ChangesGone { .. }))),
+            "{told:?} {when}"
+        );
+        assert!(is_finished(&cluster.ask(AWAY, it, watch_from_now())?));
+    }
+    Ok(())
+}
+
 /// The scrubber notes a partition's pages in one step, and reads them in the next. It rests while any
 /// replica is missing, so there may be any time between the two.
 #[test]

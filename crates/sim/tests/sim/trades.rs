@@ -340,8 +340,7 @@ fn a_failed_condition_leaves_no_partition_once_its_result_has_expired() -> Resul
 }
 
 #[test]
-fn a_create_or_a_pin_keeps_the_partition_of_a_failed_condition_until_it_is_deleted()
--> Result<(), Violation> {
+fn a_create_or_a_pin_keeps_an_empty_partition_until_it_is_next_deleted() -> Result<(), Violation> {
     let mut market = Market::open()?;
     let topology = market.cluster.node(COORDINATOR).expect("it runs").catalog().topology.clone();
     let site = |node| topology.site(topology.node(NodeId(node)).unwrap().site).name.clone();
@@ -349,17 +348,22 @@ fn a_create_or_a_pin_keeps_the_partition_of_a_failed_condition_until_it_is_delet
     let controls =
         [("created", Operation::Create { site: site(0) }), ("near", pin(0)), ("far", pin(3))]
             .map(|(name, it)| (Address::new(market.ada.keyspace().clone(), name.into()), it));
-    for (write, is_gone) in
-        [(Write::Transaction(add("gold", -1)), false), (Write::DeletePartition, true)]
-    {
+    for write in [Write::Transaction(add("gold", -1)), Write::DeletePartition] {
         for (at, control) in &controls {
             market.write(0, at, &write)?.expect("it is calm");
             market.cluster.ask_as(None, NodeId(0), at, control.clone())?.expect("it is calm");
         }
         market.cluster.wait(2 * RESULT_TTL_MS)?;
         for (at, _) in &controls {
-            assert_eq!(market.is_absent(at)?, is_gone, "{at:?}");
+            assert!(!market.is_absent(at)?, "{at:?} after {write:?}");
         }
+    }
+    for (at, _) in &controls {
+        market.write(0, at, &Write::DeletePartition)?.expect("it is calm");
+    }
+    market.cluster.wait(2 * RESULT_TTL_MS)?;
+    for (at, _) in &controls {
+        assert!(market.is_absent(at)?, "{at:?}");
     }
     market.cluster.finish()
 }
