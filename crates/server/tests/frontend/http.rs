@@ -123,7 +123,8 @@ async fn preconditions_guard_a_key() {
         ("DELETE", ("if-match", "3"), 200, ""),
         ("GET", ("if-match", "*"), 404, ""),
     ] {
-        let got = server.http_with(verb, KEY, &[header], "v").await;
+        let got =
+            server.http_with(verb, KEY, &[header], if verb == "PUT" { "v" } else { "" }).await;
         assert_eq!((got.0, got.2.as_str()), (status, etag), "{verb} {header:?}: {}", got.1);
         assert!(verb == "GET" || got.1["applied"] == (status == 200), "{}", got.1);
     }

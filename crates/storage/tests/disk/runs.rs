@@ -109,3 +109,16 @@ fn a_manifest_that_an_earlier_release_overflowed_gives_way_to_its_copy() {
     assert_eq!(disk.recovered.mended, ["the engine's manifest"]);
     check_holds(&disk, confirmed);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no more saves")]
+    fn an_engine_whose_table_cannot_be_mended_goes_on_saving() {
+        let home = TempDir::new().unwrap();
+        let disk = rotting(home.path());
+        lose_parity(home.path());
+        flush_on(home.path(), disk).2.unwrap();
+    }
+}
