@@ -227,3 +227,29 @@ Checks that were wrong, too kind, or dependent on timing.
 - [An old disk was set aside after it had caught up](old-disks-found-late.md)
 - [The seeds never reached a limit](small-limits.md).
 - [Small pieces and a large window](small-pieces-and-a-large-window.md): a hole held commits up for hundreds of round trips.
+
+## Where two features meet
+
+- [A match forged by a trade](a-match-forged-by-a-trade.md)
+- [A repeat after a drop](a-repeat-after-a-drop.md)
+- [A restore did not look at its transfers before it began](a-restore-did-not-look-ahead.md)
+- [A restore that was run again destroyed data, or did nothing](a-restore-that-was-run-again.md)
+- [A restore used versions again](a-restore-used-versions-again.md)
+- [A schedule deleted half of each cut](a-schedule-deleted-half-of-each-cut.md)
+- [A trade unlike a transaction](a-trade-unlike-a-transaction.md)
+- [A view in an older slot](a-view-in-an-older-slot.md)
+- [A watcher missed the end of a match, and could not tell](a-watch-of-a-retired-match.md)
+- [An image was not its partition's whole state at one moment](an-image-was-not-of-one-moment.md)
+- [An item at version zero](an-item-at-version-zero.md)
+- [A browser gave an old answer after "Back"](answers-that-a-browser-kept.md)
+- [Commands that made several calls answered wrongly](commands-of-several-calls.md)
+- [A confirmed creation and pin vanished](created-and-retired.md)
+- [Expiry under a hold](expiry-under-a-hold.md)
+- [HTTP skipped parts of a request](fields-that-were-skipped.md)
+- [Holders that disagreed](holders-that-disagreed.md)
+- [Holds before the decider was found](holds-before-the-decider-was-found.md)
+- [Trades gathered results without a limit](results-that-trades-gather.md)
+- [Two ways in which one SDK differed from the others](sdks-that-differed.md)
+- [A write was stamped with a time from before it was sent](stamped-before-it-was-sent.md)
+- [The engine spoiled its own manifest](too-many-runs.md)
+- [Trades and their neighbours](trades-and-their-neighbours.md)
