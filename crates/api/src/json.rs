@@ -163,10 +163,12 @@ fn read_fields(descriptor: &MessageDescriptor, json: &Json) -> Result<DynamicMes
     Ok(message)
 }
 
-/// A null is often a NaN or a variable that was never set. Only in a plain read can it do no harm.
+/// A null is often a NaN or a variable that was never set. It does no harm in a plain read, nor in a
+/// token's grant, where it allows nothing.
 fn takes_null(message: &MessageDescriptor) -> bool {
-    ["Count", "Get", "List", "Scan", "Watch"].iter().any(|it| message.name().starts_with(it))
-        && message.name().ends_with("Request")
+    let name = message.name();
+    let is_read = ["Count", "Get", "List", "Scan", "Watch"].iter().any(|it| name.starts_with(it));
+    is_read && name.ends_with("Request") || matches!(name, "Grant" | "Rule")
 }
 
 fn read_field(field: &FieldDescriptor, json: &Json) -> Result<Value, String> {

@@ -179,6 +179,18 @@ mod tests {
         }
     }
 
+    /// Go writes a list that was never set as null.
+    #[test]
+    fn a_null_list_in_a_grant_is_an_empty_one() {
+        let grant = |unset: Value| {
+            let rule = json!({ "access": "edit", "keyspaces": ["local"], "partitions": ["ada"], "partition_prefixes": unset });
+            verify_claims(&json!({ "edgeward": { "rules": [rule], "adds_key": null } }))
+                .unwrap()
+                .grant
+        };
+        assert_eq!(grant(Value::Null), grant(json!([])));
+    }
+
     #[test]
     fn the_header_cannot_choose_another_algorithm() {
         let signer = Signer::generate();
