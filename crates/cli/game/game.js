@@ -2,7 +2,7 @@
 var tt=new TextEncoder,ys=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),nt=56320,st=/([\udc80-\udcff])/u;function S(s){
 if(typeof s=="string")return s;try{return ys.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:nt+t)).join(
 "")}}function it(s){if(typeof s!="string")return s;if(!st.test(s))return tt.encode(s);let e=s.split(st);return Uint8Array.
-from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-nt:[...tt.encode(t)]))}var N=new Uint8Array;var A={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},ot={unknown:0,retry:1,refused:2},j={put:0,
+from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-nt:[...tt.encode(t)]))}var O=new Uint8Array;var A={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},ot={unknown:0,retry:1,refused:2},j={put:0,
 deleted:1,partition_deleted:2},I={unspecified:0,overloaded:1,not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,
 unreachable:6,too_many_connections:7,not_placed:8,bad_token:10,token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,
 no_such_partition:21,no_such_site:22,no_such_route:23,keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,
@@ -16,8 +16,8 @@ message(5,()=>Ss(s,e.delete)),"scan"in e&&s.message(6,()=>Es(s,e.scan)),"transac
 "outcome"in e&&s.message(8,()=>_s(s,e.outcome)),"watch"in e&&s.message(9,()=>ks(s,e.watch)),"createPartition"in e&&s.message(
 10,()=>bs(s,e.createPartition)),"deletePartition"in e&&s.message(11,()=>vs(s,e.deletePartition)),"expirePartition"in e&&
 s.message(12,()=>As(s,e.expirePartition)),"locate"in e&&s.message(13,()=>Rs(s,e.locate)),"move"in e&&s.message(14,()=>Ts(
-s,e.move)),"pin"in e&&s.message(15,()=>Is(s,e.pin)),"count"in e&&s.message(20,()=>qs(s,e.count)),"issuePartition"in e&&s.
-message(17,()=>Ls(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Cs(s,e.trade)),s.bool(16,e.trace),s}function xs(s,e){
+s,e.move)),"pin"in e&&s.message(15,()=>Is(s,e.pin)),"count"in e&&s.message(20,()=>Ls(s,e.count)),"issuePartition"in e&&s.
+message(17,()=>qs(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Cs(s,e.trade)),s.bool(16,e.trace),s}function xs(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.key),s}function Ms(s,e){return s.text(1,e.keyspace),s.bytes(
 2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Ss(s,e){return s.
 text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Es(s,e){return s.text(1,e.keyspace),
@@ -30,22 +30,22 @@ function vs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
 1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.uint(4,e.ttlMs),s}function Rs(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s}function Ts(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.
 moveId),s}function Is(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),
-s}function qs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(
-5,e.prefix),s}function Ls(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,
+s}function Ls(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(
+5,e.prefix),s}function qs(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,
 e.lifetimeMs);for(let t of e.actions??[])s.message(6,()=>dt(s,t));return s}function Cs(s,e){s.bytes(1,e.requestId);for(let t of e.
 parts??[])s.message(2,()=>ut(s,t));return s}function Ps(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.
 bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),
-s}function dt(s,e){return"put"in e&&s.message(1,()=>Os(s,e.put)),"delete"in e&&s.message(2,()=>Ns(s,e.delete)),"add"in e&&
+s}function dt(s,e){return"put"in e&&s.message(1,()=>Ns(s,e.put)),"delete"in e&&s.message(2,()=>Os(s,e.delete)),"add"in e&&
 s.message(3,()=>Bs(s,e.add)),"get"in e&&s.message(4,()=>$s(s,e.get)),"max"in e&&s.message(5,()=>Us(s,e.max)),"deleteRang\
-e"in e&&s.message(6,()=>Ds(s,e.deleteRange)),s}function Os(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),
-s}function Ns(s,e){return s.bytes(1,e.key),s}function Bs(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function $s(s,e){
+e"in e&&s.message(6,()=>Ds(s,e.deleteRange)),s}function Ns(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),
+s}function Os(s,e){return s.bytes(1,e.key),s}function Bs(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function $s(s,e){
 return s.bytes(1,e.key),s}function Us(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function Ds(s,e){return s.bytes(
 1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function ft(s){let e={replies:[],catalogVersion:0,
-avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,part:N,lastPart:N,error:void 0};
+avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,part:O,lastPart:O,error:void 0};
 for(let t;t=s.next();)t===1?e.replies.push(s.message(Hs)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.
 pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===
 9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.
-error=s.message(Ae));return e}function lt(s){let e={keyspace:"",partition:"",key:"",value:N,version:0n};for(let t;t=s.next();)
+error=s.message(Ae));return e}function lt(s){let e={keyspace:"",partition:"",key:"",value:O,version:0n};for(let t;t=s.next();)
 t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5&&(e.version=s.uint64());
 return e}function Hs(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,location:void 0,
 count:void 0,issued:void 0,trace:[],successor:void 0};for(let t;t=s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(
@@ -70,7 +70,7 @@ t===11?e.moves.push(s.message(Qs)):t===12&&(e.resultBytes=s.uint());return e}fun
 count:0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3&&(e.count=s.uint());return e}function Ks(s){
 let e={partition:"",endsAtMs:0,write:void 0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():
 t===3&&(e.write=s.message(Re));return e}function Vs(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===1?e.stage=s.uint():
-t===2&&(e.micros=s.uint());return e}function Te(s){let e={key:"",value:N,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)
+t===2&&(e.micros=s.uint());return e}function Te(s){let e={key:"",value:O,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)
 t===1?e.key=s.text():t===2?e.value=s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());return e}function Xs(s){
 let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)t===1?e.existed=s.bool():
 t===2?e.sum=s.sint64():t===3?e.got=s.message(en):t===4?e.max=s.message(tn):t===5&&(e.deletedRange=s.message(sn));return e}
@@ -82,7 +82,7 @@ push(s.message(rt));return e}function Qs(s){let e={unixMs:0,from:0,to:0,cause:0}
 uint():t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}function en(s){let e={item:void 0};for(let t;t=
 s.next();)t===1&&(e.item=s.message(Te));return e}function tn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.
 value=s.sint64():t===2&&(e.raised=s.bool());return e}function sn(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?
-e.count=s.uint():t===2&&(e.more=s.bool());return e}function nn(s){let e={kind:0,key:"",value:N,expired:!1,expiresAtMs:void 0};
+e.count=s.uint():t===2&&(e.more=s.bool());return e}function nn(s){let e={kind:0,key:"",value:O,expired:!1,expiresAtMs:void 0};
 for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5&&
 (e.expiresAtMs=s.uint());return e}function rt(s){let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(
 s.uint()));return e}var p=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
@@ -91,16 +91,16 @@ t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},w=(s,e)=>({reason:s,fa
 fate:"refused",message:e}),B=s=>({...w("aborted","the call was aborted"),cause:s.reason});function $(s,e,t){if(!(s instanceof
 p))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||rn(n))throw s;
 a+="; an earlier call with this request ID may have applied",c=e}let h={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
-cause:o};throw new p({...h,fate:"unknown"})}function rn(s){let e=I[s];return e>=I.unsafe_change&&e<=I.request_id_reused||
-s==="no_such_keyspace"}var W=(s,e)=>s instanceof p&&s.reason===e;var K=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
+cause:o};throw new p({...h,fate:"unknown"})}function rn(s){let e=I[s];return e>=I.unsafe_change&&e<=I.request_id_reused}
+var W=(s,e)=>s instanceof p&&s.reason===e;var K=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
 return S(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
  hold an integer`);return BigInt(e)}},V=["unknown","retry","link","admission","turn","lookup","creation","redirect","for\
 ward","handoff","election","sync","replication","reply"];var X=class{#e;#t=new Map;#s;#i={};constructor(e){this.#e=e}onSent(e,t){this.#t.set(t,e)}onReply(e,t,n,i){let r=this.#t.
 get(t);if(r===void 0)return;let o=this.#s&&this.#s.at<=r?this.#s:void 0;o||(this.#i={}),this.#s={node:n,at:e},this.#n("r\
 etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,h)=>c+h,0);this.#n(i?"link":"unknown",e-r-a);for(let c of V)
 this.#n(c,i?.[c]??0)}get trace(){return this.#s&&{node:this.#s.node,stages:this.#i}}#n(e,t){t>0&&(this.#i[e]=(this.#i[e]??
-0)+t)}};var on=1e3,an=2e3,cn=500,hn=4096,un=4,dn=250,Ie=256;function q(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
-n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var qe=s=>w("overloaded",`n${s} had no room\
+0)+t)}};var on=1e3,an=2e3,cn=500,hn=4096,un=4,dn=250,Ie=256;function L(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
+n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Le=s=>w("overloaded",`n${s} had no room\
  for the call in time`),mt=s=>Math.floor(s/Ie),Z=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
 this.serial=t,this.kind=n.kind,this.route=n.route,this.#s=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
 this.kind!=="watch"?new X(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(cn,this.#e.timeoutMs/
@@ -109,14 +109,14 @@ if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs
 return!this.#e.isPatient||e<this.cutoff?!1:(this.#s=e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#s+=e)}hasTimeLeft(e,t){
 return this.#i>0?!0:this.#s-e>=Math.min(t,this.#e.timeoutMs*3/4)}mayHedge(e){return(this.kind==="read"||this.kind==="wri\
 te")&&e<this.cutoff}overdueAt(e){let t=e+on*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
-request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=qe(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
+request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=Le(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
 this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min(an,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
 timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place===
 "sent"&&n===this.#o}onError(e){e.fate!=="unknown"&&this.#n--,this.#r=e}succeed(e){this.#a(),this.#e.resolve(e)}fail(e){this.
 abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placement")){let t=e.fate==="unknown"?"":
 "; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+t,requestId:n}}else e.fate===
 "unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(new p(e))}get#o(){return this.
-serial*Ie+this.#i%Ie}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Le=s=>({test:"exists",key:s,exists:!0}),Ce=s=>({test:"exists",key:s,exists:!1});function wt(s,e,t){return{test:"vers\
+serial*Ie+this.#i%Ie}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var qe=s=>({test:"exists",key:s,exists:!0}),Ce=s=>({test:"exists",key:s,exists:!1});function wt(s,e,t){return{test:"vers\
 ion",key:s,is:e,operand:t}}function J(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var Pe=s=>({kind:"remove",key:s}),yt=(s,e)=>({kind:"ad\
 d",key:s,delta:e});var Q=0,fn=1,U=2,ln=5,pn=10,xt=4096,gn=1<<18,mn=/[\ud800-\udfff]/u,R=class{#e=new Uint8Array(xt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
@@ -136,7 +136,7 @@ e}clear(){this.#t=0,this.#e.length>gn&&(this.#e=new Uint8Array(xt))}#s(e,t){if(t
 e,U),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
 this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*pn),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},Oe=new R;function D(s){return Oe.clear(),s(Oe),Oe.take()}var L=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},Ne=new R;function D(s){return Ne.clear(),s(Ne),Ne.take()}var q=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
 e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
@@ -147,20 +147,20 @@ this.uint()),this.#t))}message(e){let t=this.#s,n=this.#o(this.uint()),i=this.#t
 i,this.#s=t,r}packed(e){if(this.#n!==U)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===Q)this.
 uint();else if(this.#n===U)this.#o(this.uint());else if(this.#n===fn)this.#o(8);else if(this.#n===ln)this.#o(4);else throw new RangeError(
 "a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
-e,this.#t-e}};function Ne({keyspace:s,name:e,key:t,value:n,version:i}){return D(r=>ht(r,{keyspace:s,partition:e,key:t,value:n??"",version:i}))}
-function Mt(s){let{partition:e,...t}=lt(new L(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",wn={missing:"the item is not in the source, or changed while the transfer bega\
+e,this.#t-e}};function Oe({keyspace:s,name:e,key:t,value:n,version:i}){return D(r=>ht(r,{keyspace:s,partition:e,key:t,value:n??"",version:i}))}
+function Mt(s){let{partition:e,...t}=lt(new q(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",wn={missing:"the item is not in the source, or changed while the transfer bega\
 n",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination's key came\
  into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, so the item\
  may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},_=class extends Error{name="\
 TransferError";reason;constructor(e,t){super(wn[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},ee=class{id;source;destination;key;value;constructor(e,t,n,i,r){
 this.id=e,this.source=t,this.destination=n,this.key=i,this.value=r}async finish({as:e=this.key,...t}={}){let n=ie(t),i=H+
-this.id,r=[Le(i),Ce(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
+this.id,r=[qe(i),Ce(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
 rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new _("blocked");if(await te(this.source.delete(ne+this.id,n)).
 catch(se("interrupted")),!a)throw new _("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
 se("not_begun"));if(!i)throw new _("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
-s.newRequestId(),S(n.as??e.key),ie(n)],a=Uint8Array.from(e.value),c=Ne({...s,key:e.key,version:e.version});if(!(await t.
-transact([J(H+i,c)],{...o,when:[Ce(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let u=Ne({...t,key:r,value:a}),
-f=[Le(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,u)],{...o,when:f})).
+s.newRequestId(),S(n.as??e.key),ie(n)],a=Uint8Array.from(e.value),c=Oe({...s,key:e.key,version:e.version});if(!(await t.
+transact([J(H+i,c)],{...o,when:[Ce(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let u=Oe({...t,key:r,value:a}),
+f=[qe(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,u)],{...o,when:f})).
 applied)return new ee(i,s,t,r,a)}catch(d){if(!(d instanceof p))throw d;if(d.fate==="unknown")throw new _("interrupted",d);
 l=new _("not_begun",d)}throw await t.delete(H+i,o).catch(()=>{}),l}async function Et(s,e){let t=[];for await(let{id:n,record:i}of kt(
 s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function _t(s,e){let t=ie(e),n=0;for await(let{id:i,
@@ -181,13 +181,13 @@ rted")throw n}await s.pause(Mn,e)}}var kn=(8<<20)-128,bn=65472,vn={"==":A.equal,
 function m(s){let e=D(t=>Y(t,s));if(e.length>kn)throw new p(y("request_too_large",`${e.length} bytes are too many`));return e}
 var Rt=({keyspace:s,name:e},t)=>m({get:{keyspace:s,partition:e,key:t}}),De=({keyspace:s,name:e},t,n,i)=>m({scan:{keyspace:s,
 partition:e,limit:n,reverse:i,...ze(t)}}),Tt=({keyspace:s,name:e},t)=>m({count:{keyspace:s,partition:e,...ze(t)}}),It=({
-keyspace:s,name:e},t)=>m({outcome:{keyspace:s,partition:e,requestId:t}}),qt=({keyspace:s,name:e},t="",n)=>m({watch:{keyspace:s,
-partition:e,prefix:t,after:n}}),Lt=({keyspace:s,name:e},t,n,i,r)=>m({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,
+keyspace:s,name:e},t)=>m({outcome:{keyspace:s,partition:e,requestId:t}}),Lt=({keyspace:s,name:e},t="",n)=>m({watch:{keyspace:s,
+partition:e,prefix:t,after:n}}),qt=({keyspace:s,name:e},t,n,i,r)=>m({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,
 ttlMs:re(r)}}),Ct=({keyspace:s,name:e},t,n)=>m({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Pt({keyspace:s,
 name:e},t,n,i){Ge(n.length+i.length);let[r,o]=[n.map(Kt),i.map(Fe)];return m({transact:{keyspace:s,partition:e,requestId:t,
-conditions:r,actions:o}})}function Ot(s,e){let t=e.map(n=>({keyspace:n.in.keyspace,partition:n.in.name,requestId:"",conditions:(n.
+conditions:r,actions:o}})}function Nt(s,e){let t=e.map(n=>({keyspace:n.in.keyspace,partition:n.in.name,requestId:"",conditions:(n.
 when??[]).map(Kt),actions:(n.do??[]).map(Fe)}));return Ge(t.reduce((n,i)=>n+1+i.conditions.length+i.actions.length,0)),m(
-{trade:{requestId:s,parts:t}})}function Nt({keyspace:s,name:e},t,n,i,r){Ge(r.length);let[o,a]=[re(i),r.map(Fe)];return m(
+{trade:{requestId:s,parts:t}})}function Ot({keyspace:s,name:e},t,n,i,r){Ge(r.length);let[o,a]=[re(i),r.map(Fe)];return m(
 {issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Bt=({keyspace:s,name:e},t)=>m({deletePartition:{
 keyspace:s,partition:e,requestId:t}}),$t=({keyspace:s,name:e},t,n)=>m({expirePartition:{keyspace:s,partition:e,requestId:t,
 ttlMs:re(n)}}),Ut=({keyspace:s,name:e},t)=>m({createPartition:{keyspace:s,partition:e,site:t}}),Dt=({keyspace:s,name:e})=>m(
@@ -203,12 +203,12 @@ put:{key:s.key,value:s.value,ttlMs:re(s.ttlMs)}};case"remove":return{delete:s};c
 get:s};case"max":return{max:s};case"removeRange":return{deleteRange:{limit:An(s.limit),...ze(s)}}}}function Ge(s){if(!(s<=
 bn))throw new p(y("too_many_steps",`${s} steps are too many`))}function re(s){if(s!==void 0){if(typeof s!="number"||s<0)
 throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}function An(s){if(s===void 0||typeof s==
-"number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at least 1`)}var Rn=1e3,oe=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=q(t,n)}toString(){
+"number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at least 1`)}var Rn=1e3,oe=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=L(t,n)}toString(){
 return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",Rt(this,e),
 t)}scan(e={}){return this.#s(z(e))}async*#s(e){let{limit:t=1/0,start:n,end:i}=e;for(;t>0;){let r=Math.min(t,Rn),{items:o,
 next:a}=await this.page({...e,start:n,end:i,limit:r});if(yield*o,a===void 0)return;t-=o.length,e.reverse?i=a:n=a}}async page(e={}){
 let t=De(this,e,e.limit,e.reverse);return this.#n("read",t,e)}async count(e={}){return(await this.#n("read",Tt(this,e),e)).
-count}async put(e,t,n){return this.#r(n,i=>Lt(this,i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Ct(this,i,
+count}async put(e,t,n){return this.#r(n,i=>qt(this,i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Ct(this,i,
 e));return n.applied&&n.results[0]===!0}async add(e,t,n){return(await this.transact([yt(e,t)],n)).results[0]}async transact(e,t){
 return this.#r(t,n=>Pt(this,n,t?.when??[],e))}async outcome(e,t){let n=It(this,e),{written:i,rejected:r}=await this.#n("\
 read",n,t);return r?{applied:!1,rejection:new p(r)}:i}async destroy(e){return this.#r(e,t=>Bt(this,t))}async expireIn(e,t){
@@ -219,7 +219,7 @@ Ht(this,e),t)}async pin(e,t){return this.#n("placement",zt(this,e),t)}async unpi
 e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return Et(
 this,e)}sweepTickets(e={}){return _t(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
 newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",De(this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("\
-watch",qt(this,e,t),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,
+watch",Lt(this,e,t),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,
 i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>$(o,n)):r}};function z(s){let e=d=>d instanceof
 Uint8Array?S(d):d,{prefix:t,start:n,end:i,as:r,reverse:o,limit:a,after:c,signal:h,timeoutMs:u,onTrace:f}=s;return{...{prefix:e(
 t),start:e(n),end:e(i),as:e(r)},reverse:o,limit:a,after:c,signal:h,timeoutMs:u,onTrace:f}}async function*Tn(s){for await(let{
@@ -227,10 +227,10 @@ changes:e}of s)yield*e}var ae=class{#e;constructor(e){this.#e=e}get site(){retur
 zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.topology}get stats(){return{...this.#e.dispatcher.
 stats}}partition(e,t){return new oe(this.#e,e,S(t))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&
 !n.birthZone){let b="with a requestId, give the birthZone of its first attempt";throw new p(y("malformed",b))}let a=n.birthZone||
-this.zone,c=o||this.newRequestId(),h={keyspace:e,name:S(r)},u=Nt(h,c,a,i,t),f=q(e,c),{name:l,...d}=await this.#e.call("w\
-rite",f,u,n,c).catch(b=>$(b,o,a));d.leader!==void 0&&this.#e.dispatcher.noteLeader(q(e,l),d.leader);let g=d.results;return{
-...d,results:g,partition:this.partition(e,l)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=q(e[0]?.
-in.keyspace??"",e[0]?.in.name??""),o=this.#e.call("write",r,Ot(i,e),t,i);return n?o.catch(a=>$(a,n)):o}newRequestId(){return this.#e.
+this.zone,c=o||this.newRequestId(),h={keyspace:e,name:S(r)},u=Ot(h,c,a,i,t),f=L(e,c),{name:l,...d}=await this.#e.call("w\
+rite",f,u,n,c).catch(b=>$(b,o,a));d.leader!==void 0&&this.#e.dispatcher.noteLeader(L(e,l),d.leader);let g=d.results;return{
+...d,results:g,partition:this.partition(e,l)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=L(e[0]?.
+in.keyspace??"",e[0]?.in.name??""),o=this.#e.call("write",r,Nt(i,e),t,i);return n?o.catch(a=>$(a,n)):o}newRequestId(){return this.#e.
 newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.site},this.topology)}setSite(e){let{
 dispatcher:t}=this.#e;e!==this.site&&t.setIdentity({...t.identity,site:e},this.topology)}close(){this.#e.close()}[Symbol.
 dispose](){this.close()}};var Xt={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},v=(s,e)=>e*
@@ -240,22 +240,22 @@ ess of at least one node");return e.map(t=>{let n=Qt(t.includes("://")?t:`https:
 !n.username&&!t.endsWith(":"))return n.origin;throw new TypeError(`"${t}" is not an address: write HOST, HOST:PORT, [IPV\
 6]:PORT or a URL`)})}function In(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!je(e)||je(t)&&
 n===Zt),[r,o]=i?[t,n]:[e,Zt];return je(r)?`[${r}]:${o}`:`${r}:${o}`}var je=s=>Qt(`https://[${s}]`)!==void 0;function Qt(s){
-try{return new URL(s)}catch{return}}var qn=200,Ln=2e3;async function F(s,e){let{urls:t,signal:n,timeoutMs:i}=e,r=s.now();s.lookUp&&await s.lookUp(t,n);let o=new AbortController,
+try{return new URL(s)}catch{return}}var Ln=200,qn=2e3;async function F(s,e){let{urls:t,signal:n,timeoutMs:i}=e,r=s.now();s.lookUp&&await s.lookUp(t,n);let o=new AbortController,
 a=w("unreachable",`none of these answered: ${t.join(", ")}`),c,h=()=>o.abort(),u=s.setTimer(i,h);n?.addEventListener("ab\
-ort",h),n?.aborted&&h();let f=new Map,l=async d=>{f.set(d,s.now()+Ln);try{let g=await s.get(`${d}/v1/get-topology`,e.token,
+ort",h),n?.aborted&&h();let f=new Map,l=async d=>{f.set(d,s.now()+qn);try{let g=await s.get(`${d}/v1/get-topology`,e.token,
 o.signal);c??={...Cn(JSON.parse(g),e),url:d,tookMs:s.now()-r},h()}catch(g){if(o.signal.aborted)return;a=g instanceof p?g:
 {...w("unreachable",`${d}: ${g}`),cause:g},a.fate==="refused"&&h()}f.delete(d)};for(let d=0;!o.signal.aborted;d++){let g=t[d%
-t.length],b=C(s,qn,o.signal),ws=s.now()<(f.get(g)??0)?b:l(g);await(d+1<t.length?Promise.race([ws,b]):b)}if(u(),n?.removeEventListener(
+t.length],b=C(s,Ln,o.signal),ws=s.now()<(f.get(g)??0)?b:l(g);await(d+1<t.length?Promise.race([ws,b]):b)}if(u(),n?.removeEventListener(
 "abort",h),c)return c;throw new p(n?.aborted?B(n):a)}function Cn(s,{urlOf:e}){if(s.error){let{reason:a="unspecified",fate:c,
 message:h=""}=s.error;throw new p({reason:a,message:h,fate:c==="refused"?c:"retry"})}let t=new Map;for(let a of s.zones)
 for(let c of a.sites)for(let{id:h=0,client_address:u,public_url:f}of c.nodes??[]){let l=e(u,f||void 0);t.set(h,{id:h,url:l,
 site:c.name,zone:a.name})}let n=s.zones.map(({name:a,sites:c,round_trips_ms:h=[]})=>({name:a,sites:c.map(u=>u.name),roundTripsMs:h})),
-{cluster:i="",catalog_version:r=0,node:o=0}=s;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t},node:t.get(o)}}var Pn=1e3,On=2;async function es(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.nodes.values()],c=t.zones.find(d=>d.
+{cluster:i="",catalog_version:r=0,node:o=0}=s;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t},node:t.get(o)}}var Pn=1e3,Nn=2;async function es(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.nodes.values()],c=t.zones.find(d=>d.
 sites.includes(o)),h=a.filter(d=>d.zone===c?.name),u=h.find(d=>d===n)??h[0];if(!u||a.some(d=>d.url===i))return d=>d;let l=[
-...new Set([n??u,...h.slice(0,On)])].map(d=>d.url);try{return await F(s,{...e,urls:l,timeoutMs:Pn+2*r}),d=>d}catch(d){if(!(d instanceof
-p)||e.signal?.aborted)throw d;return g=>({...g,nodes:new Map(g.nodes).set(u.id,{...u,url:i})})}}var Nn={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
+...new Set([n??u,...h.slice(0,Nn)])].map(d=>d.url);try{return await F(s,{...e,urls:l,timeoutMs:Pn+2*r}),d=>d}catch(d){if(!(d instanceof
+p)||e.signal?.aborted)throw d;return g=>({...g,nodes:new Map(g.nodes).set(u.id,{...u,url:i})})}}var On={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
-Nn[e]+1;return t&&this.#e--,t}};var Bn={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
+On[e]+1;return t&&this.#e--,t}};var Bn={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
 $n=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
 this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#a*1e-4}isStarved(e){
 return e<this.#h}isInSlowMessage(e){return e-(this.#c??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
@@ -267,7 +267,7 @@ Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=M.None;return i>=2e3+r?
 2&&(o=M.Stalled),o>this.#t?this.#t=o:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#d(e,t){if(t===
 "part")return 100;let{least:n,most:i}=Bn[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Un=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Dn=ss(I),Hn=ss(ot),ue=class{#e;read(e){
 let t=ts(e);if(!t.part)return t;let n=(this.#e??=new R).raw(t.part.bytes);if(n.length>Un)throw new RangeError("a batch i\
-s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new L(s)),{callLimit:t,destinationLimit:n,
+s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new q(s)),{callLimit:t,destinationLimit:n,
 maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:h,receiving:u}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
 minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(zn),advice:f,catalogVersion:c,pong:h,receiving:u};return e.part.length>
 0&&(l.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(l.part={bytes:e.lastPart,isLast:!0}),e.error&&(l.error=We(e.error)),
@@ -359,7 +359,7 @@ t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e
 let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var rs=100,ni=2e3,ii=1<<18,os=y("closed","the client is closed"),xe=class{stats={calls:0,retries:0,hedges:0,overloads:0,
 silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#h=new Map;#c;#u=w("unreachable","no node is serving");#d={version:0,
 node:-1};#f=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#c=n,this.#t=i,this.#i=new le(r),this.#r=new ce(r),this.#s=
-new we(e,{timers:this.#i,hello:()=>Gt(this.#c.token,this.#c.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#q(
+new we(e,{timers:this.#i,hello:()=>Gt(this.#c.token,this.#c.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#L(
 o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new ye(e,(...o)=>this.#l(...o)),this.#s.maintain(r,0)}get identity(){return this.#c}get isSettled(){
 return this.#s.isSettled}get newestCatalog(){return this.#d}get nearestNode(){return this.#s.choose(this.stats.calls,void 0,
 void 0)?.node}start(e){let t=this.#e.now(),n=new Z(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(os):this.#o.size>=
@@ -381,7 +381,7 @@ let r=a=>!a.isStalled&&a.hasRoom,o=this.#s.choose(t.route.hash,this.#w(t),n,r);i
 stats.hedges++,o}#S(e,t,n){let i=this.#M(e,t,t.node,n);return i?(this.#m(t),t.waitingSince=e,i.offer(e,t),!0):!1}#k(e,t){
 let n=t.retryNeed;e>=t.cutoff?this.#E(t):!n||this.#r.spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=
 e,this.#g(e,t)):this.#i.set(t,Math.min(e+v(this.#e,rs),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#p(
-e).fail(qe(e.node))):e.place==="parked"&&this.#s.bestStanding===x.Avoided?this.#p(e).fail(w("not_serving","every node ha\
+e).fail(Le(e.node))):e.place==="parked"&&this.#s.bestStanding===x.Avoided?this.#p(e).fail(w("not_serving","every node ha\
 s asked to be avoided")):e.hasError?this.#p(e).fail(this.#u):(this.#m(e),this.#i.set(e,e.deadline))}#v(e,t){if(e<this.#f&&
 t.renew(e)&&t.place!=="resting")return this.#i.set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place===
 "parked")return this.#E(t);if(e>=t.deadline){let n=w("timed_out",`no answer came from n${t.node} in time`),i=t.place==="\
@@ -397,15 +397,15 @@ rom_future"||r&&n.isInExcess;r&&(this.stats.overloads++,t.leaving=void 0),t.excu
 0)+v(this.#e,t.backoffMs);o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,
 node:a}=t;for(let h of t.findExcess(e))this.#E(h);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===M.Stalled){let h=r?
 t.awaited.filter(u=>u.mayHedgeStall):[];for(let u of h)this.#S(e,u,"stallHedge")}else if(c!==void 0){if(this.#u=w("unrea\
-chable",`n${a} went silent`),c===M.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#q(e,t){
+chable",`n${a} went silent`),c===M.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#L(e,t){
 if(e&&(t.reason==="malformed"||t.reason==="request_too_large")&&(t=w("unreachable",t.message)),this.#u=t,this.#_(this.#e.
 now(),e?[e]:[]),t.fate==="refused"&&this.#s.bestStanding>x.Slow)for(let n of this.#a)this.#p(n).fail(t)}#_(e,t){if(t.length!==
 0){for(let n of t.flatMap(i=>i.held))n.place="parked",this.#a.add(n);this.#b(e,t.flatMap(n=>n.awaited))}}#b(e,t){for(let n of t)
 this.#m(n);for(let n of t)this.#k(e,n);this.#x(e)}#m(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.
 stream(e.node)?.forget(e),e.place==="sent"&&(e.leaving=e.node),e.place="resting"}#p(e){return this.#m(e),this.#i.clear(e),
-this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var O=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),ri=10,Me=new Uint8Array(256*ri),Ve=Me.length;function as(s){
-Ve===Me.length&&(crypto.getRandomValues(Me),Ve=0);let e=()=>Me[Ve++],t=()=>O[e()]+O[e()],n=Math.floor(s).toString(16).padStart(
-12,"0"),i=O[112|e()&15]+O[e()],r=O[128|e()&63]+O[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var oi=5e3,ai=2e5,ci=250,hi=500,cs=10,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
+this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var N=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),ri=10,Me=new Uint8Array(256*ri),Ve=Me.length;function as(s){
+Ve===Me.length&&(crypto.getRandomValues(Me),Ve=0);let e=()=>Me[Ve++],t=()=>N[e()]+N[e()],n=Math.floor(s).toString(16).padStart(
+12,"0"),i=N[112|e()&15]+N[e()],r=N[128|e()&63]+N[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var oi=5e3,ai=2e5,ci=250,hi=500,cs=10,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
 let{addresses:i,signal:r,timeoutMs:o=oi}=t,a=t.token.trim(),c={urls:Jt(i),token:a,timeoutMs:o,signal:r,urlOf:n},h=await F(
 e,c),u=t.site??h.node?.site??"",f=await es(e,c,h,u),l=f(h.topology),d=new s(e,c,f,l,{...t,token:a,site:u}),g=e.now()+ci;
 for(;!d.dispatcher.isSettled&&e.now()<g;)await C(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ai,now:c=Date.

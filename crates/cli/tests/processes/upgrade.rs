@@ -38,9 +38,19 @@ fn until_fenced(cluster: &TestCluster, node: NodeId, level: u32) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nodes_go_back_and_forth_under_load_until_the_level_is_raised() {
+    go_back_and_forth_from(1, (1, "cluster finalize"), "-7").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_go_back_and_forth_from_a_level_that_has_trades() {
+    go_back_and_forth_from(2, (0, "-7"), "-14").await;
+}
+
+/// A trade ends as `mixed` says while releases are mixed, and leaves `last` once the level is raised.
+async fn go_back_and_forth_from(old: u32, mixed: (i32, &str), last: &str) {
     let (cluster, new) =
         (TestCluster::create(crate::support::grid(1), &[]), Level::NEWEST.number());
-    let (old, trade) = (new - 1, "trade 'local/ada: add gold 7' 'local/bob: add gold -7'");
+    let trade = "trade 'local/ada: add gold 7' 'local/bob: add gold -7'";
     cluster.nodes().iter().for_each(|node| start(&cluster, *node, old));
     cluster.wait_ready(PATIENCE).unwrap();
     let load = Load::start(&cluster.client().await, "local");
@@ -54,7 +64,7 @@ async fn nodes_go_back_and_forth_under_load_until_the_level_is_raised() {
     check(
         &cluster,
         &[
-            (trade, 1, "cluster finalize"),
+            (trade, mixed.0, mixed.1),
             ("--version", 0, &format!("edgeward {release}, level {new}")),
             ("status", 0, &format!("at level {old}.\nn0: release {release}, up to level {old}.")),
             ("status", 0, &format!("n1, n2: release {release}, up to level {new}.")),
@@ -63,7 +73,7 @@ async fn nodes_go_back_and_forth_under_load_until_the_level_is_raised() {
     restart(&cluster, NodeId(0), new);
     check(
         &cluster,
-        &[("cluster finalize", 0, &format!("is now at level {new}.\n")), (trade, 0, "-7")],
+        &[("cluster finalize", 0, &format!("is now at level {new}.\n")), (trade, 0, last)],
     );
     load.advance(5);
 

@@ -1,4 +1,4 @@
-//! An upgrade from the level before the newest, with one binary that passes for both releases.
+//! An upgrade from the first level to the newest, with one binary that passes for both releases.
 
 use std::time::{Duration, Instant};
 
