@@ -16,6 +16,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A review of the disk's redundancy](review-of-the-redundancy.md), with three small bugs.
 - [A drain counted a damaged replica as a copy](damaged-copies.md): each vote now says whether its sender has a state.
 - [A floor counted a replica that had met damage since its vote](damage-after-the-vote.md): its request for the state now tells the leader.
+- [A failing disk was given up with the only copy of a floor](a-failing-disk-left-with-the-only-floor.md).
 - [A save that was larger than the free room](saves-that-do-not-fit.md) kept a node full for good.
 - [A review of the room and the mending](review-of-the-room.md), with two ways to lose a disk over its parity.
 - [A snapshot kept the old pages of every save](pages-kept-for-a-snapshot.md), so saving in steps freed nothing.

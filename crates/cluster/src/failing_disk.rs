@@ -4,13 +4,14 @@
 //! have no majority without it.** It first says in every frame that it means to give the disk up. Of
 //! several nodes that do, only an old one or else the lowest counts on the others, so they never go together. None
 //! counts on a node whose disk is old, or may be, because it has restarted and has yet to catch up with this one.
+//! Nor does a leader count on a member that lacks its floor or its inherited slots: it may be the only one to have them.
 //!
 //! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
 //! spare, leaders first replace the disk as if it were lost, while it still votes.
 
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member, Replica, Standing, is_majority};
+use edgeward_paxos::{Configuration, Leader, Member, Replica, Standing, is_majority};
 use edgeward_topology::NodeId;
 
 use crate::output::{Output, Outputs};
@@ -61,10 +62,11 @@ impl FailingDisk {
         // Only reports tell an old disk which groups it is in.
         let mut is_needed = is_old && !view.load(view.me().node).awaited.is_empty();
         let mut left = 0;
-        for acceptor in replicas.map(Replica::acceptor) {
-            let intents = acceptor.intents();
+        for replica in replicas {
+            let intents = replica.acceptor().intents();
             left += usize::from(intents.live().any(|live| live.members().contains(&view.me())));
-            is_needed |= acceptor.is_forked() || intents.live().any(|live| needs_me(live, view));
+            is_needed |= replica.acceptor().is_forked()
+                || intents.live().any(|live| needs_me(live, replica, view));
         }
         self.fewest.take_if(|(fewest, _)| left < *fewest);
         let (_, since) = *self.fewest.get_or_insert((left, now));
@@ -86,13 +88,19 @@ pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
     view.load(node).has_failing_disk && view.zone_of(node).is_some_and(has_spare)
 }
 
-fn needs_me(configuration: &Configuration, view: View) -> bool {
+fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> bool {
     let me = view.me();
+    let lags = |leader: &Leader, member: Member| {
+        leader.untold(replica.acceptor()).any(|it| it == member)
+            || leader.configuration().holds_data(member)
+                && !leader.holds(member, leader.inherited())
+    };
     let goes_first = |node: NodeId| node < me.node && view.standing() != Standing::Old;
     let stays = |member: Member| {
         let load = view.load(member.node);
         (member != me && view.peers().is_confirmed(member))
             && !load.may_need_slots_of(me.node)
+            && !replica.leader().is_some_and(|leader| lags(leader, member))
             && !(load.has_damaged_replicas || load.has_failing_disk && goes_first(member.node))
     };
     let mut mine = configuration.groups().filter(|group| group.contains(&me));
