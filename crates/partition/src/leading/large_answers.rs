@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use edgeward_cluster::Instant;
 use edgeward_schema::Answer;
 use edgeward_store::{Edit, Finding, Found, Item};
 
@@ -15,6 +16,9 @@ use crate::env::Env;
 const NANOS_PER_ITEM: usize = 400;
 const NANOS_PER_BYTE: usize = 1;
 /// Answers that cost less are bounded well enough by the number of requests.
+const SMALL_NANOS: usize = 2_500;
+/// A partition's other answers are large once those of one moment cost this much together. One
+/// change answers all its watchers at once, and each gets a copy.
 const LARGE_NANOS: usize = 30_000;
 
 /// The size of an answer cannot be known beforehand, so the partition's last answer stands for it.
@@ -22,6 +26,9 @@ const LARGE_NANOS: usize = 30_000;
 #[derive(Default)]
 pub(super) struct LargeAnswers {
     last_was_large: bool,
+    /// The moment of the last answer that was not small, and what such answers had cost in it.
+    moment: u16,
+    nanos: u16,
 }
 
 impl LargeAnswers {
@@ -31,10 +38,19 @@ impl LargeAnswers {
 
     pub(super) fn note(&mut self, answer: &Answer, env: &mut Env) {
         let nanos = cost_nanos(answer);
-        self.last_was_large = nanos >= LARGE_NANOS;
+        self.last_was_large = nanos >= SMALL_NANOS && self.add(nanos, env.now()) >= LARGE_NANOS;
         if self.last_was_large {
             env.spend_answer_time(Duration::from_micros(nanos as u64 / 1000));
         }
+    }
+
+    /// Every leader has this record, so it keeps only the time's lowest bits. Two moments that
+    /// share those count as one.
+    fn add(&mut self, nanos: usize, now: Instant) -> usize {
+        let moment = now.0 as u16;
+        let sum = nanos + if moment == self.moment { self.nanos.into() } else { 0 };
+        (self.moment, self.nanos) = (moment, sum.min(LARGE_NANOS) as u16);
+        sum
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::{Answer, Failure, Operation};
 use edgeward_store::limits::MAX_HISTORY_AGE_MS;
-use edgeward_store::{Changes, Command, Stage};
+use edgeward_store::{Changes, Command, Stage, Version};
 use thin_vec::ThinVec;
 
 use super::generation::Generation;
@@ -33,8 +33,15 @@ const MAX_WATCHERS: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Watchers {
-    /// Each with the time at which it is answered even if nothing has changed.
-    waiting: ThinVec<(Instant, RequestKey)>,
+    waiting: ThinVec<Watcher>,
+}
+
+struct Watcher {
+    key: RequestKey,
+    /// When it is answered even if nothing has changed.
+    until: Instant,
+    /// The changes up to this version have nothing for it, and are not searched again.
+    searched: Version,
 }
 
 impl Watchers {
@@ -51,8 +58,9 @@ impl Watchers {
         }
         let Some(deadline) = env.shard().deadline(key) else { return };
         let until = env.now() + WATCH_WAIT.min((deadline - env.now()) * 3 / 4);
-        if !answer(key, false, generation, large, core, env) {
-            self.waiting.push((until, key));
+        let mut watcher = Watcher { key, until, searched: Version(0) };
+        if !answer(&mut watcher, false, generation, large, core, env) {
+            self.waiting.push(watcher);
             env.wake(until);
         }
         keep_changes(generation, core, env);
@@ -68,7 +76,7 @@ impl Watchers {
         env: &mut Env,
     ) {
         if !self.waiting.is_empty() {
-            self.waiting.retain(|(_, key)| !answer(*key, false, generation, large, core, env));
+            self.waiting.retain_mut(|it| !answer(it, false, generation, large, core, env));
             keep_changes(generation, core, env);
         }
     }
@@ -84,7 +92,7 @@ impl Watchers {
         let now = env.now();
         if self.first_end().is_some_and(|until| until <= now) {
             self.waiting
-                .retain(|(until, key)| !answer(*key, *until <= now, generation, large, core, env));
+                .retain_mut(|it| !answer(it, it.until <= now, generation, large, core, env));
             keep_changes(generation, core, env);
         }
         if let Some(until) = self.first_end() {
@@ -93,7 +101,7 @@ impl Watchers {
     }
 
     pub(super) fn end(self, env: &mut Env) {
-        env.reroute(self.waiting.into_iter().map(|(_, key)| key));
+        env.reroute(self.waiting.into_iter().map(|it| it.key));
     }
 
     pub(super) fn shrink(&mut self) {
@@ -101,22 +109,24 @@ impl Watchers {
     }
 
     fn first_end(&self) -> Option<Instant> {
-        self.waiting.iter().map(|(until, _)| *until).min()
+        self.waiting.iter().map(|it| it.until).min()
     }
 }
 
 /// Returns whether the watcher is done with.
 fn answer(
-    key: RequestKey,
+    watcher: &mut Watcher,
     even_if_empty: bool,
     generation: &mut Generation,
     large: &mut LargeAnswers,
     core: &mut Core,
     env: &mut Env,
 ) -> bool {
+    let key = watcher.key;
     let operation = env.shard().request(key).map(|request| &request.operation);
     let Some(&Operation::Changes { after, ref prefix }) = operation else { return true };
-    if !residency::load_for_changes(core, after, env) || !core.is_current() {
+    let from = after.max(watcher.searched);
+    if !residency::load_for_changes(core, from, env) || !core.is_current() {
         return false;
     }
     if large.must_refuse(env) {
@@ -138,7 +148,10 @@ fn answer(
                 return Ok(None);
             }
         }
-        let changes = state.changes(after, prefix, pages)?;
+        let changes = state.changes(from, prefix, pages)?;
+        if let Ok(found) = &changes {
+            watcher.searched = found.through;
+        }
         // A long run of changes without a match is progress too: it is not searched again.
         let is_news = |it: &Changes| {
             !it.changes.is_empty()

@@ -268,7 +268,7 @@ impl ShardView for Requests {
         usize::MAX
     }
 
-    fn is_out_of_answer_time(&self, _: Duration) -> bool {
-        false
+    fn is_out_of_answer_time(&self, more: Duration) -> bool {
+        more > Duration::from_millis(50)
     }
 }

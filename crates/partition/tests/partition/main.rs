@@ -7,3 +7,4 @@ mod leading;
 mod parked;
 mod pre_vote;
 mod snapshots;
+mod watchers;
