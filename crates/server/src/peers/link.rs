@@ -1,5 +1,8 @@
 //! The task for one peer and lane. It encodes frames, and keeps a connection for as long as there
 //! are any.
+//!
+//! A firewall may let only the peer dial, and it does so only for frames of its own. So while a
+//! bulk link's dials fail, its frames go with those of the commit lane, on which both ends speak.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -47,6 +50,7 @@ pub(super) fn spawn<F: Wire>(network: &Arc<Network<F>>, peer: NodeId, lane: Lane
         queue: Vec::new(),
         failures: 0,
         has_warned: false,
+        detour: None,
     };
     network.runtime.spawn(link.run());
     LinkHandle { frames, offers }
@@ -64,13 +68,15 @@ struct Link<F> {
     failures: u32,
     /// Whether the log has said why, since the last connection.
     has_warned: bool,
+    /// The commit lane, if this is the bulk lane and its last dial has failed.
+    detour: Option<mpsc::Sender<F>>,
 }
 
 impl<F: Wire> Link<F> {
     async fn run(mut self) {
         loop {
             if let Some(connection) = self.connect().await {
-                self.has_warned = false;
+                (self.has_warned, self.detour) = (false, None);
                 self.keep(connection).await;
             }
         }
@@ -86,14 +92,18 @@ impl<F: Wire> Link<F> {
             }
             dial(&network, peer, lane, failures).await
         });
+        let mut is_wanted = !self.queue.is_empty();
         let dialled = loop {
             tokio::select! {
                 biased;
                 Some(stream) = self.offers.recv() => {
                     return Some(Connection::open(&network, stream, (peer, lane), peer));
                 }
-                dialled = &mut dialling, if !self.queue.is_empty() => break dialled,
-                Some(frame) = self.frames.recv() => self.enqueue(frame),
+                dialled = &mut dialling, if is_wanted => break dialled,
+                Some(frame) = self.frames.recv() => {
+                    is_wanted = true;
+                    self.enqueue(frame);
+                }
             }
         };
         self.failures = failures.wrapping_add(1);
@@ -112,6 +122,9 @@ impl<F: Wire> Link<F> {
                 }
                 // A peer that returns wants news, not a backlog.
                 self.queue = Vec::new();
+                if matches!(lane, Lane::Bulk) {
+                    self.detour = Some(network.link(peer, Lane::Commit).frames);
+                }
                 None
             }
         }
@@ -156,7 +169,13 @@ impl<F: Wire> Link<F> {
     fn enqueue(&mut self, first: F) {
         let rest = std::iter::from_fn(|| self.frames.try_recv().ok()).take(MOST_FRAMES);
         for frame in std::iter::once(first).chain(rest) {
-            if self.queue.len() >= MOST_QUEUED_BYTES || !framing::put(&frame, &mut self.queue) {
+            let is_taken = match &self.detour {
+                Some(commit_lane) => commit_lane.try_send(frame).is_ok(),
+                None => {
+                    self.queue.len() < MOST_QUEUED_BYTES && framing::put(&frame, &mut self.queue)
+                }
+            };
+            if !is_taken {
                 self.network.handle.metrics().dropped_frames.inc();
             }
         }

@@ -278,3 +278,19 @@ async fn a_bad_frame_costs_its_connection_and_nothing_else() {
         reach(&mut peer, &mut target).await;
     }
 }
+
+#[tokio::test]
+async fn bulk_frames_reach_a_peer_that_can_only_dial() {
+    let mut world = World::new();
+    let (mut open, mut walled) = (world.listening(0), world.deaf(2));
+    drop(world.listeners.pop());
+    reach(&mut walled, &mut open).await;
+    let note = Note(NodeId(0), b"a catalog".into());
+    let resend = async {
+        while !walled.arrivals.try_recv().is_ok_and(|it| it.frames.contains(&note)) {
+            open.send(NodeId(2), Lane::Bulk, note.clone());
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, resend).await.unwrap();
+}
