@@ -82,6 +82,8 @@ pub(crate) struct Shared {
     program: Program,
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     synced_catalog: watch::Sender<Arc<Catalog>>,
+    /// When `catalog` last changed, by the monotonic clock.
+    catalog_changed_us: AtomicU64,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
     /// Whether the node is serving, whatever room its disk has.
@@ -125,6 +127,7 @@ impl NodeHandle {
             program,
             catalog: watch::Sender::new(catalog.clone()),
             synced_catalog: watch::Sender::new(catalog),
+            catalog_changed_us: AtomicU64::new(edgeward_link::now_us()),
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
             ready: AtomicBool::new(false),
@@ -187,6 +190,13 @@ impl NodeHandle {
     /// The newest catalog that the node has.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.shared.catalog.borrow().clone()
+    }
+
+    /// For how long the node has had this version of the catalog, if that is its newest.
+    pub(crate) fn catalog_age(&self, version: u64) -> Option<Duration> {
+        let is_newest = self.catalog().version == version;
+        let changed_us = self.shared.catalog_changed_us.load(Acquire);
+        is_newest.then(|| Duration::from_micros(edgeward_link::now_us() - changed_us))
     }
 
     /// Whether a catalog has every revocation that the node has ever heard of. The one that it
@@ -326,6 +336,7 @@ impl NodePort {
     pub(crate) fn publish_unsynced_catalog(&self, catalog: &Arc<Catalog>) {
         // A node that starts again on an empty disk must not bring revoked tokens back to life.
         if self.shared.catalog.borrow().is_before(catalog) {
+            self.shared.catalog_changed_us.store(edgeward_link::now_us(), Release);
             self.shared.catalog.send_replace(catalog.clone());
         }
     }

@@ -13,7 +13,7 @@ use prost::Message;
 /// Among the catalog's extras, this and an ID name an encoded `SigningKey`.
 const ADDED: &str = "signing-key/";
 /// This and a fingerprint name the time at which the key's tokens end.
-const RETIRED: &str = "retired-key/";
+pub(super) const RETIRED: &str = "retired-key/";
 /// With these limits and that on revocations, the catalog fits in one value.
 const MAX_KEYS: usize = 64;
 const MAX_KEY_BYTES: usize = 4096;

@@ -140,6 +140,14 @@ impl Token {
     }
 }
 
+/// Whether `new` revokes a token or retires a key, and `old` does not.
+pub(super) fn are_more_ended(old: &Catalog, new: &Catalog) -> bool {
+    new.extras.iter().any(|(name, value)| {
+        (name.starts_with(REVOKED) || name.starts_with(super::keyring::RETIRED))
+            && old.extras.get(name) != Some(value)
+    })
+}
+
 /// Adds a revocation, and drops those whose tokens are long expired.
 pub(super) fn revoke(catalog: &mut Catalog, id: &str, now_ms: u64) -> Result<(), Error> {
     let advice = "give the token's ID, such as 1a2f53b9c3b-aedcc37258bf03fa, and not its secret";

@@ -108,3 +108,19 @@ async fn a_write_that_has_waited_does_not_tell_an_ended_token_what_it_read() {
         other => panic!("it was told {other:?}"),
     }
 }
+
+/// A revocation through a far zone can be saved only in such a pause.
+#[tokio::test]
+async fn a_run_of_changes_leaves_the_catalog_alone_for_a_second() {
+    let (server, admin) = (Server::start().await, token(Access::Admin, &["local"]));
+    let handle = server.parts.as_ref().unwrap().0.clone();
+    let mut cluster = server.client_with(&admin.secret).await.cluster(None).await.unwrap();
+    let mut times = vec![std::time::Instant::now()];
+    for number in 1..=16 {
+        let (keyspace, keep_ms) = ("local".into(), number * 30_000);
+        cluster.keep_changes(edgeward_api::KeepChangesRequest { keyspace, keep_ms }).await.unwrap();
+        times.push(std::time::Instant::now());
+    }
+    assert_eq!(handle.catalog().version, 16);
+    assert!(times[16] - times[14] >= Duration::from_millis(999));
+}

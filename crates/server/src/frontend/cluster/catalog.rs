@@ -1,4 +1,8 @@
 //! Reads and changes the catalog, which is one key of the root partition.
+//!
+//! A change reads the catalog and writes it if it is still the same, so the nearer of two rivals
+//! always wins. **Therefore every few versions one must last a while, unless tokens are ended.**
+//! No run of other changes, through however many nodes, can then hold a revocation off.
 
 use std::time::Duration;
 
@@ -12,13 +16,18 @@ use edgeward_store::{
 use tokio::time::Instant;
 
 use crate::NodeHandle;
-use crate::frontend::answers;
 use crate::frontend::caller::Caller;
+use crate::frontend::{answers, token};
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long to wait for the new catalog version to reach this node's disk, so that its next
 /// answer shows it.
 const SPREAD_TIME: Duration = Duration::from_secs(2);
+
+/// One version in this many lasts for [`RESPITE`].
+const VERSIONS_PER_RESPITE: u64 = 16;
+/// Three round trips across the world: an attempt that has lost, and the next.
+const RESPITE: Duration = Duration::from_secs(1);
 
 /// Applies `change` to the newest catalog and saves the result, unless nothing changed.
 ///
@@ -98,6 +107,9 @@ async fn try_change(
     if new == old && old.version > 0 {
         return Ok(old);
     }
+    if !token::are_more_ended(&old, &new) {
+        await_respite(handle, old.version, deadline).await?;
+    }
     new.succeed(&old, 1);
     let write = Write::Transaction(Transaction {
         conditions: vec![Condition {
@@ -109,6 +121,19 @@ async fn try_change(
     let body = Body::encode(&write).map_err(|it| answers::rejection(&it))?;
     let id = RequestId::new(handle.unix_ms(), rand::random());
     save(handle, deadline, id, body).await.map(|()| new)
+}
+
+/// Waits until `version` has lasted as long as it must.
+async fn await_respite(handle: &NodeHandle, version: u64, deadline: Instant) -> Result<(), Error> {
+    if (version + 1).is_multiple_of(VERSIONS_PER_RESPITE) {
+        let age = handle.catalog_age(version).unwrap_or_default();
+        let end = Instant::now() + RESPITE.saturating_sub(age);
+        if end >= deadline {
+            return Err(answers::failure(&Failure::Overloaded));
+        }
+        tokio::time::sleep_until(end).await;
+    }
+    Ok(())
 }
 
 /// The ID serves only to tell a rival's change from a repeat of this one. Clocks that were wrong may
