@@ -249,6 +249,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [HTTP skipped parts of a request](fields-that-were-skipped.md)
 - [Holders that disagreed](holders-that-disagreed.md)
 - [Holds before the decider was found](holds-before-the-decider-was-found.md)
+- [Watchers multiplied a change's memory and time](a-copy-for-each-watcher.md)
+- [A revoked token worked at a node that nobody could dial](a-node-that-nobody-can-dial.md)
+- [A keyspace's admin held off its own revocation](a-revocation-held-off.md)
 - [Trades gathered results without a limit](results-that-trades-gather.md)
 - [Two ways in which one SDK differed from the others](sdks-that-differed.md)
 - [A write was stamped with a time from before it was sent](stamped-before-it-was-sent.md)
