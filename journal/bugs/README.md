@@ -257,3 +257,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A write was stamped with a time from before it was sent](stamped-before-it-was-sent.md)
 - [The engine spoiled its own manifest](too-many-runs.md)
 - [Trades and their neighbours](trades-and-their-neighbours.md)
+- [A drop reached a later keyspace, and a write outlived its drop](a-drop-that-came-late.md)

@@ -1,12 +1,13 @@
 //! Drops a keyspace: close it, delete its partitions and then its registries, and free its name.
 //!
 //! Each partition retires as if a client had deleted it. So its tombstone is what keeps an old replica out
-//! of a later keyspace of the same name, and nodes need no rule for drops.
+//! of a later keyspace of the same name.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use edgeward_client::Reason;
 use edgeward_client::api::DropKeyspaceRequest;
 use edgeward_client::api::list_partitions_response::Entry;
 use tokio::time::{Instant, sleep};
@@ -26,6 +27,12 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     let step = async |request: DropKeyspaceRequest| {
         admin.change(async |mut it| it.drop_keyspace(request.clone()).await).await
     };
+    let catalog_version = match admin.call(async |mut it| it.drop_keyspace(blank()).await).await {
+        // A node of level 2 ties no step to a version.
+        Err(error) if error.reason() == Reason::Malformed => 0,
+        seen => seen?.catalog_version,
+    };
+    let blank = || DropKeyspaceRequest { catalog_version, ..blank() };
     let fenced_zones = list(admin, keyspace, Bytes::new()).await?.fenced_zones;
     let mut inquiry = Inquiry {
         keyspace: keyspace.into(),

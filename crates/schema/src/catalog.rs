@@ -215,6 +215,11 @@ impl Catalog {
         extras.map_while(|(key, _)| key.strip_prefix(DROPPING))
     }
 
+    /// Whether the keyspace is one of those.
+    pub fn is_closed(&self, keyspace: &str) -> bool {
+        self.dropping().any(|it| it == keyspace)
+    }
+
     /// Removes a keyspace whose partitions have all retired. Their tombstones keep them apart from any
     /// later keyspace of that name, and so do its fences.
     pub fn finish_drop(&mut self, keyspace: &str) {

@@ -74,6 +74,19 @@ impl Entry {
         Self::decode(&item?.value)
     }
 
+    /// The first floor that a write would list, if it is that of [`Update::create`] or [`Update::issue`].
+    pub fn created_by(body: &Body) -> Option<Self> {
+        let Ok(Write::Transaction(it)) = body.decode() else { return None };
+        let (Condition { key: tested, test }, Action::Put { key, value, .. }) =
+            (it.conditions.first()?, it.actions.first()?)
+        else {
+            return None;
+        };
+        let is_entry = key == tested && key.len() == size_of::<PartitionId>();
+        let entry = is_entry.then(|| Self::decode(value))??;
+        (entry.created_ms.is_some() || *test == Test::Absent && entry.is_first()).then_some(entry)
+    }
+
     pub fn floor(&self) -> &Floor {
         &self.floor
     }

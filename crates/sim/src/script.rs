@@ -175,6 +175,20 @@ impl Cluster {
         self.begin_call(Call { player, via: Some(node), address: Some(address.clone()), ..call }, 0)
     }
 
+    /// Sends a write from no site, as a drop does. It is left out of the history.
+    pub fn write_for_drop(
+        &mut self,
+        node: NodeId,
+        address: &Address,
+        write: &Write,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        let call = Call::new(None, self.identify(write), self.site_of(node));
+        let (via, address) = (Some(node), Some(address.clone()));
+        let number = self.begin_call(Call { hides_site: true, via, address, ..call }, 0);
+        self.wait_until(|cluster| cluster.answer_to(number).is_some())?;
+        Ok(self.answer_to(number).expect("it has just come").clone())
+    }
+
     /// What a call has given, if it has ended.
     pub fn answer_to(&self, call: usize) -> Option<&Result<Answer, Failure>> {
         self.clients.calls[call].result.as_ref()
@@ -302,6 +316,13 @@ impl Cluster {
             Some(it) => _ = catalog.keyspaces.insert(name.into(), Keyspace::new(it)),
             None => catalog.finish_drop(name),
         }
+        self.publish(catalog)
+    }
+
+    /// Takes the first step of a drop.
+    pub fn close_keyspace(&mut self, name: &str) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.begin_drop(name);
         self.publish(catalog)
     }
 

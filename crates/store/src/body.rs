@@ -134,6 +134,11 @@ impl Body {
         whole(&self.0)
     }
 
+    /// Whether it holds a [`Write::DeletePartition`].
+    pub fn deletes_partition(&self) -> bool {
+        *self.0 == [DELETE_PARTITION]
+    }
+
     /// Whether it holds a [`Write::Restore`].
     pub fn is_restore(&self) -> bool {
         is_restore(&self.0)
@@ -253,6 +258,7 @@ pub(crate) const EMPTY_TRANSACTION: [u8; 3] = [0, 0, 0];
 /// How a [`Write::Restore`] begins.
 const RESTORE: u8 = 3;
 const TRANSACTION: u8 = 0;
+const DELETE_PARTITION: u8 = 1;
 const TRADE: u8 = 4;
 /// Leaves room for all the changes that could ever follow.
 const MAX_RESTORED_VERSION: Version = Version(1 << 62);

@@ -764,9 +764,12 @@ type DropKeyspaceRequest struct {
 	// Deletes up to 1,000 partitions. Its registries must wait until all the others have retired.
 	Delete [][]byte `protobuf:"bytes,3,rep,name=delete,proto3" json:"delete,omitempty"`
 	// Frees its name. No partition may be listed any more, and no node may have a replica.
-	Remove        bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remove bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Unless it is zero, the step is refused if the keyspace may have been created after this version.
+	// A request that has no step gives the newest.
+	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DropKeyspaceRequest) Reset() {
@@ -825,6 +828,13 @@ func (x *DropKeyspaceRequest) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *DropKeyspaceRequest) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
 }
 
 // The step has been taken.
@@ -5994,12 +6004,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
 	"\x03f_z\x18\x03 \x01(\rR\x02fZ\x12\"\n" +
 	"\rresult_ttl_ms\x18\x04 \x01(\x04R\vresultTtlMs\x12\x14\n" +
-	"\x05zones\x18\x05 \x03(\tR\x05zones\"w\n" +
+	"\x05zones\x18\x05 \x03(\tR\x05zones\"\xa0\x01\n" +
 	"\x13DropKeyspaceRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x16\n" +
 	"\x06delete\x18\x03 \x03(\fR\x06delete\x12\x16\n" +
-	"\x06remove\x18\x04 \x01(\bR\x06remove\"?\n" +
+	"\x06remove\x18\x04 \x01(\bR\x06remove\x12'\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"?\n" +
 	"\x14DropKeyspaceResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\xc3\x01\n" +
 	"\x04Rule\x12+\n" +

@@ -8,11 +8,12 @@ use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::shares::Claim;
-use edgeward_schema::{Failure, Level, Operation, Pace};
+use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace};
 use edgeward_store::{State, Version};
 use edgeward_topology::NodeId;
 
 use super::absent_watches::Watched;
+use super::drops;
 use super::recheck::fences_name;
 use crate::traffic::Traffic;
 
@@ -39,22 +40,24 @@ pub(super) fn plan_creation(
     {
         return Err(Failure::no_agreed_time());
     }
-    if let Operation::Write { id, .. } = pending.operation()
-        && fences_name(pending.request())
+    let was_lost = tombstone.is_some_and(|it| Descriptor::of(it).lost_with.is_some());
+    let may_begin = drops::may_begin(address.keyspace(), was_lost, view.catalog());
+    if let Operation::Write { id, body } = pending.operation()
+        && (fences_name(pending.request()) || !may_begin && body.is_inquiry())
     {
         let update = Update::fence(address, tombstone, *id, view.agreed_ms());
         return Ok(Creation::Here(Box::new(update)));
     }
+    if !may_begin {
+        return Err(Failure::Unavailable("its keyspace is being dropped".into()));
+    }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
+    let origin = view.site_of(pending.request().origin).unwrap_or(view.site());
     let leader = match pending.operation() {
-        Operation::Create { site } => {
-            let Some(leader) = leader_at(site, &placer, view)? else { return Ok(Creation::Later) };
-            leader
-        }
-        _ => {
-            placer.transferee_near(view.site_of(pending.request().origin).unwrap_or(view.site()))?
-        }
+        Operation::Create { site } => leader_at(site, &placer, view)?,
+        _ => Some(placer.transferee_near(origin)?),
     };
+    let Some(leader) = leader else { return Ok(Creation::Later) };
     let is_birth =
         IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
     // A request that was forwarded is not passed on, so zones that disagree cannot bounce it.

@@ -20,7 +20,7 @@ use edgeward_store::{
 };
 use edgeward_topology::{NodeId, Topology};
 
-use super::directory;
+use super::{directory, drops};
 
 /// What the directory says about one partition.
 #[derive(Clone, Debug)]
@@ -186,7 +186,7 @@ fn has_forgotten(ended: &Descriptor, operation: &Operation, id: RequestId, now_m
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
 pub(super) fn answer(
-    Request { address, origin, operation, .. }: &Request,
+    request @ Request { address, origin, operation, .. }: &Request,
     tombstone: Option<&Floor>,
     may_be_issued: bool,
     now_ms: u64,
@@ -205,6 +205,7 @@ pub(super) fn answer(
         {
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }
+        _ if drops::is_step(request) => return Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
             let obstacle = obstacle(&part, &descriptor?.restore_marks)?;
             return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));

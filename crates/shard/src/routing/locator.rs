@@ -291,6 +291,15 @@ impl Locator {
                 Stage::Putting(update, _),
                 Err(failure @ (Failure::RequestIdFromFuture | Failure::Rejected(_))),
             ) if is_birth(update.entry().floor()) => self.fail(id, &failure, traffic, view),
+            // One of the two nodes has an old catalog, and is about to get the other's.
+            (Stage::Putting(_, Some(asker)), Err(Failure::NoSuchKeyspace(_))) => {
+                search.stage = Stage::Resting { until: view.now() };
+                if let Some(asker) = traffic.requests_mut().get_mut(asker)
+                    && asker.operation().is_placement()
+                {
+                    asker.doubts_mut().on_withdrawn();
+                }
+            }
             (_, Ok(_)) => self.ask_directory(id, traffic, view),
             (_, Err(_)) => self.give_up(id, traffic, view),
         }

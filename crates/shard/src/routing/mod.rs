@@ -11,6 +11,7 @@ mod creation;
 mod directory;
 mod directory_tasks;
 mod directory_tombstone;
+mod drops;
 mod forward;
 mod hints;
 mod inquiries;
@@ -113,6 +114,13 @@ impl Router {
             return self.recheck.hold(key, traffic, view);
         }
         match led {
+            Some(_) if let Some(failure) = drops::refusal(pending.request(), view.catalog()) => {
+                traffic.fail(key, failure, view);
+            }
+            Some(index) if drops::is_step(pending.request()) => {
+                let generation = generation(&partitions.table()[index]);
+                self.recheck.hold_drop(key, generation, traffic, view);
+            }
             Some(index) => {
                 let stage = stage_at_leader(pending.operation());
                 pending.stage_timer().enter(stage, view.now());
@@ -457,7 +465,11 @@ impl Router {
             DirectoryRequest::Recall => {
                 partitions.on_recalled(id, answer.map(directory_tasks::live_floor), traffic, view);
             }
-            DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
+            DirectoryRequest::Recheck => {
+                for (key, generation) in self.recheck.on_answer(answer.ok(), traffic, view) {
+                    serve_in(generation, key, partitions, traffic, view);
+                }
+            }
             DirectoryRequest::Walk => self.births.on_answer(id, answer, partitions, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
@@ -488,6 +500,27 @@ pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
     puts_repairs_first(view)
         && **address.keyspace() != *SYSTEM_KEYSPACE
         && !is_registry(address.name())
+}
+
+fn generation(partition: &Partition) -> u32 {
+    partition.replica().acceptor().intents().floor().ballot.generation
+}
+
+/// Serves a request if this node still leads the generation `number`, and otherwise routes it afresh.
+fn serve_in(
+    number: u32,
+    key: RequestKey,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let Some(pending) = traffic.requests().get(key) else { return };
+    let table = partitions.table();
+    let is_led = |it: &Index| table[*it].is_leading() && generation(&table[*it]) == number;
+    match table.find(pending.partition()).filter(is_led) {
+        Some(index) => partitions.handle(index, Input::Request(key), traffic, view),
+        None => traffic.requests_mut().reroute(key),
+    }
 }
 
 /// It knows that the leader lacks confirmed writes. But an operator could mend nothing without the system's partitions.

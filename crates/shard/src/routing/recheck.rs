@@ -2,6 +2,7 @@
 //!
 //! A node's catalog may lag behind a change that has been acknowledged, and "there is no such
 //! keyspace" is final. So it is a read like any other, and only the root partition can answer it.
+//! The same goes for "it is being dropped", on which a [drop's write](super::drops) depends.
 
 use bytes::Bytes;
 use edgeward_cluster::View;
@@ -22,9 +23,12 @@ use crate::traffic::{ForRouter, TradeEvent, Traffic};
 #[derive(Default)]
 pub(super) struct Recheck {
     /// Those that were here when that read began. It may be too old for the later ones.
-    asking: Vec<RequestKey>,
-    waiting: Vec<RequestKey>,
+    asking: Vec<Held>,
+    waiting: Vec<Held>,
 }
+
+/// A request and, for a drop's write, the generation that this node led when it came.
+type Held = (RequestKey, Option<u32>);
 
 /// The site that the operation names, if any.
 #[inline]
@@ -68,11 +72,28 @@ pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failu
 
 impl Recheck {
     pub(super) fn hold(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
-        self.waiting.push(key);
+        self.waiting.push((key, None));
         self.ask(traffic, view);
     }
 
-    pub(super) fn on_answer(&mut self, answer: Option<Answer>, traffic: &mut Traffic, view: View) {
+    pub(super) fn hold_drop(
+        &mut self,
+        key: RequestKey,
+        generation: u32,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.waiting.push((key, Some(generation)));
+        self.ask(traffic, view);
+    }
+
+    /// Returns the drops' writes that may be served, each with the generation in which it may.
+    pub(super) fn on_answer(
+        &mut self,
+        answer: Option<Answer>,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Vec<(RequestKey, u32)> {
         let read = match answer {
             // Nobody has changed the catalog with which the cluster was founded.
             Some(Answer::Found(Found { finding: Finding::Item(None), .. })) => Some(None),
@@ -82,9 +103,21 @@ impl Recheck {
             _ => None,
         };
         let was_read = read.is_some();
+        let closed =
+            Vec::from_iter(read.iter().flatten().flat_map(Catalog::dropping).map(String::from));
         let newer = read.flatten().filter(|it| view.catalog().is_superseded_by(it, view.me().node));
-        for key in std::mem::take(&mut self.asking) {
+        let mut allowed = Vec::new();
+        for (key, generation) in std::mem::take(&mut self.asking) {
             let Some(pending) = traffic.requests().get(key) else { continue };
+            if let Some(generation) = generation {
+                if closed.iter().any(|it| **it == **pending.request().address.keyspace()) {
+                    allowed.push((key, generation));
+                } else {
+                    let why = "the root does not confirm that its keyspace is being dropped";
+                    traffic.fail(key, Failure::Unavailable(why.into()), view);
+                }
+                continue;
+            }
             match unknown_name(pending.request(), newer.as_ref().unwrap_or(view.catalog())) {
                 None => traffic.requests_mut().reroute(key),
                 Some(failure) if was_read => refuse(key, failure, traffic, view),
@@ -96,6 +129,7 @@ impl Recheck {
         }
         newer.into_iter().for_each(|catalog| traffic.offer_catalog(Box::new(catalog), view));
         self.ask(traffic, view);
+        allowed
     }
 
     fn ask(&mut self, traffic: &mut Traffic, view: View) {

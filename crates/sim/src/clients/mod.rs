@@ -40,6 +40,8 @@ pub(crate) struct Call {
     pub(crate) address: Option<Address>,
     pub(crate) operation: Operation,
     pub(crate) site: SiteId,
+    /// Whether its requests name no site all the same.
+    pub(crate) hides_site: bool,
     pub(crate) player: Option<Player>,
     /// The node to ask, if the caller cares.
     pub(crate) via: Option<NodeId>,
@@ -60,6 +62,7 @@ impl Call {
             partition,
             operation,
             site,
+            hides_site: false,
             player: None,
             via: None,
             due: 0,
@@ -119,7 +122,11 @@ impl Cluster {
                     &self.addresses[at]
                 })
                 .clone(),
-            origin: self.topology.site(call.site).nodes[0],
+            origin: if call.hides_site {
+                NodeId::NOBODY
+            } else {
+                self.topology.site(call.site).nodes[0]
+            },
             player: call.player,
             timeout_ms: call.timeout_ms,
             operation: call.operation.clone(),

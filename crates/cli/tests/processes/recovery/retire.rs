@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use edgeward_client::api::RestorePartitionRequest;
 use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::{DropKeyspaceRequest, RestorePartitionRequest};
 use edgeward_client::{Partition, Reason, RequestId};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
@@ -114,4 +114,26 @@ async fn a_keyspace_is_dropped_under_writes_and_nothing_of_it_shows_in_the_next_
     issue(&client, "game", HOUR).await;
     assert_eq!(refusal(&game).await, Reason::Finished);
     assert_eq!(text(&bystander, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_late_steps_of_a_drop_are_refused_by_a_later_keyspace() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game");
+    let mut node = cluster.client().await.cluster(None).await.unwrap();
+    let mut blank = DropKeyspaceRequest { keyspace: "game".into(), ..Default::default() };
+    blank.catalog_version =
+        node.drop_keyspace(blank.clone()).await.unwrap().get_ref().catalog_version;
+    cluster.run("keyspace drop game --confirm game");
+    cluster.run("keyspace create game");
+
+    let close = DropKeyspaceRequest { close: true, ..blank.clone() };
+    let delete = DropKeyspaceRequest { delete: vec!["ada".into()], ..blank.clone() };
+    for late in [close.clone(), delete, DropKeyspaceRequest { remove: true, ..blank }] {
+        let error = node.drop_keyspace(late).await.unwrap_err();
+        assert!(error.message().contains("created after this drop began"), "{error}");
+        node.drop_keyspace(DropKeyspaceRequest { catalog_version: 0, ..close.clone() })
+            .await
+            .unwrap();
+    }
 }

@@ -36,6 +36,11 @@ pub(super) fn scan(start: Bytes, limit: u32) -> Read {
 }
 
 impl DirectoryReader<'_> {
+    /// Waits for the writes that have been proposed, which a read does not.
+    pub(super) async fn await_proposed(&self) -> Result<(), Error> {
+        self.transact(Transaction::default()).await.map(drop)
+    }
+
     pub(super) async fn all(&self, start: Bytes, limit: u32) -> Result<Page, Error> {
         self.page(scan(start, limit)).await
     }

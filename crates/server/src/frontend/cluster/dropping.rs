@@ -1,4 +1,7 @@
 //! The steps of dropping a keyspace. The caller strings them together, so a node keeps no state for them.
+//!
+//! Any step may come late, when a later keyspace has the name. A change of the catalog is checked against the
+//! catalog that it changes, and a deletion by the leader of its partition.
 
 use std::time::Duration;
 
@@ -25,13 +28,15 @@ pub(super) async fn step(
     let name = &*request.keyspace;
     caller.admin(Some(name), &format!("drop keyspace {name:.64}"))?;
     requests::check_keyspace_name(name)?;
+    let (seen, deadline) = (request.catalog_version, Instant::now() + timeout);
     let catalog = match (request.close, &request.delete[..], request.remove) {
-        (true, [], false) => change_catalog(caller, timeout, |it| close(it, name)).await?,
-        (false, [], true) => change_catalog(caller, timeout, |it| remove(it, name)).await?,
+        (false, [], false) => newest_catalog(&caller.handle, deadline).await?.0,
+        (true, [], false) => change_catalog(caller, timeout, |it| close(it, name, seen)).await?,
+        (false, [], true) => change_catalog(caller, timeout, |it| remove(it, name, seen)).await?,
         (false, partitions, false) if partitions.len() <= MAX_DELETED => {
             // This node's own catalog may have missed the end of the drop, and a new keyspace of that name.
-            let (catalog, _) = newest_catalog(&caller.handle, Instant::now() + timeout).await?;
-            check_closed(&catalog, name)?;
+            let (catalog, _) = newest_catalog(&caller.handle, deadline).await?;
+            check_closed(&catalog, name, seen)?;
             try_join_all(partitions.iter().map(|it| delete(caller, (name, it), timeout))).await?;
             catalog
         }
@@ -43,7 +48,7 @@ pub(super) async fn step(
     Ok(api::DropKeyspaceResponse { catalog_version: catalog.version })
 }
 
-fn close(catalog: &mut Catalog, name: &str) -> Result<(), Error> {
+fn close(catalog: &mut Catalog, name: &str, seen: u64) -> Result<(), Error> {
     // The directory survives only what some keyspace does.
     if Catalog::founding(catalog.topology.clone()).keyspaces.contains_key(name) {
         return Err(Error::new(
@@ -54,22 +59,42 @@ fn close(catalog: &mut Catalog, name: &str) -> Result<(), Error> {
     if !catalog.keyspaces.contains_key(name) {
         return Err(answers::failure(&Failure::NoSuchKeyspace(name.into())));
     }
+    check_same(catalog, name, seen)?;
+    // A keyspace from before level 3 has no birth, but the end of any drop is a new layout.
+    if catalog.birth(name) == 0
+        && !catalog.is_closed(name)
+        && (1..catalog.layout_version).contains(&seen)
+    {
+        let message = format!(
+            "the cluster has just changed, and {name} may be a new keyspace: check, and run this again"
+        );
+        return Err(Error::new(Reason::Malformed, message));
+    }
     catalog.begin_drop(name);
     Ok(())
 }
 
-fn remove(catalog: &mut Catalog, name: &str) -> Result<(), Error> {
+fn remove(catalog: &mut Catalog, name: &str, seen: u64) -> Result<(), Error> {
     if catalog.keyspaces.contains_key(name) {
-        check_closed(catalog, name)?;
+        check_closed(catalog, name, seen)?;
         catalog.finish_drop(name);
     }
     Ok(())
 }
 
-fn check_closed(catalog: &Catalog, name: &str) -> Result<(), Error> {
-    let is_closed = catalog.dropping().any(|it| it == name);
+fn check_same(catalog: &Catalog, name: &str, seen: u64) -> Result<(), Error> {
+    if (1..catalog.birth(name)).contains(&seen) {
+        let message =
+            format!("keyspace {name} was created after this drop began, and is left alone");
+        return Err(Error::new(Reason::Malformed, message));
+    }
+    Ok(())
+}
+
+fn check_closed(catalog: &Catalog, name: &str, seen: u64) -> Result<(), Error> {
+    check_same(catalog, name, seen)?;
     let open = || Error::new(Reason::Malformed, format!("keyspace {name} is not being dropped"));
-    is_closed.then_some(()).ok_or_else(open)
+    catalog.is_closed(name).then_some(()).ok_or_else(open)
 }
 
 async fn delete(
@@ -79,6 +104,7 @@ async fn delete(
 ) -> Result<(), Error> {
     let address = Address::new(keyspace.into(), requests::partition_name(name)?);
     let call = |operation| {
+        // By this origin a leader knows a write for a drop's.
         let (address, origin) = (address.clone(), NodeId::NOBODY);
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
         caller.handle.call(Request { address, origin, player: None, timeout_ms, operation })

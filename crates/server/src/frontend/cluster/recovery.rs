@@ -72,7 +72,8 @@ impl Recovery {
         };
         let is_narrow = !(prefix.is_empty() || with_ended || request.all_keyspaces);
         let wanted = (is_narrow && registry.is_none()).then_some((&*keyspace, &*prefix));
-        let scan = |scan| self.scan(scan, registry.clone(), wanted);
+        let is_closed = self.catalog.is_closed(&keyspace);
+        let scan = |scan| self.scan(scan, registry.clone(), wanted, is_closed);
         let scans = cursor.take_scans().into_iter().filter(is_wanted).map(scan);
         let pages = join_all(scans).await;
         if let [(_, _, Err(error)), ..] = &pages[..]
@@ -129,10 +130,18 @@ impl Recovery {
         (index, start, limit): (u16, Bytes, u32),
         registry: Option<Address>,
         wanted: Option<(&str, &[u8])>,
+        is_closed: bool,
     ) -> (u16, Bytes, Result<Page, Error>) {
         let home = registry.unwrap_or_else(|| Address::directory(index));
         let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let reader = DirectoryReader { handle: &self.caller.handle, home, timeout_ms };
+        // A drop ends at an empty listing, so that must show the creations which came before the close.
+        if is_closed
+            && start.is_empty()
+            && let Err(error) = reader.await_proposed().await
+        {
+            return (index, start, Err(error));
+        }
         let page = match wanted {
             Some(wanted) => reader.named(wanted, start.clone(), limit).await,
             None => reader.all(start.clone(), limit).await,

@@ -231,3 +231,24 @@ fn a_trade_answers_as_one_transaction_on_the_same_keys_does() -> Result<(), Viol
     assert!(kinds.iter().all(|count| *count >= 20), "applied, failed and refused: {kinds:?}");
     market.cluster.finish()
 }
+
+/// The inquiry cannot create that decider, and the drop would wait for the hold.
+#[test]
+fn a_hold_ends_whose_absent_decider_is_in_a_closed_keyspace() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (bob, fair) = (market.bob.clone(), Address::new("event".into(), "fair".into()));
+    market.cluster.set_keyspace("event", Some(Tolerance::LOCAL))?;
+    market.cluster.wait(1000)?;
+    let parts = [(&fair, add("prizes", 1)), (&bob, add("gold", 1))];
+    let prize = market.cluster.draw_trade(COORDINATOR, &parts);
+    market.ask_until_logged(prize, &bob, 1)?;
+    market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
+    market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+    market.cluster.wait(3000)?;
+    market.cluster.close_keyspace("event")?;
+    assert!(market.read(3, &bob)?.is_err());
+    market.cluster.heal();
+    market.cluster.wait(20_000)?;
+    assert_eq!((market.read(3, &bob)?, market.is_absent(&fair)?), (Ok(Some(0)), true));
+    Ok(())
+}
