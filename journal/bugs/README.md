@@ -235,6 +235,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A repeat after a drop](a-repeat-after-a-drop.md)
 - [A restore did not look at its transfers before it began](a-restore-did-not-look-ahead.md)
 - [A restore that was run again destroyed data, or did nothing](a-restore-that-was-run-again.md)
+- [A schedule counted backups that failed their read-back](a-schedule-counted-damaged-backups.md)
+- [A restore's second run brought back what clients had deleted](a-second-run-revived-deleted-partitions.md)
+- [A restore lost keys if the next release resumed it](a-restore-resumed-by-the-next-release.md)
 - [A restore used versions again](a-restore-used-versions-again.md)
 - [A schedule deleted half of each cut](a-schedule-deleted-half-of-each-cut.md)
 - [A trade unlike a transaction](a-trade-unlike-a-transaction.md)

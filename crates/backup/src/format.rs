@@ -195,6 +195,12 @@ impl Backup {
         Ok(found)
     }
 
+    pub(crate) async fn write_manifest(&self) -> Result<()> {
+        let Self { place, manifest } = self;
+        let sealed = Sealed { blake3: hash(&serde_json::to_vec(manifest)?), manifest };
+        place.write(MANIFEST, serde_json::to_vec_pretty(&sealed)?.into()).await
+    }
+
     /// The manifest goes first, so that a backup which is half deleted never looks complete.
     pub(crate) async fn delete(place: &Place) -> Result<()> {
         place.clear(MANIFEST).await
@@ -329,7 +335,13 @@ impl Writer {
         self.place.write(&file, bytes.into()).await.map(|()| (file, hash))
     }
 
-    pub(crate) async fn finish(mut self) -> Result<Backup> {
+    pub(crate) async fn finish(self) -> Result<Backup> {
+        let backup = self.end().await?;
+        backup.write_manifest().await.map(|()| backup)
+    }
+
+    /// Writes all but the manifest, without which nobody takes it for a backup.
+    pub(crate) async fn end(mut self) -> Result<Backup> {
         if !self.segment.is_empty() {
             self.end_segment().await?;
         }
@@ -337,8 +349,6 @@ impl Writer {
             self.end_amendments().await?;
         }
         let Self { place, manifest, .. } = self;
-        let sealed = Sealed { blake3: hash(&serde_json::to_vec(&manifest)?), manifest: &manifest };
-        place.write(MANIFEST, serde_json::to_vec_pretty(&sealed)?.into()).await?;
         Ok(Backup { place, manifest })
     }
 

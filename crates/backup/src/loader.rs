@@ -121,17 +121,28 @@ impl<'a> Loader<'a> {
 
     /// Whether a restore with this mark was the last to load any of these. It changes none of them.
     pub(crate) async fn has_loaded_any(&self, names: &[Bytes]) -> Result<bool> {
-        let ask = async |name: &Bytes| {
-            // A part that is out of turn is never loaded, but a restore that is done says so first.
-            let first = self.first_part(&Image { name: name.clone(), ..Image::default() });
-            match self.send(&RestorePartitionRequest { number: u32::MAX, ..first }).await {
-                Err(error) if error.reason() == Reason::Finished => Ok(Outcome::Overtaken),
-                outcome => outcome,
-            }
+        let ask = async |name: &Bytes| -> Result<bool, Error> {
+            let image = &Image { name: name.clone(), ..Image::default() };
+            Ok(self.is_done(image, self.mark).await?
+                || self.is_done(image, self.mark_with_tickets()).await?)
         };
-        let outcomes = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.parallel);
-        let any = outcomes.try_any(async |outcome| outcome == Outcome::Done).await;
+        let answers = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.parallel);
+        let any = answers.try_any(async |is_done| is_done).await;
         any.map_err(|error| anyhow!("cannot tell what an earlier run restored: {error}"))
+    }
+
+    /// A part that is out of turn is never loaded, but a restore that is done says so first.
+    async fn is_done(&self, image: &Image, mark: u64) -> Result<bool, Error> {
+        let part = RestorePartitionRequest { mark, number: u32::MAX, ..self.first_part(image) };
+        match self.send(&part).await {
+            Err(error) if error.reason() == Reason::Finished => Ok(false),
+            outcome => Ok(outcome? == Outcome::Done),
+        }
+    }
+
+    /// A mark stands for one way to divide an image, and 559070fa gave tickets no parts of their own.
+    fn mark_with_tickets(&self) -> u64 {
+        hash(&self.mark.to_le_bytes())
     }
 
     /// Deletes a partition, unless an earlier run has. Returns whether this one did.
@@ -188,6 +199,12 @@ impl<'a> Loader<'a> {
         Mended { image, arrivals, tickets }: &Mended,
     ) -> Result<Outcome, Error> {
         let mut part = self.first_part(image);
+        if !arrivals.is_empty() {
+            if self.is_done(image, self.mark).await? {
+                return Ok(Outcome::Done);
+            }
+            part.mark = self.mark_with_tickets();
+        }
         let mut chunks = arrivals.iter().map(Vec::as_slice).chain(divide(&image.keys)).peekable();
         loop {
             for (key, Held { value, expiry }) in chunks.next().into_iter().flatten().cloned() {

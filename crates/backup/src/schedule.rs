@@ -86,7 +86,7 @@ impl<'a> Series<'a> {
         let places: Vec<_> = manifests.iter().map(|it| root.child(&it.name)).collect();
         let verified = async {
             let backups = take_as(admin, manifests, root, partial).await?;
-            try_join_all(backups.iter().map(Backup::verify)).await.map(|_| backups)
+            finish_if_sound(&backups).await.map(|()| backups)
         };
         let backups = match verified.await {
             Ok(backups) => backups,
@@ -140,6 +140,15 @@ impl<'a> Series<'a> {
     }
 }
 
+/// A manifest makes a backup count, so none is written until the whole cut has been read back.
+async fn finish_if_sound(cut: &[Backup]) -> Result<()> {
+    try_join_all(cut.iter().map(Backup::verify)).await?;
+    for backup in cut {
+        backup.write_manifest().await?;
+    }
+    Ok(())
+}
+
 /// One that cannot be deleted does not keep the others.
 async fn delete_all(places: &[Place]) -> Result<()> {
     let mut deleted = Ok(());
@@ -160,6 +169,28 @@ mod tests {
     use crate::format::{FORMAT, Writer};
 
     const SUFFIX: &str = "-ours-scheduled";
+
+    #[tokio::test]
+    async fn a_backup_that_does_not_read_back_never_counts_though_it_stays() -> Result<()> {
+        for is_sound in [true, false] {
+            let folder = tempfile::tempdir()?;
+            let root = Place::open(&folder.path().to_string_lossy())?;
+            let name = format!("local-20270101T000000Z-00000000{SUFFIX}");
+            let cluster_id = Some("ours".into());
+            let manifest = Manifest { format: FORMAT, name, cluster_id, ..Manifest::default() };
+            let mut writer = Writer::new(&root, manifest);
+            writer.add(&crate::image::Image::default()).await?;
+            let backup = writer.end().await?;
+            if !is_sound {
+                let its = folder.path().join(&backup.manifest.name);
+                std::fs::write(its.join("segment-000000"), "spoiled")?;
+            }
+            assert_eq!(finish_if_sound(&[backup]).await.is_ok(), is_sound);
+            let series = Series::open(&root, "ours", "local").await?;
+            assert_eq!(series.newest_complete_ms().is_some(), is_sound);
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn retention_keeps_the_newest_complete_backups_and_all_that_are_not_its_own() -> Result<()>

@@ -276,6 +276,7 @@ fn ended(operation: &Operation) -> Failure {
 fn obstacle(part: &Restore, marks: &[u64]) -> Option<Obstacle> {
     match part.replaces {
         _ if marks.contains(&part.mark) => Some(Obstacle::Done),
+        Replaces::Empty if part.has_passed_over(marks) => Some(Obstacle::Occupied),
         Replaces::Unfinished if !marks.is_empty() => Some(Obstacle::Occupied),
         _ => None,
     }

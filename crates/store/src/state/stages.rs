@@ -63,6 +63,13 @@ pub(super) struct Restores {
     pub(super) time: RestoreTime,
 }
 
+impl Restore {
+    /// Whether an earlier run left alone the partition that has these `marks`. It left its mark there, inverted.
+    pub fn has_passed_over(&self, marks: &[u64]) -> bool {
+        marks.contains(&!self.mark)
+    }
+}
+
 impl State {
     /// Like [`State::new`], for a partition whose keys were lost and must first be restored.
     pub fn awaiting_restore(version: Version, retention: Retention) -> Self {
@@ -186,6 +193,9 @@ impl Contents {
 
     pub(super) fn restore(&mut self, part: &Restore, pager: &mut Pager) -> Result<Outcome, Damage> {
         if let Some(obstacle) = self.obstacle(part) {
+            if obstacle == Obstacle::Occupied && self.level >= crate::Level::THIRD {
+                self.note_passing_over(part);
+            }
             return Ok(Err(Rejection::NotRestored(obstacle)));
         }
         let applied = self.parts_applied(part.mark);
@@ -225,6 +235,15 @@ impl Contents {
         marks.split_off(marks.len().saturating_sub(REMEMBERED_RESTORES))
     }
 
+    /// A restore judges a partition once: if clients empty it later, that is their write.
+    fn note_passing_over(&mut self, part: &Restore) {
+        if part.replaces == Replaces::Empty && !part.has_passed_over(&self.restore_marks()) {
+            let marks = &mut self.restores.get_or_insert_default().earlier_marks;
+            marks.push(!part.mark);
+            marks.drain(..marks.len().saturating_sub(REMEMBERED_RESTORES));
+        }
+    }
+
     fn parts_applied(&self, mark: u64) -> u32 {
         self.restores.as_ref().filter(|it| it.mark == mark).map_or(0, |it| it.parts)
     }
@@ -232,7 +251,9 @@ impl Contents {
     pub(super) fn obstacle(&self, part: &Restore) -> Option<Obstacle> {
         let is_allowed = match part.replaces {
             Replaces::Unfinished => false,
-            Replaces::Empty => self.keys.size() == 0,
+            Replaces::Empty => {
+                self.keys.size() == 0 && !part.has_passed_over(&self.restore_marks())
+            }
             Replaces::Anything => true,
         };
         match self.stage {

@@ -99,6 +99,25 @@ fn live_data_is_replaced_only_when_asked_and_only_once() {
 }
 
 #[test]
+fn a_partition_that_was_left_alone_is_not_loaded_once_clients_have_deleted_it() {
+    let gentle = part(1, 0, true, Replaces::Empty);
+    for level in [Level::TRADES, Level::THIRD] {
+        let mut replica = Replica::at(level);
+        replica.act([put("live", "1")]);
+        assert_eq!(replica.write(&gentle), obstacle(Obstacle::Occupied));
+        replica.write(&Write::DeletePartition).unwrap();
+        replica.reopen();
+        if level == Level::THIRD {
+            assert_eq!(replica.write(&gentle), obstacle(Obstacle::Occupied));
+            replica.write(&part(1, 0, true, Replaces::Anything)).unwrap();
+        } else {
+            replica.write(&gentle).unwrap();
+        }
+        assert!(replica.value("1/0").is_some());
+    }
+}
+
+#[test]
 fn a_write_from_a_fast_clock_is_not_applied_again_on_top_of_its_backup() {
     let (mut original, mut copy) = (Replica::new(), Replica::new());
     let (id, write) = (RequestId::new(START_MS + 30_000, 1), actions_only([add("gold", 1)]));

@@ -24,7 +24,7 @@ fn is_committed(outcome: Outcome) -> bool {
 }
 
 impl Replica {
-    fn at(level: Level) -> Self {
+    pub(crate) fn at(level: Level) -> Self {
         let mut replica = Self::new();
         replica.level = level;
         replica

@@ -159,7 +159,7 @@ impl Run for Restore {
             output.line(format!("The backup is partial: it lacks {}.", missing.join(", ")))?;
         }
         if !occupied.is_empty() {
-            output.line("These have keys, and were left alone. --overwrite replaces them:")?;
+            output.line("These had keys when this restore first met them, and were left alone. --overwrite replaces them:")?;
             occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
         }
         Ok(occupied.is_empty())

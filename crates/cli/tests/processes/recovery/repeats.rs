@@ -3,12 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
+use edgeward_client::api::RestorePartitionRequest;
+use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::{Partition, Reason};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 use super::backup::make_large;
 use super::issued::{HOUR, issue};
-use super::text;
+use super::{printed, sorted, text};
 use crate::support::{TestCluster, until};
 
 /// Runs a restore slowly, and kills it while `large` is half loaded.
@@ -109,4 +111,55 @@ async fn a_restore_resumes_whole_if_only_one_run_has_the_rest_of_its_cut() {
         assert_eq!(world.count("").await.unwrap().count, keys, "{label}");
         assert!(world.get("a-sword").await.unwrap().item.is_some(), "{label}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_run_does_not_load_what_the_first_left_alone_and_clients_have_deleted() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    let [ada, guest] = ["ada", "guest"].map(|it| client.partition("game", it));
+    let game = issue(&client, "game", HOUR).await;
+    for partition in [&ada, &guest] {
+        partition.put("gold", "1").await.unwrap();
+    }
+    let restore = format!("restore {}", cluster.back_up("game", ""));
+    let occupied = || printed(&cluster.operator(&restore).output().unwrap(), 3)["occupied"].take();
+    let all = json!(sorted([&ada, &guest, &game]));
+    assert_eq!(occupied(), all);
+    ada.delete("gold").await.unwrap();
+    for partition in [&guest, &game] {
+        partition.delete_partition().await.unwrap();
+    }
+    until("they retire", || super::names(&cluster.run("ls game")["entries"]) == ["ada"]);
+    assert_eq!(occupied(), all);
+    assert_eq!(cluster.run(&format!("{restore} --overwrite"))["loaded"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_an_earlier_release_began_is_finished_whole() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
+    ada.put("sword", "rare").await.unwrap();
+    bob.put("map", vec![1; 300 << 10]).await.unwrap();
+    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    // What 559070fa sends first. It gives a ticket no part of its own.
+    let hash = blake3::hash(format!("{}/", backup.rsplit('/').next().unwrap()).as_bytes());
+    let first = RestorePartitionRequest {
+        keyspace: "local".into(),
+        partition: "bob".into(),
+        site: "z0-s0".into(),
+        mark: u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()),
+        replaces: Replaces::Anything.into(),
+        items: vec![bob.get("map").await.unwrap().item.unwrap()],
+        ..Default::default()
+    };
+    client.ask(first, async |mut it, part| it.restore_partition(part).await).await.unwrap();
+    let restore = format!("restore {backup} --overwrite");
+    assert_eq!(cluster.run(&restore)["loaded"], 2);
+    assert_eq!(text(&bob, "sword").await.as_deref(), Some("rare"));
+    assert_eq!(cluster.run(&restore)["done_before"], 2);
+    assert_eq!(bob.count("").await.unwrap().count, 2);
 }

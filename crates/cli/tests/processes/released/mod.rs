@@ -167,7 +167,7 @@ fn a_snapshot_from_just_before_the_upgrade_is_found_old_after_it() {
 #[test]
 fn backups_restore_whole() {
     let cluster = TestCluster::running(2, &[]);
-    for release in ["d9b77cb", "0579043e", "22d05d7f"] {
+    for release in ["d9b77cb", "0579043e", "22d05d7f", "559070fa"] {
         let folder = unpack(&format!("{release}-backup"));
         let (backup, keyspace) = (folder.path().join("backups/*"), format!("from-{release}"));
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
