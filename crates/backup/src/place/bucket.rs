@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// For how long a request is repeated.
 const PATIENCE: Duration = Duration::from_secs(300);
-/// The same, if no connection has ever been made: the address is then probably wrong.
+/// The same, if no request has ever worked: the address is then probably wrong.
 const FIRST_PATIENCE: Duration = Duration::from_secs(8);
 const PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
 /// For how long a store may say nothing.
@@ -29,12 +29,12 @@ const MOST_SLACK: u32 = 64;
 /// Errors that pass, although their status blames the request.
 const PASSING_CODES: [&str; 8] = [
     "BadDigest",
-    "ConditionalRequestConflict",
     "IncompleteBody",
-    "OperationAborted",
+    "KMS.Throttling",
     "RequestTimeout",
     "SlowDown",
     "Throttling",
+    "TooManyRequests",
     "XAmzContentSHA256Mismatch",
 ];
 /// With any of these, the library has credentials that the user chose.
@@ -54,6 +54,7 @@ pub(super) fn open(bucket: &str, mut variables: BTreeMap<String, String>) -> Res
     let _ = rustls::crypto::ring::default_provider().install_default();
     let mut builder = AmazonS3Builder::new()
         .with_client_options(ClientOptions::new().with_timeout_disabled())
+        .with_http_connector(super::listing::Connector)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         // Files are deleted one by one anyway, and some stores lack that call.
         .with_disable_bulk_delete(true);
@@ -132,12 +133,12 @@ impl Link {
         if let Some((status, body)) =
             refusal.and_then(|it| Some((it.status()?, it.body().unwrap_or(""))))
         {
-            let passes = matches!(status.as_u16(), 408 | 429 | 500 | 502..)
+            let passes = matches!(status.as_u16(), 408 | 409 | 429 | 499 | 500 | 502..)
                 || PASSING_CODES.iter().any(|code| body.contains(&format!("<Code>{code}")));
             return if passes { PATIENCE } else { Duration::ZERO };
         }
         match error.chain().find_map(|it| it.downcast_ref::<HttpError>()).map(HttpError::kind) {
-            Some(HttpErrorKind::Connect | HttpErrorKind::Timeout)
+            Some(HttpErrorKind::Connect | HttpErrorKind::Timeout | HttpErrorKind::Decode)
                 if !self.has_worked.load(Relaxed) =>
             {
                 FIRST_PATIENCE

@@ -1,6 +1,7 @@
 //! Where backups are kept: a folder, or a prefix in an S3-compatible bucket.
 
 mod bucket;
+mod listing;
 #[cfg(test)]
 mod tests;
 

@@ -83,6 +83,10 @@ async fn every_kind_of_request_outlasts_every_passing_trouble() -> Result<()> {
         error(400, "RequestTimeout"),
         error(400, "IncompleteBody"),
         error(409, "OperationAborted"),
+        error(409, ""),
+        error(400, "TooManyRequests"),
+        error(400, "KMS.ThrottlingException"),
+        error(499, "ClientDisconnected"),
         Act::Say(String::new()),
         Act::SayAndHang(String::new()),
         Act::Say(half.clone()),
@@ -129,4 +133,31 @@ async fn deleting_needs_no_bulk_call_and_minds_no_file_that_has_gone() -> Result
 fn a_profile_is_not_ignored_in_silence() {
     let profile = [("AWS_PROFILE".into(), "games".into())].into();
     assert!(bucket::check(&profile).unwrap_err().to_string().contains("AWS_PROFILE"));
+}
+
+#[tokio::test]
+async fn a_listing_that_is_cut_short_or_is_an_error_is_asked_for_again() -> Result<()> {
+    let listing = "<ListBucketResult><CommonPrefixes><Prefix>a/b/</Prefix></CommonPrefixes></ListBucketResult>";
+    for body in [&listing[..30], "", "<Error><Code>InternalError</Code></Error>"] {
+        let (place, _) = store([body, listing].map(|it| Act::Say(answer(200, it))).into()).await?;
+        assert_eq!(place.children().await?.len(), 1, "{body}");
+    }
+    let (empty, _) = store(vec![Act::Say(answer(200, "<ListBucketResult/>"))]).await?;
+    assert!(empty.children().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn names_that_no_backup_can_have_are_passed_over() -> Result<()> {
+    let entry = |name| {
+        format!(
+            "<CommonPrefixes><Prefix>a/{name}/</Prefix></CommonPrefixes><Contents><Key>a/{name}/c</Key>\
+             <Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+        )
+    };
+    let entries = ["", "b&amp;c", "..", "&#9;", "&#x1;", "d"].map(entry).concat();
+    let listing = format!("<ListBucketResult><Prefix>a/</Prefix>{entries}</ListBucketResult>");
+    let children = store(vec![Act::Say(answer(200, &listing))]).await?.0.children().await?;
+    assert_eq!(Vec::from_iter(children.iter().map(Place::file_name)), ["b&c", "d"]);
+    Ok(())
 }
