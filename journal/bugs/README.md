@@ -238,6 +238,10 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A schedule counted backups that failed their read-back](a-schedule-counted-damaged-backups.md)
 - [A restore's second run brought back what clients had deleted](a-second-run-revived-deleted-partitions.md)
 - [A restore lost keys if the next release resumed it](a-restore-resumed-by-the-next-release.md)
+- [A salvage that replaced live partitions left trades half applied](a-salvage-over-live-partitions.md)
+- [An import made expired partitions live for ever, and stopped half way at a limit](an-import-revived-expired-partitions.md)
+- [One dead site or cut-off node stopped backups, restores and imports](recovery-beside-an-outage.md)
+- [One odd key in a bucket, or a passing error, stopped backups](odd-answers-from-s3.md)
 - [A restore used versions again](a-restore-used-versions-again.md)
 - [A schedule deleted half of each cut](a-schedule-deleted-half-of-each-cut.md)
 - [A trade unlike a transaction](a-trade-unlike-a-transaction.md)

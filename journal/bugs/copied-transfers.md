@@ -9,3 +9,8 @@
 **Test.** `a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of`, in `crates/cli/tests/processes/answers.rs`.
 
 **Cost.** None.
+
+## The warning was no fix
+
+A model that listed the known bugs counted this as a loss. A ticket and a parcel that are both copied, and name each other in one keyspace, show that neither objection applies.
+Such a pair now names the copy, and only the rest are warned of. The test is `recovery::copies`. An import keeps these records in memory, and writes them last.

@@ -1,7 +1,8 @@
 //! Calls to the cluster service: retried, paced, and moved to another node if theirs fails.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -51,8 +52,9 @@ impl Default for Pace {
 pub struct Admin {
     pub(crate) client: Client,
     pub(crate) pace: Pace,
-    /// With a number, so that many calls that fail together replace it only once.
-    connection: Mutex<(u64, Option<ClusterClient>)>,
+    connections: RefCell<BTreeMap<Option<u32>, Rc<OnceCell<ClusterClient>>>>,
+    /// Where calls begin: the last node that one succeeded at. A failure may be the partition's, so it says little.
+    node: Cell<Option<u32>>,
     next_turn: Cell<Instant>,
     /// Room for pages, in bytes. Its lock keeps a waiting call from fixing its estimate too early.
     room: (Mutex<()>, Semaphore),
@@ -79,11 +81,12 @@ pub(crate) struct Listing {
 impl Admin {
     /// `progress` is told how many partitions are done, and of how many.
     pub fn new(client: Client, pace: Pace, progress: impl Fn(u64, u64) + 'static) -> Self {
-        let (connection, next_turn) = (Mutex::default(), Cell::new(Instant::now()));
+        let (connections, next_turn) = (RefCell::default(), Cell::new(Instant::now()));
+        let node = Cell::new(client.nearest_node(None));
         let room = (Mutex::default(), Semaphore::new(FETCHED_BYTES));
         let fetched = Cell::new((1, MAX_PAGE_BYTES));
         let (progress, time_checked) = (Box::new(progress), OnceCell::new());
-        Self { client, pace, connection, next_turn, room, fetched, progress, time_checked }
+        Self { client, pace, connections, node, next_turn, room, fetched, progress, time_checked }
     }
 
     /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.
@@ -144,10 +147,12 @@ impl Admin {
         call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
     ) -> Result<T, Error> {
         let deadline = Instant::now() + self.client.timeout();
+        let mut node = self.node.get();
         loop {
-            match self.attempt(&call).await {
+            match self.attempt_at(node, &call).await {
                 Err(error) if error.fate() != Fate::Refused && Instant::now() < deadline => {
                     sleep(PAUSE).await;
+                    node = self.client.nearest_node(node);
                 }
                 result => return result,
             }
@@ -180,16 +185,31 @@ impl Admin {
         &self,
         call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
     ) -> Result<T, Error> {
-        let (number, cluster) = self.connect().await?;
-        let error = match timeout(ATTEMPT, call(cluster)).await {
-            Ok(Ok(response)) => return Ok(response.into_inner()),
-            Ok(Err(status)) => Error::from(status),
+        self.attempt_at(self.node.get(), call).await
+    }
+
+    async fn attempt_at<T>(
+        &self,
+        node: Option<u32>,
+        call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
+    ) -> Result<T, Error> {
+        let connection = self.connections.borrow_mut().entry(node).or_default().clone();
+        let attempt = async {
+            let cluster = connection.get_or_try_init(|| self.client.cluster(node)).await?;
+            call(cluster.clone()).await.map_err(Error::from)
+        };
+        let error = match timeout(ATTEMPT, attempt).await {
+            Ok(Ok(response)) => {
+                self.node.set(node);
+                return Ok(response.into_inner());
+            }
+            Ok(Err(error)) => error,
             Err(_) => Error::new(Reason::Unreachable, "no answer came in time"),
         };
         if matches!(error.reason(), Reason::Unreachable | Reason::NotServing) {
-            let mut connection = self.connection.lock().await;
-            if connection.0 == number {
-                *connection = (number + 1, None);
+            self.connections.borrow_mut().retain(|_, it| !Rc::ptr_eq(it, &connection));
+            if self.node.get() == node {
+                self.node.set(self.client.nearest_node(node));
             }
         }
         Err(error)
@@ -310,15 +330,6 @@ impl Admin {
     fn mean_page_bytes(&self) -> usize {
         let (pages, bytes) = self.fetched.get();
         bytes.div_ceil(pages)
-    }
-
-    async fn connect(&self) -> Result<(u64, ClusterClient), Error> {
-        let (number, cluster) = &mut *self.connection.lock().await;
-        let cluster = match cluster {
-            Some(cluster) => cluster,
-            None => cluster.insert(self.client.cluster(None).await?),
-        };
-        Ok((*number, cluster.clone()))
     }
 }
 

@@ -76,6 +76,10 @@ pub(crate) struct OldImage {
 }
 
 impl Image {
+    pub(crate) fn has_trades(&self) -> bool {
+        !self.moment.unsettled.is_empty()
+    }
+
     /// From one page of the partition, whose keys alone it has.
     pub(crate) fn of(name: Bytes, read_at_ms: u64, mut page: api::ExportPartitionResponse) -> Self {
         let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =

@@ -3,18 +3,20 @@
 //! Unlike a restore, an import is made of ordinary writes: it adds to what is there, and the partitions
 //! stay in use. So a partition's own line counts only while the partition has no keys, and is applied
 //! before them, where a second run will find it done.
+//!
+//! **The rule: no write revives a partition that has expired,** since it would then live for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use edgeward_client::api::registry_of;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::{Error, Partition, Reason, Transaction};
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::unix_ms;
@@ -22,12 +24,16 @@ use crate::image::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
 use crate::loader::{Loader, PART_BYTES, hash, usable_sites};
 use crate::rejoin::Mended;
+use crate::sites::Sites;
+use crate::transfers::Records;
 use crate::{Admin, Copied, transfers};
 
 /// An import reads this much, and writes it all before it reads on.
 const WINDOW_BYTES: usize = 1 << 20;
 /// The most actions that a transaction may have.
 const KEYS_PER_WRITE: usize = 256;
+/// A partition is given at least this long while its keys are written.
+const GRACE: Duration = Duration::from_secs(60);
 
 /// What one window has of one partition.
 #[derive(Default)]
@@ -35,13 +41,24 @@ struct Batch {
     /// The partition's own line.
     line: Option<Line>,
     keys: BTreeMap<Bytes, Held>,
+    life: Option<Life>,
+}
+
+/// The expiry in a partition's line.
+#[derive(Clone, Copy)]
+struct Life {
+    expiry: Expiry,
+    /// Otherwise the partition had keys, and keeps its own.
+    is_applied: bool,
 }
 
 /// Writes every key of `input`. Of two lines for one key, the later wins.
 pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Result<Copied> {
     let (mut lines, mut copied) = (parse(input).peekable(), Copied::default());
     // A partition's keys may go on in later windows.
-    let (mut expiries, mut left_out) = (BTreeMap::new(), BTreeSet::new());
+    let (mut lives, mut left_out) = (BTreeMap::new(), BTreeSet::new());
+    // Only the end of the input shows which transfers have both their records in it.
+    let (mut records, sites) = (Records::new(), Sites::default());
     while lines.peek().is_some() {
         let (mut window, mut bytes) = (BTreeMap::<Bytes, Batch>::new(), 0);
         while let Some(parsed) = lines.next_if(|_| bytes < WINDOW_BYTES) {
@@ -49,35 +66,49 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
             bytes += size;
             window.entry(line.partition.0.clone()).or_default().add(line);
         }
+        window.iter_mut().for_each(|(name, batch)| batch.hold_back((keyspace, name), &mut records));
+        if lines.peek().is_none() {
+            copied.stray_transfers = transfers::redirect(&mut records, keyspace, |_| true);
+            for (name, keys) in std::mem::take(&mut records) {
+                window.entry(name).or_default().keys.extend(keys);
+            }
+        }
         let now_ms = unix_ms();
         let is_live = |expiry: Option<Expiry>| expiry.is_none_or(|it| it.left_ms(now_ms) > 0);
-        window.retain(|name, Batch { line, keys }| {
+        window.retain(|name, Batch { line, keys, life }| {
             match line.as_ref().map(Line::expiry) {
-                Some(Some(expiry)) => _ = expiries.insert(name.clone(), expiry),
-                Some(None) => _ = expiries.remove(name),
+                Some(Some(expiry)) => {
+                    _ = lives.insert(name.clone(), Life { expiry, is_applied: false });
+                }
+                Some(None) => _ = lives.remove(name),
                 None => {}
             }
-            let (all, is_kept) = (keys.len(), is_live(expiries.get(name).copied()));
+            *life = lives.get(name).copied();
+            let (all, is_kept) = (keys.len(), is_live(life.map(|it| it.expiry)));
             keys.retain(|_, held| is_kept && is_live(held.expiry));
-            keys.iter().for_each(|it| transfers::note(&mut copied.stray_transfers, keyspace, it));
             copied.expired += (all - keys.len()) as u64;
             is_kept
         });
-        let load = async |(name, batch): (Bytes, Batch)| {
+        let load = async |(name, mut batch): (Bytes, Batch)| {
             let (partition, keys) = (admin.client.partition(keyspace, name), batch.keys.len());
-            match batch.load(admin, &partition).await {
-                Ok(()) => Ok((keys as u64, None)),
-                Err(error) if error.reason() == Reason::Finished => Ok((0, Some(partition))),
-                Err(error) => Err(anyhow!("cannot write to {partition:?}: {error}")),
-            }
+            (batch.load(admin, &sites, &partition).await, partition, keys as u64, batch.life)
         };
         let mut loads = stream::iter(window).map(&load).buffer_unordered(admin.pace.parallel);
-        while let Some((keys, finished)) = loads.try_next().await? {
-            copied.keys += keys;
-            left_out.extend(finished.map(|it| it.name().escape_ascii().to_string()));
+        while let Some((written, partition, keys, life)) = loads.next().await {
+            lives.extend(life.map(|it| (partition.name().clone(), it)));
+            match written {
+                Ok(written) => {
+                    copied.keys += written;
+                    copied.expired += keys - written;
+                }
+                Err(error) if error.reason() == Reason::Finished => {
+                    left_out.insert(partition.name().escape_ascii().to_string());
+                }
+                Err(error) => bail!("cannot write to {partition:?}: {error}"),
+            }
         }
     }
-    Ok(Copied { left_out: left_out.into_iter().collect(), ..copied })
+    Ok(Copied { left_out: left_out.into_iter().collect(), unpinned: sites.finish(), ..copied })
 }
 
 impl Batch {
@@ -90,52 +121,90 @@ impl Batch {
         }
     }
 
-    async fn load(self, admin: &Admin, partition: &Partition) -> Result<(), Error> {
+    /// Moves the tickets and parcels that name another keyspace to `records`.
+    fn hold_back(&mut self, (keyspace, name): (&str, &Bytes), records: &mut Records) {
+        let mut own = records.remove(name).unwrap_or_default();
+        own.retain(|key, _| !self.keys.contains_key(key));
+        own.extend(self.keys.extract_if(.., |key, it| transfers::names_another(keyspace, key, it)));
+        records.extend((!own.is_empty()).then(|| (name.clone(), own)));
+    }
+
+    /// Returns how many keys it wrote. The rest came too late.
+    async fn load(
+        &mut self,
+        admin: &Admin,
+        sites: &Sites,
+        partition: &Partition,
+    ) -> Result<u64, Error> {
         if let Some(line) = &self.line {
-            set_up(admin, partition, line).await?;
+            let is_applied = set_up(admin, sites, partition, line).await?;
+            self.life = self.life.map(|it| Life { is_applied, ..it });
         }
-        let write = async |(transaction, bytes): (Transaction, usize)| {
-            admin.pay(bytes).await;
-            with_fresh_ids(admin, async || partition.transact(transaction.clone()).await).await
+        let is_near = |it: &Life| time_left(it.expiry) < GRACE;
+        let expire = async |life: Life, least| {
+            let expire = async || partition.expire(Some(time_left(life.expiry).max(least))).await;
+            with_fresh_ids(admin, expire).await
         };
-        try_join_all(transactions(self.keys).into_iter().map(write)).await.map(drop)
+        let (applied, mut witness) = (self.life.filter(|it| it.is_applied), None);
+        if let Some(life) = applied.filter(|it| self.line.is_some() || is_near(it)) {
+            expire(life, GRACE).await?;
+        } else if let Some(life) = self.life.filter(is_near) {
+            // Its own expiry may be the same one, from an earlier run.
+            witness = partition.scan("").limit(1).await?.items.pop().map(|it| it.key);
+            if time_left(life.expiry).is_zero() {
+                return Ok(0);
+            }
+        }
+        let life = self.life;
+        let transact = async |it: &Transaction| {
+            with_fresh_ids(admin, async || partition.transact(it.clone()).await).await
+        };
+        let write = async |(puts, bytes): (Transaction, usize)| -> Result<u64, Error> {
+            admin.pay(bytes).await;
+            let guarded = witness.iter().cloned().fold(puts.clone(), Transaction::if_exists);
+            let is_live = || life.is_none_or(|it| !time_left(it.expiry).is_zero());
+            let is_written =
+                transact(&guarded).await?.applied || is_live() && transact(&puts).await?.applied;
+            Ok(if is_written { puts.actions.len() as u64 } else { 0 })
+        };
+        let all = transactions(std::mem::take(&mut self.keys));
+        let written = try_join_all(all.into_iter().map(write)).await?;
+        if let Some(life) = applied.filter(is_near) {
+            expire(life, Duration::ZERO).await?;
+        }
+        Ok(written.into_iter().sum())
     }
 }
 
-/// Applies a partition's own line. A site that this cluster lacks, or that the keyspace may not use,
-/// is ignored.
-async fn set_up(admin: &Admin, partition: &Partition, line: &Line) -> Result<(), Error> {
-    let sites = usable_sites(&admin.client.topology().zones);
-    let usable = |site: &Option<String>| site.clone().filter(|site| sites.contains(site));
-    let unless_forbidden = |placed: Result<_, Error>| match placed {
-        Err(error) if error.reason() != Reason::CannotPlace => Err(error),
-        _ => Ok(()),
-    };
+/// Creates and pins a partition as its own line says. A site that this cluster lacks is ignored.
+/// Returns whether the line's expiry counts.
+async fn set_up(
+    admin: &Admin,
+    sites: &Sites,
+    partition: &Partition,
+    line: &Line,
+) -> Result<bool, Error> {
+    let known = usable_sites(&admin.client.topology().zones);
+    let usable = |site: &Option<String>| site.clone().filter(|site| known.contains(site));
     if registry_of(partition.name()).is_some() {
         copy_issued_name(admin, partition, line).await?;
     } else if let Some(site) = usable(&line.site) {
-        unless_forbidden(partition.create(site).await)?;
+        sites.create(partition, &site).await?;
     }
-    let (expiry, pin) = (line.expiry(), usable(&line.pinned));
-    if expiry.is_none() && pin.is_none() {
-        return Ok(());
+    let pin = usable(&line.pinned);
+    if line.expiry().is_none() && pin.is_none() {
+        return Ok(false);
     }
     let is_pinned = match partition.locate().await {
-        Ok(location) if location.bytes > 0 => return Ok(()),
+        Ok(location) if location.bytes > 0 => return Ok(false),
         Ok(location) => location.pinned.is_some(),
         Err(error) if error.reason() == Reason::NoSuchPartition => false,
         Err(error) => return Err(error),
     };
-    if let Some(expiry) = expiry {
-        with_fresh_ids(admin, async || partition.expire(Some(time_left(expiry))).await).await?;
+    if let Some(site) = pin.filter(|_| !is_pinned) {
+        sites.pin(partition, &site).await?;
     }
-    match pin.filter(|_| !is_pinned) {
-        Some(site) => {
-            unless_forbidden(partition.create(&site).await)?;
-            unless_forbidden(partition.pin(site).await)
-        }
-        None => Ok(()),
-    }
+    Ok(true)
 }
 
 /// Only a restore creates an issued name, so this restores it with no keys, unless it is here or has

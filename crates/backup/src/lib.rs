@@ -6,7 +6,7 @@
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! Both kinds of restore `rejoin` the transfers that are under way, from the backups' `parcels` and the live ones, or raise a `doubt`.
-//! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `dropping` removes a keyspace.
+//! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
@@ -38,6 +38,7 @@ mod restore;
 mod salvage;
 mod saved;
 mod schedule;
+mod sites;
 mod source;
 mod survey;
 mod take;
@@ -60,6 +61,7 @@ pub use restore::{Restored, Target, restore};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};
 pub use schedule::Series;
+pub use sites::Unpinned;
 pub use survey::{Loss, Survey, survey};
 pub use take::take;
 pub use transfers::StrayTransfers;

@@ -21,7 +21,9 @@ use crate::Admin;
 use crate::admin::size;
 use crate::image::{Expiry, Held, Image};
 use crate::rejoin::Mended;
+use crate::sites::{Sites, Unpinned};
 use crate::source::has_ended;
+use crate::transfers::Records;
 
 /// A part ends with the key that takes it past this. Small parts keep other commits flowing.
 pub(crate) const PART_BYTES: usize = 256 << 10;
@@ -42,6 +44,8 @@ pub struct Tally {
     pub finished: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
+    /// Those whose sites were down.
+    pub unpinned: Unpinned,
     pub(crate) dropped_trades: Vec<Bytes>,
 }
 
@@ -55,6 +59,9 @@ pub(crate) struct Loader<'a> {
     /// Clients may have seen later versions than the backup's, in a cluster that is gone. But no partition
     /// outruns the count of microseconds.
     pub(crate) least_version: u64,
+    /// What a copy has in place of the backup's values.
+    pub(crate) redirected: Records,
+    pins: Sites,
     done: Cell<u64>,
     total: u64,
     restored: RefCell<Tally>,
@@ -73,8 +80,20 @@ impl<'a> Loader<'a> {
             bail!("there is no site named {site:?} that takes partitions");
         }
         ensure!(!known.is_empty(), "no site takes partitions");
-        let (mark, least_version, done, restored) = Default::default();
-        Ok(Self { admin, keyspace, replaces, sites, mark, least_version, done, total, restored })
+        let (mark, least_version, redirected, pins, done, restored) = Default::default();
+        Ok(Self {
+            admin,
+            keyspace,
+            replaces,
+            sites,
+            mark,
+            least_version,
+            redirected,
+            pins,
+            done,
+            total,
+            restored,
+        })
     }
 
     pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Mended>) -> Result<()> {
@@ -164,13 +183,13 @@ impl<'a> Loader<'a> {
     pub(crate) fn finish(self) -> Tally {
         let mut restored = self.restored.into_inner();
         restored.occupied.sort();
-        restored
+        Tally { unpinned: self.pins.finish(), ..restored }
     }
 
     /// With no keys yet.
     fn first_part(&self, image: &Image) -> RestorePartitionRequest {
         // An empty partition whose time is up is deleted before it takes any write.
-        let is_over = image.is_deleted && image.moment.unsettled.is_empty();
+        let is_over = image.is_deleted && !image.has_trades();
         let expiry = image.expiry.or(Expiry::new(is_over.then_some(1), None));
         let (version, expires_at_ms) =
             (image.version.max(self.least_version), expiry.map(|it| it.at_ms));
@@ -194,20 +213,33 @@ impl<'a> Loader<'a> {
         }
     }
 
-    pub(crate) async fn load(
-        &self,
-        Mended { image, arrivals, tickets }: &Mended,
-    ) -> Result<Outcome, Error> {
-        let mut part = self.first_part(image);
-        if !arrivals.is_empty() {
-            if self.is_done(image, self.mark).await? {
-                return Ok(Outcome::Done);
-            }
-            part.mark = self.mark_with_tickets();
+    /// The first part, with no keys yet. `None` if the partition has been loaded already.
+    async fn begin(&self, mended: &Mended) -> Result<Option<RestorePartitionRequest>, Error> {
+        let part = self.first_part(&mended.image);
+        if mended.arrivals.is_empty() {
+            return Ok(Some(part));
         }
-        let mut chunks = arrivals.iter().map(Vec::as_slice).chain(divide(&image.keys)).peekable();
+        let (is_done, mark) =
+            (self.is_done(&mended.image, self.mark).await?, self.mark_with_tickets());
+        Ok((!is_done).then_some(RestorePartitionRequest { mark, ..part }))
+    }
+
+    /// Sends only the first part of an image that has trades under way, which is empty.
+    pub(crate) async fn close(&self, mended: &Mended) -> Result<(), Error> {
+        let Some(part) = self.begin(mended).await? else { return Ok(()) };
+        self.send(&part).await.map(drop)
+    }
+
+    pub(crate) async fn load(&self, mended: &Mended) -> Result<Outcome, Error> {
+        let Some(mut part) = self.begin(mended).await? else { return Ok(Outcome::Done) };
+        let Mended { image, arrivals, tickets } = mended;
+        let closing = image.has_trades().then_some(&[][..]).into_iter();
+        let chunks = closing.chain(arrivals.iter().map(Vec::as_slice)).chain(divide(&image.keys));
+        let (mut chunks, redirected) = (chunks.peekable(), self.redirected.get(&image.name));
         loop {
-            for (key, Held { value, expiry }) in chunks.next().into_iter().flatten().cloned() {
+            for (key, held) in chunks.next().into_iter().flatten().cloned() {
+                let Held { value, expiry } =
+                    redirected.and_then(|it| it.get(&key).cloned()).unwrap_or(held);
                 let ttl_ms = expiry.and_then(|it| it.provisional_ttl_ms);
                 part.provisional_ttls_ms.extend(ttl_ms.map(|ms| (part.items.len() as u32, ms)));
                 let expires_at_ms = expiry.map(|it| it.at_ms);
@@ -217,7 +249,7 @@ impl<'a> Loader<'a> {
             let pin = image.pinned.as_ref().filter(|_| part.number == 0);
             part.last = chunks.peek().is_none() && pin.is_none();
             part.items.extend(tickets.iter().filter(|_| part.last).cloned());
-            if part.last && !image.moment.unsettled.is_empty() {
+            if part.last && image.has_trades() {
                 match self.admin.has_third_level().await? {
                     true => part.unsettled = image.moment.unsettled.clone(),
                     false => self.restored.borrow_mut().dropped_trades.push(image.name.clone()),
@@ -228,7 +260,8 @@ impl<'a> Loader<'a> {
                 return Ok(outcome);
             }
             if pin == Some(&part.site) {
-                self.pin(&image.name, &part.site).await?;
+                let partition = self.admin.client.partition(self.keyspace, image.name.clone());
+                self.pins.pin(&partition, &part.site).await?;
             }
             (part.number, part.items) = (part.number + 1, Vec::new());
             part.provisional_ttls_ms.clear();
@@ -242,14 +275,6 @@ impl<'a> Loader<'a> {
             |it| it.outcome() == Outcome::Loaded,
         );
         Ok(response.await?.outcome())
-    }
-
-    async fn pin(&self, name: &Bytes, site: &str) -> Result<(), Error> {
-        match self.admin.client.partition(self.keyspace, name.clone()).pin(site).await {
-            // This keyspace may not be allowed where that one was.
-            Err(error) if error.reason() != Reason::CannotPlace => Err(error),
-            _ => Ok(()),
-        }
     }
 
     fn site_for(&self, image: &Image) -> String {

@@ -146,7 +146,7 @@ impl<'a> Rejoin<'a> {
         if !self.is_restored(&own) {
             image.moment.unsettled.clear();
         }
-        let mut room = MAX_PARTITION_BYTES.saturating_sub(weight(&image.keys));
+        let mut room = room_in(&image);
         let mut fits = |bytes| room.checked_sub(bytes).map(|left| room = left).is_some();
         let mut surviving = self.live.surviving.get(&image.name).cloned().unwrap_or_default();
         let (mut arrivals, mut claimed) = (Vec::new(), BTreeSet::new());
@@ -342,6 +342,10 @@ fn delivery(id: &Bytes, own: &Name, parcel: &TransferRecord, is_free: bool) -> V
     }
     let parcel = TransferKey { id: id.clone(), is_parcel: true }.item(parcel);
     [ticket(id, own), parcel].map(|it| (it.key, lasting(it.value))).into()
+}
+
+pub(crate) fn room_in(image: &Image) -> usize {
+    MAX_PARTITION_BYTES.saturating_sub(weight(&image.keys))
 }
 
 fn weight(keys: &[(Bytes, Held)]) -> usize {

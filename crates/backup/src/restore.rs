@@ -5,7 +5,7 @@
 //! All its runs have one mark. A partition remembers that once it is loaded or deleted, even after it has retired,
 //! so to resume, everything is sent again. The catalog remembers that no more partitions are to be deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -17,8 +17,9 @@ use crate::doubt::Risk;
 use crate::image::Image;
 use crate::loader::{Loader, Tally, hash};
 use crate::parcels::Parcels;
-use crate::rejoin::{Extent, Rejoin};
-use crate::{Admin, Backup, LooseEnds, StrayTransfers, transfers};
+use crate::rejoin::{Extent, Mended, Rejoin, room_in};
+use crate::transfers::Records;
+use crate::{Admin, Backup, LooseEnds, Manifest, StrayTransfers, transfers};
 
 /// Where and how a backup is restored.
 pub struct Target {
@@ -90,6 +91,55 @@ pub struct Restored {
     pub loose_ends: LooseEnds,
 }
 
+/// What a backup has for a target.
+struct Contents {
+    names: BTreeSet<Bytes>,
+    parcels: Parcels,
+    has_tickets: bool,
+    /// The partitions that have trades under way.
+    trading: BTreeSet<Bytes>,
+    /// The tickets and parcels as a copy is to have them.
+    records: Records,
+    stray_transfers: StrayTransfers,
+}
+
+impl Contents {
+    async fn read(backup: &Backup, target: &Target) -> Result<Self> {
+        let (mut names, mut absent) = (BTreeSet::new(), target.partitions.clone());
+        let (mut records, mut parcels) = (Records::new(), Parcels::default());
+        let (mut has_tickets, mut trading, mut full) = (false, BTreeSet::new(), BTreeSet::new());
+        let is_copy = target.keyspace != backup.manifest.keyspace;
+        let visit = |image: &Image| {
+            parcels.note(&backup.manifest, image);
+            if target.wants(&image.name) && is_copy {
+                let keys = image
+                    .keys
+                    .iter()
+                    .filter(|(key, held)| transfers::names_another(&target.keyspace, key, held));
+                let keys = BTreeMap::from_iter(keys.cloned());
+                if keys.len() * target.keyspace.len() > room_in(image) {
+                    full.insert(image.name.clone());
+                }
+                records.extend((!keys.is_empty()).then(|| (image.name.clone(), keys)));
+            }
+            if target.wants(&image.name) {
+                has_tickets |= image.keys.iter().any(|(key, _)| transfers::is_ticket(key));
+                trading.extend(image.has_trades().then(|| image.name.clone()));
+                names.insert(image.name.clone());
+            }
+            absent.remove(&image.name);
+        };
+        backup.verify_each(visit).await?;
+        parcels.complete(&backup.manifest);
+        if let Some(name) = absent.first() {
+            bail!("{} has no partition named {}", backup.place, name.escape_ascii());
+        }
+        let stray_transfers =
+            transfers::redirect(&mut records, &target.keyspace, |it| !full.contains(it));
+        Ok(Self { names, parcels, has_tickets, trading, records, stray_transfers })
+    }
+}
+
 /// Verifies the whole backup, and only then restores it.
 pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<Restored> {
     let is_whole = target.partitions.is_empty() && backup.manifest.salvaged.is_none();
@@ -98,29 +148,11 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         "{} is not of a whole keyspace, so --delete-others would delete partitions that were never saved",
         backup.place
     );
-    let (mut names, mut absent) = (BTreeSet::new(), target.partitions.clone());
-    let (mut stray_transfers, mut parcels) = (StrayTransfers::new(), Parcels::default());
-    let mut has_tickets = false;
+    let Contents { names, parcels, has_tickets, trading, records, stray_transfers } =
+        Contents::read(backup, target).await?;
     let is_copy = target.keyspace != backup.manifest.keyspace;
-    let visit = |image: &Image| {
-        parcels.note(&backup.manifest, image);
-        if target.wants(&image.name) && is_copy {
-            for (key, held) in &image.keys {
-                transfers::note(&mut stray_transfers, &target.keyspace, (key, held));
-            }
-        }
-        if target.wants(&image.name) {
-            has_tickets |= image.keys.iter().any(|(key, _)| transfers::is_ticket(key));
-            names.insert(image.name.clone());
-        }
-        absent.remove(&image.name);
-    };
-    backup.verify_each(visit).await?;
-    parcels.complete(&backup.manifest);
-    if let Some(name) = absent.first() {
-        bail!("{} has no partition named {}", backup.place, name.escape_ascii());
-    }
-    let loader = target.loader(admin, backup, names.len() as u64).await?;
+    let mut loader = target.loader(admin, backup, names.len() as u64).await?;
+    loader.redirected = records;
     // No transfer or trade names a copy.
     let named = if is_copy { &BTreeSet::new() } else { &names };
     let (are_replaced, deletes_others) = (target.overwrite, target.delete_others);
@@ -143,8 +175,8 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         }
     }
     rejoin.follow_leads().await;
-    if !target.accept_loss {
-        refuse_losses(&loader, &rejoin, is_whole).await?;
+    if !target.accept_loss && !is_copy {
+        refuse_losses(&loader, &rejoin, (&backup.manifest, is_whole), &trading).await?;
     }
     let (mut others, mut deleted) = (Vec::new(), 0);
     if target.delete_others {
@@ -153,19 +185,58 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         let (listed, _) = admin.partitions(&target.keyspace, Bytes::new()).await?;
         others.extend(listed.into_iter().map(|it| it.partition).filter(|it| !names.contains(it)));
     }
-    for number in 0..backup.manifest.segments.len() {
-        loader.load_all(mend(&mut rejoin, number).await?).await?;
-    }
+    let segment = async |number| mend(&mut rejoin, number).await;
+    load(admin, &loader, (backup.manifest.segments.len(), segment), !trading.is_empty()).await?;
     let tally = loader.finish();
     let mut loose_ends = rejoin.finish(&tally.occupied).await;
-    loose_ends.dropped_trades = tally.dropped_trades.clone();
+    loose_ends.dropped_trades =
+        if is_copy { Vec::from_iter(trading) } else { tally.dropped_trades.clone() };
     Ok(Restored { stray_transfers, loose_ends, others, deleted, tally })
 }
 
-/// A whole keyspace is often restored before the others that its transfers name, so there only a lack of room counts.
-async fn refuse_losses(loader: &Loader<'_>, rejoin: &Rejoin<'_>, is_whole: bool) -> Result<()> {
-    let mut lines = String::new();
-    for doubt in rejoin.doubts().filter(|it| !is_whole || it.risk == Risk::NoRoom) {
+/// Both ends of a trade are closed before either opens, or the first would settle with the other's live state.
+/// One that cannot be closed may hold keys for one that has been, so it comes later.
+async fn load(
+    admin: &Admin,
+    loader: &Loader<'_>,
+    (segments, mut segment): (usize, impl AsyncFnMut(usize) -> Result<Vec<Mended>>),
+    has_trades: bool,
+) -> Result<()> {
+    let mut closed = BTreeSet::new();
+    let close = async |it: Mended| loader.close(&it).await.ok().map(|()| it.image.name);
+    for number in (0..segments).filter(|_| has_trades) {
+        let images = segment(number).await?.into_iter().filter(|it| it.image.has_trades());
+        let closings = stream::iter(images).map(&close).buffer_unordered(admin.pace.parallel);
+        closed.extend(closings.collect::<Vec<_>>().await.into_iter().flatten());
+    }
+    for is_closed in [true, false].into_iter().skip(closed.is_empty().into()) {
+        for number in 0..segments {
+            let images = segment(number).await?.into_iter();
+            loader
+                .load_all(images.filter(|it| closed.contains(&it.image.name) == is_closed))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+/// A complete keyspace is often restored before the others that its transfers name, so there only a lack of room counts.
+async fn refuse_losses(
+    loader: &Loader<'_>,
+    rejoin: &Rejoin<'_>,
+    (manifest, is_whole): (&Manifest, bool),
+    trading: &BTreeSet<Bytes>,
+) -> Result<()> {
+    let (mut lines, is_complete) = (String::new(), is_whole && manifest.is_complete());
+    for name in trading.iter().map(|it| it.escape_ascii()) {
+        lines += &format!(
+            "\n  {name} had trades under way, which end whole only if all their partitions go back with it"
+        );
+    }
+    for name in manifest.unsettled.iter().filter(|_| is_whole) {
+        lines += &format!("\n  the backup could not follow the trades and transfers of {name}");
+    }
+    for doubt in rejoin.doubts().filter(|it| !is_complete || it.risk == Risk::NoRoom) {
         let name = std::slice::from_ref(&doubt.restored);
         if !(rejoin.is_live(&doubt.restored) && loader.has_loaded_any(name).await?) {
             lines += &format!("\n  {doubt}");

@@ -1,8 +1,12 @@
-//! Notices the transfers that a copy of some partitions leaves pointing at another keyspace.
+//! The transfers under way in a copy of some partitions.
+//!
+//! **The rule: a transfer whose ticket and parcel are both copied goes on in the copy.** Any other record
+//! still names the keyspace that it did, and is counted.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use edgeward_client::api::TransferRecord;
 use edgeward_client::{TransferKey, other_end_of_transfer};
 
 use crate::image::Held;
@@ -10,12 +14,42 @@ use crate::image::Held;
 /// The number of tickets and parcels that were copied, by the other keyspace that they name.
 pub type StrayTransfers = BTreeMap<String, u64>;
 
+/// Tickets and parcels, by partition and key.
+pub(crate) type Records = BTreeMap<Bytes, BTreeMap<Bytes, Held>>;
+
 pub(crate) fn is_ticket(key: &[u8]) -> bool {
     TransferKey::parse(key).is_some_and(|it| !it.is_parcel)
 }
 
-pub(crate) fn note(strays: &mut StrayTransfers, keyspace: &str, (key, held): (&Bytes, &Held)) {
-    if let Some(other) = other_end_of_transfer(key, &held.value).filter(|it| it != keyspace) {
-        *strays.entry(other).or_default() += 1;
+pub(crate) fn names_another(keyspace: &str, key: &[u8], held: &Held) -> bool {
+    other_end_of_transfer(key, &held.value).is_some_and(|it| it != keyspace)
+}
+
+/// Has each pair among the `records` name `keyspace`, if both its partitions have room for that.
+pub(crate) fn redirect(
+    records: &mut Records,
+    keyspace: &str,
+    has_room: impl Fn(&Bytes) -> bool,
+) -> StrayTransfers {
+    let (before, mut strays) = (records.clone(), StrayTransfers::new());
+    let counterpart = |key: &Bytes, record: &TransferRecord| {
+        let TransferKey { id, is_parcel } = TransferKey::parse(key)?;
+        let key = TransferKey { id, is_parcel: !is_parcel }.item(&TransferRecord::default()).key;
+        TransferKey::record(&before.get(&record.partition)?.get(&key)?.value)
+    };
+    for (name, keys) in records {
+        for (key, held) in keys {
+            let both = TransferKey::parse(key).zip(TransferKey::record(&held.value));
+            let Some((parsed, record)) = both else { continue };
+            let is_pair = counterpart(key, &record)
+                .is_some_and(|it| it.keyspace == record.keyspace && it.partition == *name);
+            if is_pair && has_room(name) && has_room(&record.partition) {
+                held.value =
+                    parsed.item(&TransferRecord { keyspace: keyspace.into(), ..record }).value;
+            } else {
+                *strays.entry(record.keyspace).or_default() += 1;
+            }
+        }
     }
+    strays
 }

@@ -155,6 +155,11 @@ impl Client {
         self.tasks.shared.dialer.cluster(node, &address).await
     }
 
+    /// The nearest node that is serving, and if possible not the `avoided` one. `None` if nodes cannot be dialled one by one.
+    pub fn nearest_node(&self, avoided: Option<u32>) -> Option<u32> {
+        self.choose(None, avoided).ok()?.0
+    }
+
     /// Makes a call to the cluster service that is harmless to repeat. If the nearest node fails, as one
     /// that is cut off does, it asks another, until one answers or refuses or this client's timeout passes.
     pub async fn ask<R: Clone, T, F>(

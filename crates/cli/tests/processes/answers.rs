@@ -499,11 +499,11 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     let sword = ada.get("sword").await.unwrap().item.unwrap();
     let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
     let copies = [
-        "edgeward keyspace create copy; edgeward export local | edgeward import copy",
-        "edgeward backup create local --to $OUT/saved; edgeward restore $OUT/saved/* --into restored",
+        "edgeward keyspace create copy; edgeward export local --partition ada | edgeward import copy",
+        "edgeward backup create local --to $OUT/saved; edgeward restore $OUT/saved/* --into restored --partition ada",
     ];
     for copy in copies {
-        assert!(run(&cluster, 0, copy).contains("2 tickets and parcels"), "{copy}");
+        assert!(run(&cluster, 0, copy).contains("1 tickets and parcels"), "{copy}");
     }
     for range in ["bob --start slot/5", "ada --prefix '~'"] {
         assert!(run(&cluster, 1, &format!("edgeward del local/{range}")).contains("~transfer/"));

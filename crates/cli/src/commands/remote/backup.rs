@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Tally, Target};
+use edgeward_backup::{Backup, Place, Tally, Target, Unpinned};
 use serde_json::json;
 
 use super::output::{Output, printable, relative_time};
@@ -60,7 +60,7 @@ pub(crate) struct Restore {
     /// Also delete every partition that is not in the backup, so that no item exists twice
     #[arg(long, requires = "overwrite", conflicts_with = "partition")]
     delete_others: bool,
-    /// Go on although the restore has named transfers whose items it may lose or double
+    /// Go on although the restore has named trades or transfers whose items it may lose or double
     #[arg(long)]
     accept_loss: bool,
     /// Repeating a restore resumes it. To load the same backup afresh, give a new label
@@ -129,7 +129,9 @@ impl Run for Restore {
                 "note: {name} is of the same cut. Restore it too, if items move between the two"
             );
         }
-        let Tally { loaded, done_before, finished, occupied, .. } = restored.tally;
+        let Tally { loaded, done_before, finished, occupied, unpinned, .. } = restored.tally;
+        warn_of_pins(&unpinned);
+        let is_whole = occupied.is_empty() && unpinned.is_empty();
         let occupied: Vec<_> = occupied.iter().map(|name| printable(name)).collect();
         let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
         let others: Vec<_> = restored.others.iter().map(|name| printable(name)).collect();
@@ -138,9 +140,9 @@ impl Run for Restore {
             output.line(json!({
                 "others": others, "deleted": restored.deleted,
                 "loaded": loaded, "done_before": done_before, "occupied": occupied,
-                "missing": missing, "finished": finished,
+                "missing": missing, "finished": finished, "unpinned": unpinned,
             }))?;
-            return Ok(occupied.is_empty());
+            return Ok(is_whole);
         }
         output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
         if restored.deleted > 0 {
@@ -162,7 +164,13 @@ impl Run for Restore {
             output.line("These had keys when this restore first met them, and were left alone. --overwrite replaces them:")?;
             occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
         }
-        Ok(occupied.is_empty())
+        Ok(is_whole)
+    }
+}
+
+pub(super) fn warn_of_pins(unpinned: &Unpinned) {
+    for (name, site) in unpinned {
+        eprintln!("warning: {name} is loaded without its pin. Pin it to {site} once that is up");
     }
 }
 

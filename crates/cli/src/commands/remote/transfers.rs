@@ -25,7 +25,7 @@ pub(super) fn warn_of_loose_ends(
 ) {
     for name in dropped_trades.iter().map(|it| it.escape_ascii()) {
         eprintln!(
-            "warning: {name} had trades under way, which below level 3 may be left half applied"
+            "warning: {name} had trades under way, which in a copy or below level 3 may be left half applied"
         );
     }
     if *live > 0 {
@@ -58,7 +58,7 @@ pub(super) fn warn_of_others(keyspace: &str, others: &[String]) {
 pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
     for (keyspace, count) in strays {
         eprintln!(
-            "warning: {count} tickets and parcels under ~transfer/ name the keyspace {keyspace:?}, so \
+            "warning: {count} tickets and parcels under ~transfer/ have their other ends in {keyspace:?}, so \
              finishing them delivers their items there, and not in this copy. If that is not meant, \
              finish the transfers in the original, and copy it again"
         );

@@ -15,11 +15,16 @@ use super::issued::{HOUR, issue};
 use super::text;
 use crate::support::TestCluster;
 
-const KEYSPACES: [&str; 2] = ["local", "other"];
-const SWORDS: usize = 24;
+pub(super) const KEYSPACES: [&str; 2] = ["local", "other"];
+pub(super) const SWORDS: usize = 24;
 
 /// Takes one sword round and round: through lasting players, a match that then ends, and a new name.
-async fn pass_round(client: &Client, number: usize, laps: &AtomicUsize, is_over: &AtomicBool) {
+pub(super) async fn pass_round(
+    client: &Client,
+    number: usize,
+    laps: &AtomicUsize,
+    is_over: &AtomicBool,
+) {
     let sword = format!("sword/{number:02}");
     let pass = async |from: &Partition, to: &Partition| {
         from.transfer(sword.clone(), to, sword.clone()).await.unwrap();
@@ -40,7 +45,7 @@ async fn pass_round(client: &Client, number: usize, laps: &AtomicUsize, is_over:
 }
 
 /// Finishes every transfer, and then lists the swords.
-async fn swords(cluster: &TestCluster) -> Vec<String> {
+pub(super) async fn swords(cluster: &TestCluster) -> Vec<String> {
     let (client, mut all) = (cluster.client().await, Vec::new());
     for keyspace in KEYSPACES {
         let listed = cluster.run(&format!("ls {keyspace}"));
@@ -273,7 +278,12 @@ async fn an_item_stays_in_its_parcel_if_the_restored_destination_is_full() {
 }
 
 /// Like [`pass_round`], by trades among a few players whom all the swords pass through.
-async fn trade_round(client: &Client, number: usize, laps: &AtomicUsize, is_over: &AtomicBool) {
+pub(super) async fn trade_round(
+    client: &Client,
+    number: usize,
+    laps: &AtomicUsize,
+    is_over: &AtomicBool,
+) {
     let sword = format!("sword/{number:02}");
     let mut holder = client.partition("local", format!("smith-{number}"));
     holder.put(sword.clone(), "rare").await.unwrap();

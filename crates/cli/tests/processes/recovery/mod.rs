@@ -1,15 +1,19 @@
 //! Backups, restores, a zone that is gone for good, and partitions that retire.
 
 mod backup;
+mod copies;
 mod cut;
 mod damaged;
 mod forks;
+mod imports;
 mod issued;
+mod kills;
 mod lines;
 mod lost;
 mod lost_directory;
 mod lost_disks;
 mod lost_matches;
+mod outages;
 mod premises;
 mod recorders;
 mod repeats;

@@ -1,11 +1,16 @@
 //! What a salvage keeps besides keys: trades under way, expiries, pins and deletions.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use edgeward_client::{Partition, Transaction};
 use edgeward_link::{NodeFaults, Rules};
+use futures_util::future::join_all;
+use tokio::task::JoinSet;
 
+use super::backup::make_large;
 use super::issued::HOUR;
 use super::premises::until_whole;
 use super::{names, sorted, text};
@@ -82,4 +87,49 @@ async fn a_salvage_brings_back_what_made_no_version_and_what_was_deleted() {
     gone.put("sword", "revived").await.unwrap();
     cluster.run(&format!("restore {} --overwrite", salvage["backup"].as_str().unwrap()));
     assert_eq!(text(&gone, "sword").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_that_replaces_live_partitions_ends_its_trades_as_it_did_before() {
+    let cluster = TestCluster::running(3, &[]);
+    let (client, last) = (cluster.client_at("z2-s0").await, cluster.zone("z2")[0]);
+    let pair = |it| ["a", "z"].map(|end| client.partition("local", format!("{end}-{it}")));
+    let (pairs, between) = (Vec::from_iter((0..24).map(pair)), client.partition("local", "m"));
+    make_large(&between).await;
+    for partition in pairs.as_flattened() {
+        partition.put("gold", "0").await.unwrap();
+    }
+    let backup = cluster.back_up("local", "");
+    let slow = |node| (node, NodeFaults { disk_delay_us: 30_000, ..NodeFaults::default() });
+    let nodes = cluster.zone("z2").into_iter().filter(|it| *it != last).map(slow).collect();
+    cluster.set_rules(&Rules { nodes, ..Rules::harmless() }).unwrap();
+    let (mut traders, trades) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+    for [payer, payee] in pairs.clone() {
+        let (before, done) = (trades.load(Relaxed), trades.clone());
+        traders.spawn(async move {
+            let pay = |delta| Transaction::new().add("gold", delta);
+            while payer.client().trade([(&payer, pay(-1)), (&payee, pay(1))]).await.is_ok() {
+                done.fetch_add(1, Relaxed);
+            }
+        });
+        until("a trade", || trades.load(Relaxed) > before);
+        // A commit between their starts keeps the traders at different steps.
+        between.put("gold", "0").await.unwrap();
+    }
+    lose_disks(&cluster, "z2");
+    traders.shutdown().await;
+    until_lost(&cluster, "z2", &Vec::from_iter(pairs.iter().flatten().chain([&between])));
+    let salvage = cluster.run("lost salvage z2 --to backups");
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    let gold = async |it| text(it, "gold").await.unwrap().parse::<i64>().unwrap();
+    let sums = async || {
+        let all = join_all(pairs.iter().flatten().map(&gold)).await;
+        Vec::from_iter(all.chunks(2).map(|it| it[0] + it[1]))
+    };
+    let before = sums().await;
+
+    let restore = format!("restore {} --overwrite", salvage["backup"].as_str().unwrap());
+    cluster.run(&format!("{restore} --accept-loss --parallel 1 --rate 1"));
+    assert_eq!(sums().await, before);
+    cluster.refused(&format!("{restore} --label again"), "had trades under way");
 }

@@ -173,6 +173,9 @@ fn backups_restore_whole() {
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
         run(&cluster, 0, &format!("edgeward restore {} --into {keyspace}", backup.display()));
         let expected = std::fs::read_to_string(folder.path().join("local.jsonl")).unwrap();
+        // The two records of the transfer under way name the copy.
+        let field = |name: &str| format!(r"\n\u{:04x}{name}", name.len());
+        let expected = expected.replace(&field("local"), &field(&keyspace));
         assert_eq!(export(&cluster, &keyspace), lasting(&expected));
     }
 }

@@ -1,0 +1,39 @@
+//! Imports of lines that are over a limit, or whose time runs out.
+
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use serde_json::json;
+
+use crate::support::{TestCluster, until};
+
+#[test]
+fn a_file_with_a_line_that_is_over_a_limit_changes_nothing() {
+    let cluster = TestCluster::running(1, &[]);
+    let line = |sizes: [usize; 3]| {
+        let [partition, key, value] = sizes.map(|it| "x".repeat(it));
+        format!("{}\n", json!({ "partition": partition, "key": key, "value": value }))
+    };
+    let (path, largest) = (cluster.folder().join("lines"), line([256, 1024, 1 << 20]));
+    for sizes in [[0, 1, 1], [257, 1, 1], [1, 0, 1], [1, 1025, 1], [1, 1, (1 << 20) + 1]] {
+        fs::write(&path, largest.clone() + &line(sizes)).unwrap();
+        cluster.refused("import local lines", "in line 2");
+    }
+    assert_eq!(cluster.run("ls local")["entries"], json!([]));
+    fs::write(&path, largest).unwrap();
+    assert_eq!(cluster.run("import local lines")["keys"], 1);
+}
+
+#[test]
+fn a_partition_whose_time_runs_out_during_its_import_expires() {
+    let cluster = TestCluster::running(1, &[]);
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let session = |number: u64| {
+        let name = format!("session-{number:03}");
+        let own = json!({ "partition": name, "expires_at_ms": now_ms + number * 37 % 400 * 10 });
+        format!("{own}\n{}\n", json!({ "partition": name, "key": "k", "value": "v".repeat(5000) }))
+    };
+    fs::write(cluster.folder().join("lines"), String::from_iter((0..400).map(session))).unwrap();
+    cluster.run("import local lines --rate 1");
+    until("every session expires", || cluster.run("export local --to left")["keys"] == 0);
+}

@@ -1,0 +1,51 @@
+//! Backups, restores and imports beside a dead site or a node that is cut off.
+
+use std::time::Duration;
+
+use edgeward_link::{Cut, Rules};
+use edgeward_topology::NodeId;
+use serde_json::json;
+
+use super::{printed, text};
+use crate::support::TestCluster;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Saves a pinned partition, and loads it into the keyspace `copy` while its site is dead.
+async fn load_beside_a_dead_site(save: impl FnOnce(&TestCluster) -> String) {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create copy");
+    let client = cluster.client().await;
+    let [ada, copy] = ["local", "copy"].map(|it| client.partition(it, "ada"));
+    ada.put("gold", "1").await.unwrap();
+    ada.pin("z0-s2").await.unwrap();
+    let load = save(&cluster);
+    cluster.kill(NodeId(2)).unwrap();
+    let output = cluster.operator_for(&load, TIMEOUT).output().unwrap();
+    assert_eq!(printed(&output, 3)["unpinned"], json!({ "ada": "z0-s2" }));
+    assert_eq!(text(&copy, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_was_pinned_to_a_dead_site_is_restored_and_named() {
+    load_beside_a_dead_site(|it| format!("restore {} --into copy", it.back_up("local", ""))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_was_pinned_to_a_dead_site_is_imported_and_named() {
+    let export = |cluster: &TestCluster| {
+        cluster.run("export local --to lines");
+        "import copy lines".into()
+    };
+    load_beside_a_dead_site(export).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_leaves_a_node_that_is_cut_off() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.client().await.partition("local", "ada").put("gold", "1").await.unwrap();
+    let cuts = Cut::around_nodes(&[NodeId(0)], cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    let mut backup = cluster.operator_for("backup create local --to backups --site z0-s0", TIMEOUT);
+    assert_eq!(printed(&backup.output().unwrap(), 0)["manifest"]["keys"], 1);
+}
