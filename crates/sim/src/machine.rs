@@ -9,7 +9,7 @@ use edgeward_node::{
 };
 use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
-use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Reader, Save, Saver, Seal};
+use edgeward_storage::{Batch, Disk, Error, LastSeal, Log, Lsn, Reader, Save, Saver, Seal};
 use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
@@ -36,6 +36,8 @@ pub(crate) struct Machine {
     skew_ms: u64,
     /// The last record of an append during which its process died.
     interrupted: Option<Lsn>,
+    /// Whether its seal cannot show an old disk, as if the host had rebooted when that was put back.
+    pub(crate) hides_rollback: bool,
     /// Whether an operator has vouched for its disk, which holds for one start.
     pub(crate) is_adopted: bool,
     /// The size of all frames with a snapshot's pages that it has sent, and that were not lost.
@@ -121,6 +123,7 @@ impl Machine {
             runs: 0,
             skew_ms,
             interrupted: None,
+            hides_rollback: false,
             is_adopted: false,
             pages_sent_bytes: 0,
         }
@@ -292,7 +295,8 @@ impl Cluster {
         recovered.is_adopted = std::mem::take(&mut machine.is_adopted);
         let sealed = machine.drive.seal(&mut log).ok();
         let (seal, last_seal) = sealed.unzip();
-        recovered.last_seal = last_seal.unwrap_or_default();
+        let is_shown = |it: &LastSeal| *it != LastSeal::Behind || !machine.hides_rollback;
+        recovered.last_seal = last_seal.filter(is_shown).unwrap_or_default();
         self.checks.durability.reopened(member, recovered.last)?;
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());

@@ -210,6 +210,10 @@ impl Marks {
         if self.judgement.is_old && !self.is_vouched_for {
             self.found_old("an earlier run found that, and it has not caught up since".into());
         }
+        // A seal keeps its verdict only until the first batch is synced.
+        if self.standing == Standing::Old {
+            self.log_judgement(Judgement { is_old: true, ..self.judgement }, outputs);
+        }
     }
 
     #[inline]

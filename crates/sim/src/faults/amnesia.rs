@@ -155,18 +155,27 @@ impl Cluster {
         self.put_back();
     }
 
+    /// The same on a host that has stayed up, so that its seal shows the disk to be old.
+    pub fn put_back_under_seal(&mut self, backup: Backup) {
+        let node = backup.member.node;
+        self.put_back_from(backup);
+        self.machines[node.index()].hides_rollback = false;
+    }
+
     /// Restarts the node that was last backed up, on that backup. Says whether it did.
     pub fn restore(&mut self) -> bool {
-        let Some(Backup { member, .. }) = self.nemesis.backup else { return false };
+        let Some(Backup { member, last, .. }) = self.nemesis.backup else { return false };
         if self.machines[member.node.index()].member != member {
             return false;
         }
         self.put_back();
+        // Half of the old disks are left for peers and keepers to find.
+        self.machines[member.node.index()].hides_rollback = last.0.is_multiple_of(2);
         true
     }
 
     /// Restarts the node that was last backed up on that backup, whoever has seen what. It must be
-    /// found out if a peer has seen more and no fault is at work.
+    /// found out if a peer has seen more and no fault is at work. Its seal does not give it away.
     pub fn put_back(&mut self) {
         let must_be_found = self.must_be_found();
         let Backup { member, snapshot, .. } =
@@ -175,6 +184,7 @@ impl Cluster {
         say!(self, "FAULT old disk on {node}");
         self.crash(node, false);
         self.machines[node.index()].drive.restore(&snapshot);
+        self.machines[node.index()].hides_rollback = true;
         if must_be_found {
             self.checks.disks.made_old(member);
             self.nemesis.suspect = Some(Suspect { member });

@@ -72,6 +72,29 @@ fn go_back(cluster: &mut Cluster, old: Nodes, restarts: u32, cut_ms: u64) -> Res
     Ok(())
 }
 
+/// No keeper hears of the last write, so only the seals have a record of it.
+#[test]
+fn a_zone_that_goes_back_under_its_seals_refuses_however_soon_it_restarts() -> Result<(), Violation>
+{
+    for first_run_ms in [0, 1, 20, 150, 3000] {
+        let (mut cluster, home) = nine()?;
+        cluster.isolate(home);
+        cluster.wait(1000)?;
+        let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+        assert!(cluster.try_put(A, LOCAL)?.is_ok());
+        cluster.inflict(Harm::Kill.on(home));
+        cluster.wait(200)?;
+        backups.into_iter().for_each(|it| cluster.put_back_under_seal(it));
+        cluster.heal();
+        cluster.wait(first_run_ms)?;
+        cluster.inflict_for(Harm::Kill.on(home), 100);
+        cluster.wait(5000)?;
+        assert!(refuses_everywhere(&mut cluster, LOCAL)?);
+        assert_eq!(cluster.old_nodes(), home);
+    }
+    Ok(())
+}
+
 /// `C` is the only failure, so the write is on the other two disks.
 #[test]
 fn a_disk_that_is_found_old_late_and_one_lost_disk_leave_a_group_its_majority()

@@ -44,6 +44,8 @@ impl Recorded {
         };
         let cluster = TestCluster::create_in(folder, BINARY, file, &["--checkpoint-mb", "1"]);
         fs::write(cluster.topology_path(), text).unwrap();
+        // Another test's run of this archive may have left seals, which would show its disks to be old.
+        cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
         Self { cluster, _turn: turn }
     }
 
