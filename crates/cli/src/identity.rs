@@ -99,11 +99,12 @@ impl IdentityArgs {
         let (node, public_key) = (self.id.map(NodeId), key.public_pem());
         let request = Request { site, node, client_address, peer_address, public_key };
         let grant = application.ask(request).await?;
-        let cluster = Topology::parse(&grant.topology)?.cluster_id();
+        let topology = Topology::parse(&grant.topology)?;
         secrets.save_grant(&grant, &key)?;
         // After a crash here the node starts like one that has lost its disk, which is safe.
         if grant.is_founder {
-            folder::found(self.data(), cluster, grant.node.0)?;
+            secrets.draw_founding()?;
+            folder::found(self.data(), secrets.disk_owner(&topology)?, grant.node.0)?;
         }
         application.confirm().await;
         tracing::info!(node = %grant.node, is_founder = grant.is_founder, "joined");

@@ -130,16 +130,21 @@ impl Cluster {
         let run = |args: &[&OsStr]| crate::secrets::run(&self.spec.binary, args, secrets);
         let (topology, data) = (self.topology_path(), self.folder().join("{node}/data"));
         let topology = ["--topology".as_ref(), topology.as_os_str()];
+        let mut founders =
+            self.topology().nodes().filter(|it| !it.added && self.nodes.contains(&it.id));
         if run(&["init", "--help"].map(OsStr::new)).is_ok() {
             let ids: Vec<_> = self.nodes.iter().map(|node| node.0.to_string()).collect();
             let ids = OsString::from(format!("--id={}", ids.join(",")));
             let init = ["init".as_ref(), "--here".as_ref(), data.as_os_str(), &ids];
-            return run(&[&init[..], &topology].concat()).map(drop);
+            run(&[&init[..], &topology].concat())?;
+            if self.spec.secrets.is_some() {
+                let tie = self.secrets().tie()?;
+                founders.try_for_each(|it| folder::retie(&self.data_folder(it.id), &tie))?;
+            }
+            return Ok(());
         }
         // The lab also measures builds from before `init`.
         run(&[["certs", "init"].map(OsStr::new), topology].concat())?;
-        let founders =
-            self.topology().nodes().filter(|it| !it.added && self.nodes.contains(&it.id));
         for node in founders {
             let output = self.command(&["disk", "found"], node.id).output()?;
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -6,6 +6,7 @@
 //! | `ca.key` | only whoever issues certificates |
 //! | `n7.pem`, `n7.key` | node 7. `n7.pem` also holds its sealed successors, and a secret. The issuer keeps a copy, to renew it |
 //! | `node-id`, `topology.toml` | a node that has joined. `node-id` is written last, so it means that the rest is there |
+//! | `founding` | a founder. It is a random number, which its disks have too |
 //! | `signing.key` | only whoever issues tokens |
 //! | `signing.pub` | every node |
 
@@ -15,9 +16,11 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::SystemTime;
 
 use edgeward_join::Grant;
+use edgeward_storage::folder::{Owner, Tie};
 use edgeward_token::{PublicKey, Signer};
 use edgeward_topology::{Node, NodeId, Topology};
 use rand::seq::SliceRandom;
@@ -25,6 +28,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use time::{Duration, OffsetDateTime};
 use x509_parser::extensions::GeneralName;
 
@@ -35,6 +40,7 @@ const AUTHORITY_DAYS: u32 = 3650;
 const MAX_SUCCESSORS: i32 = 18;
 const MAX_OPENERS: usize = 8;
 const NODE_DOMAIN: &str = ".edgeward.internal";
+const FOUNDING: &str = "founding";
 const NODE_ID: &str = "node-id";
 const PUBLIC: u32 = 0o644;
 const PRIVATE: u32 = 0o600;
@@ -193,15 +199,33 @@ impl Secrets {
 
     /// The number that this folder's node was given, or `None` if it has not joined.
     pub fn joined_as(&self) -> Result<Option<NodeId>, SecretsError> {
-        let path = self.folder.join(NODE_ID);
-        match read(&path) {
-            Ok(text) => match text.trim().parse() {
-                Ok(number) => Ok(Some(NodeId(number))),
-                Err(_) => Err(SecretsError::Unusable { path, why: "it holds no number".into() }),
-            },
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error.into()),
+        Ok(self.number(NODE_ID)?.map(NodeId))
+    }
+
+    /// Must come before disks are founded under these secrets. No earlier disk then opens under them.
+    pub fn draw_founding(&self) -> Result<(), SecretsError> {
+        let number = rand::random_range(1..=u64::MAX);
+        Ok(write(&self.folder.join(FOUNDING), &format!("{number}\n"), PUBLIC)?)
+    }
+
+    /// Whose disks a node with these secrets makes and opens.
+    pub fn disk_owner(&self, topology: &Topology) -> Result<Owner, SecretsError> {
+        Ok(Owner { cluster: topology.cluster_id(), tie: Some(self.tie()?) })
+    }
+
+    /// What tells this cluster from others of the same topology.
+    pub fn tie(&self) -> Result<Tie, SecretsError> {
+        let digest = |key: &[u8]| {
+            u64::from_le_bytes(*blake3::hash(key).as_bytes().first_chunk().expect("it is longer"))
+        };
+        let mut keys = vec![digest(self.founding_key()?.fingerprint().as_bytes())];
+        // A node without TLS needs no authority.
+        let authorities = read_if_there(&self.ca_path())?.unwrap_or_default();
+        for der in CertificateDer::pem_slice_iter(authorities.as_bytes()).flatten() {
+            let authority = x509_parser::parse_x509_certificate(&der);
+            keys.extend(authority.map(|(_, it)| digest(it.public_key().raw)));
         }
+        Ok(Tie { founding: self.number(FOUNDING)?, keys })
     }
 
     /// The topology as it was when this folder's node joined.
@@ -230,6 +254,12 @@ impl Secrets {
         write(&self.folder.join("signing.pub"), &grant.signing_key, PUBLIC)?;
         write(&self.topology_path(), &grant.topology, PUBLIC)?;
         Ok(write(&self.folder.join(NODE_ID), &format!("{}\n", grant.node.0), PUBLIC)?)
+    }
+
+    fn number<T: FromStr>(&self, name: &str) -> Result<Option<T>, SecretsError> {
+        let path = self.folder.join(name);
+        let number = read_if_there(&path)?.map(|text| text.trim().parse()).transpose();
+        number.map_err(|_| SecretsError::Unusable { path, why: "it holds no number".into() })
     }
 
     fn ca_key_path(&self) -> PathBuf {
@@ -441,6 +471,13 @@ fn params(
 
 pub(crate) fn read(path: &Path) -> io::Result<String> {
     edgeward_api::text::read(path).map_err(|error| about(path, &error))
+}
+
+fn read_if_there(path: &Path) -> io::Result<Option<String>> {
+    match read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => text.map(Some),
+    }
 }
 
 /// Replaces the file in one step, so that a node that is reloading never sees half of it.

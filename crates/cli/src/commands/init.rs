@@ -134,9 +134,11 @@ fn found_here(
     let data = |node: NodeId| PathBuf::from(pattern.replace(NODE_IN_PATH, &node.to_string()));
     founders(&topology).filter(is_here).try_for_each(|node| folder::check_unused(&data(node)))?;
     let Founding { topology, waiting, .. } = Founding::begin(topology, secrets)?;
+    secrets.draw_founding()?;
+    let owner = secrets.disk_owner(&topology)?;
     let found = |node: NodeId| {
         secrets.issue(&topology, node, days)?;
-        anyhow::Ok(folder::found(&data(node), topology.cluster_id(), node.0)?)
+        anyhow::Ok(folder::found(&data(node), owner.clone(), node.0)?)
     };
     // Each disk costs a dozen syncs, which overlap well.
     std::thread::scope(|scope| {

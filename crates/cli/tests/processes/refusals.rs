@@ -90,6 +90,19 @@ fn a_folder_serves_one_process_one_node_and_one_founding() {
 }
 
 #[test]
+fn a_disk_of_another_founding_from_the_same_topology_is_refused_and_stays_its_own_clusters() {
+    let (first, second) = (TestCluster::running(1, &[]), TestCluster::create(grid(1), &[]));
+    assert_eq!(first.topology().cluster_id(), second.topology().cluster_id());
+    first.kill(FIRST).unwrap();
+    fs::remove_dir_all(second.data_folder(FIRST)).unwrap();
+    std::os::unix::fs::symlink(first.data_folder(FIRST), second.data_folder(FIRST)).unwrap();
+    second.start(FIRST).unwrap();
+    second.until_logged(FIRST, "belongs to another cluster");
+    second.kill(FIRST).unwrap();
+    first.start_and_wait();
+}
+
+#[test]
 fn a_disk_of_another_format_is_refused_and_left_as_it_is() {
     let cluster = TestCluster::running(1, &[]);
     cluster.kill(FIRST).unwrap();
