@@ -104,6 +104,11 @@ impl CatalogSync {
         self.has_caught_up
     }
 
+    /// The newest version that a peer has shown, if any has been heard.
+    pub(crate) fn newest_heard(&self) -> Option<u64> {
+        self.newest_heard
+    }
+
     fn may_be_old(&self, own: u64) -> bool {
         self.newest_heard.map_or(self.is_replacement, |newest| newest > own)
     }

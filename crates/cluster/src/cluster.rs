@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use edgeward_paxos::{Member, Mistake, Replica};
+use edgeward_paxos::{Member, Mistake, Replica, Standing};
 use edgeward_schema::{
     Catalog, Header, Health, IncarnationRecord, Keeping, Lane, LinkReport, Load, LogRecord, Pace,
     PeerMessage, Position,
@@ -517,6 +517,20 @@ impl Cluster {
     #[inline]
     pub fn lacks_catalog(&self) -> bool {
         !self.catalog_sync.has_caught_up()
+    }
+
+    /// Whether an earlier run may have had a newer catalog, which this one has yet to get back from its peers.
+    pub fn may_have_old_catalog(&self) -> bool {
+        let (view, heard) = (self.view(), self.catalog_sync.newest_heard());
+        let is_mate = |it: &NodeId| *it != view.me().node && !view.topology().is_removed(*it);
+        heard > Some(view.catalog().version)
+            || match view.standing() {
+                Standing::Current => false,
+                Standing::Unknown => {
+                    heard.is_none() && view.topology().zone(view.zone()).nodes.iter().any(is_mate)
+                }
+                Standing::Old => !view.marks().has_heard_keepers(),
+            }
     }
 
     /// The node's view of itself. `stats` and `totals` are the shard's.

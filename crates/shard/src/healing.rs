@@ -4,12 +4,15 @@
 //! or as a name in doubt.** It then holds or owes whatever it had voted for, in any group. It waits for no partition:
 //! the slowest would cost all the others, if a neighbour's disk were lost meanwhile.
 //!
+//! No neighbour knows of a partition that the disk had alone, and it may have forgotten that partition altogether. So it stays old
+//! while any keyspace may put one in its zone. It needs its peers' catalog to tell.
+//!
 //! One that [cannot heal](edgeward_cluster::losses()) would be a lasting failure in each of its groups, so it is replaced.
 
 use edgeward_cluster::{Instant, Phase, View, puts_repairs_first, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::Standing;
-use edgeward_schema::Descriptor;
+use edgeward_schema::{Descriptor, SYSTEM_KEYSPACE};
 use edgeward_storage::Lsn;
 
 use crate::partitions::{Index, Partitions, carry_doubts};
@@ -50,12 +53,17 @@ impl Healing {
     /// Whether an old disk has just healed.
     pub(crate) fn review(
         &mut self,
+        may_have_old_catalog: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
         self.recall_unrecorded(partitions, view);
         if view.standing() != Standing::Old || *view.phase() != Phase::Serving {
+            return false;
+        }
+        if may_have_old_catalog || may_have_had_partition_alone(view) {
+            self.stage = Stage::default();
             return false;
         }
         if matches!(self.stage, Stage::Waiting(until) if view.now() >= until)
@@ -74,7 +82,7 @@ impl Healing {
                 if partitions.table().is_vacant(index) {
                     continue;
                 }
-                // No neighbour knows what it has forgotten of a partition that it has alone.
+                // A part of the directory may have yet to grow to the catalog's tolerance.
                 let intents = partitions.table()[index].replica().acceptor().intents();
                 if intents.live().any(|it| it.members() == [view.me()]) {
                     self.stage = Stage::Waiting(view.now() + timeouts::STALL);
@@ -110,4 +118,11 @@ impl Healing {
             Vec::from_iter(reports.map(|it| Descriptor::of(it.intents().floor()).address()));
         names.into_iter().for_each(|it| partitions.queues_mut().push_recall(it, None));
     }
+}
+
+fn may_have_had_partition_alone(view: View) -> bool {
+    let (catalog, zone) = (view.catalog(), view.topology().zone(view.zone()));
+    let system = catalog.keyspace(SYSTEM_KEYSPACE);
+    let mut all = catalog.keyspaces.values().chain(system.as_deref());
+    all.any(|it| it.tolerance.f_d == 0 && it.tolerance.f_z == 0 && it.allows(zone))
 }

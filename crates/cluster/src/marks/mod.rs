@@ -249,6 +249,12 @@ impl Marks {
         silent.map(|it| it.node).filter(|_| self.standing == Standing::Unknown).collect()
     }
 
+    /// Whether as many keepers have answered this run as a listing needs.
+    pub(crate) fn has_heard_keepers(&self) -> bool {
+        let heard = self.keepers.iter().filter(|it| it.answer.is_some());
+        heard.count() >= listing_quorum(self.keepers.len())
+    }
+
     /// Must come before the `new` catalog is logged.
     pub(crate) fn relieve(&mut self, old: &Catalog, new: &Catalog, outputs: &mut Outputs) {
         self.register.relieve(self.me.node, (old, new), outputs);

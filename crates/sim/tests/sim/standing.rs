@@ -95,6 +95,32 @@ fn a_zone_that_goes_back_under_its_seals_refuses_however_soon_it_restarts() -> R
     Ok(())
 }
 
+/// Neither the disk nor any report shows that it ever had the match, whose keyspace may be news to it too.
+#[test]
+fn an_old_disk_does_not_start_afresh_a_match_that_it_had_alone() -> Result<(), Violation> {
+    const ALONE: Tolerance = Tolerance { f_d: 0, f_z: 0 };
+    for knows_keyspace in [true, false] {
+        let (mut cluster, _) = nine()?;
+        cluster.back_up(A);
+        cluster.add_keyspace(ALONE)?;
+        cluster.wait(2000)?;
+        cluster.issue(ALONE, B, 3_600_000)?;
+        if knows_keyspace {
+            cluster.back_up(A);
+        }
+        let (forgotten, birth) = cluster.draw_issue(ALONE, A, 3_600_000);
+        assert!(cluster.ask(A, forgotten, birth)?.is_ok());
+        assert_eq!(cluster.members(forgotten), A.into());
+        cluster.wait(3000)?;
+        cluster.put_back();
+        cluster.wait(5000)?;
+        assert!(refuses_everywhere(&mut cluster, forgotten)?);
+        assert_eq!(disks_found_old(&cluster), (1, 1));
+        cluster.put(LOCAL)?;
+    }
+    Ok(())
+}
+
 /// `C` is the only failure, so the write is on the other two disks.
 #[test]
 fn a_disk_that_is_found_old_late_and_one_lost_disk_leave_a_group_its_majority()
