@@ -544,6 +544,7 @@ impl Cluster {
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
             is_slow: view.is_slow(view.me().node),
             lacks_catalog: self.lacks_catalog(),
+            may_have_old_catalog: self.may_have_old_catalog(),
             is_unfounded: self.founding.has_failed(view.catalog(), view.peers()),
             peers: view.peers().monitored().collect(),
             stats,

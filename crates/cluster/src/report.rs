@@ -104,6 +104,8 @@ pub struct Status {
     pub is_slow: bool,
     /// Whether it turns clients away because it has yet to get the newest catalog since it started.
     pub lacks_catalog: bool,
+    /// Whether an earlier run may have had a newer catalog, which this one has yet to get back from its peers.
+    pub may_have_old_catalog: bool,
     /// Whether the cluster can never take a write, because it was started without founding disks.
     pub is_unfounded: bool,
     /// The peers that it monitors.

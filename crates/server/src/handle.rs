@@ -19,6 +19,7 @@ use crate::activity::Activity;
 use crate::intermission::Intermission;
 use crate::metrics::{EventCounts, Metrics};
 use crate::terms::Terms;
+use crate::word::Word;
 
 /// How long a connection waits for the node's response after a request's timeout. The node's error
 /// says more than a plain timeout would.
@@ -91,8 +92,8 @@ pub(crate) struct Shared {
     /// Whether it turns requests away all the same, as it does once its reserve has run out.
     pub(crate) has_stepped_aside: AtomicBool,
     pub(crate) slow: AtomicBool,
-    /// An operator's word for the disk, which the present run has yet to take.
-    pub(crate) is_vouched_for: AtomicBool,
+    /// An operator's word for the disk, which the present run has yet to judge.
+    word: Mutex<Option<Word>>,
     /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
@@ -133,7 +134,7 @@ impl NodeHandle {
             ready: AtomicBool::new(false),
             has_stepped_aside: AtomicBool::new(false),
             slow: AtomicBool::new(false),
-            is_vouched_for: AtomicBool::new(false),
+            word: Mutex::default(),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             reached_offset_ms: AtomicI64::new(NOT_AGREED),
@@ -258,12 +259,11 @@ impl NodeHandle {
         self.is_ready() && !self.has_expired()
     }
 
-    /// Passes an operator's word to the present run, and returns whether there is one.
-    pub(crate) fn vouch(&self) -> bool {
+    /// Passes an operator's word to the present run. It goes unanswered if there is none, or another word overtakes it.
+    pub(crate) fn vouch(&self, word: Word) {
         // No run can end while this is borrowed, so the word never reaches the next.
         let status = self.shared.status.borrow();
-        self.shared.is_vouched_for.store(status.is_some(), Relaxed);
-        status.is_some()
+        *self.shared.word.lock().expect("no holder panics") = status.is_some().then_some(word);
     }
 
     /// Whether it is worth a client's while. A node that is low on room still reads and deletes.
@@ -407,6 +407,10 @@ impl NodePort {
 }
 
 impl Shared {
+    pub(crate) fn take_word(&self) -> Option<Word> {
+        self.word.lock().expect("no holder panics").take()
+    }
+
     /// Adds a read or a write that succeeded to the histograms of latency.
     pub(crate) fn time_request(&self, sample: Sample, now_us: u64) {
         let Sample { keyspace, is_write, origin, leader, took_us } = sample;

@@ -162,8 +162,14 @@ fn snapshot_together(cluster: &TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.resume(*node).unwrap());
 }
 
-/// The label is left alone, as by a restored volume, so the disk cannot tell that it is old.
+/// The host reboots too, so only other nodes can tell that the disk is old.
 pub(crate) fn put_back_volume(cluster: &TestCluster, node: NodeId) {
+    put_back_under_seal(cluster, node);
+    cluster.power_off(node).unwrap();
+}
+
+/// The label is left alone, as by a restored volume.
+pub(crate) fn put_back_under_seal(cluster: &TestCluster, node: NodeId) {
     cluster.kill(node).unwrap();
     let (disk, backup) = (cluster.data_folder(node).join("disk"), cluster.folder().join("backup"));
     let (disk, backup) = (disk.display(), backup.display());

@@ -1,7 +1,7 @@
 //! What an operator sees of a zone that has gone back, and how they end that.
 
 use crate::clients::{run, shell, until_well};
-use crate::faults::{put_back_volume, snapshot_volume};
+use crate::faults::{put_back_under_seal, put_back_volume, snapshot_volume};
 use crate::support::{TestCluster, until};
 
 #[test]
@@ -38,4 +38,42 @@ fn a_zone_that_has_gone_back_waits_for_its_keepers_and_then_says_so_until_it_is_
     run(&cluster, 0, "edgeward cluster vouch --accept-loss n0 n1 n2");
     until_all("disk_old", 0);
     until_well(&cluster);
+}
+
+#[test]
+fn an_old_disk_takes_no_word_from_a_token_whose_revocation_it_has_forgotten() {
+    let cluster = TestCluster::running(1, &[]);
+    let (old, mates) = (cluster.nodes()[0], &cluster.nodes()[1..]);
+    let (good, stolen) = (cluster.token().unwrap(), cluster.run("token create ex --access admin"));
+    let (id, stolen) = (stolen["id"].as_str().unwrap(), stolen["secret"].as_str().unwrap());
+    let address = &cluster.topology().node(old).unwrap().client_address;
+    let is_refused_until = |token: &str, accept_loss: bool, why: &str| {
+        let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H 'authorization: Bearer {token}'"#);
+        let body = format!(r#"{{"node": 0, "accept_loss": {accept_loss}}}"#);
+        until(why, || {
+            let output = shell(&cluster, &format!("{curl} https://{address}/v1/vouch -d '{body}'"));
+            let answer = String::from_utf8(output.stdout).unwrap();
+            assert!(answer.is_empty() || answer.contains("error"), "it was taken: {answer}");
+            answer.contains(why)
+        });
+    };
+    // This keeps the disk from healing.
+    run(&cluster, 0, "edgeward keyspace create solo --f-d 0");
+    snapshot_volume(&cluster, old);
+    run(&cluster, 0, &format!("edgeward token revoke {id}"));
+    cluster.kill(old).unwrap();
+    cluster.start_and_wait();
+    until_well(&cluster);
+
+    for put_back in [put_back_under_seal, put_back_volume] {
+        put_back(&cluster, old);
+        mates.iter().for_each(|node| cluster.pause(*node).unwrap());
+        cluster.start(old).unwrap();
+        is_refused_until(stolen, true, "heard too little");
+        mates.iter().for_each(|node| cluster.resume(*node).unwrap());
+        is_refused_until(stolen, true, "token_revoked");
+    }
+    put_back_volume(&cluster, old);
+    cluster.start(old).unwrap();
+    is_refused_until(&good, false, "--accept-loss");
 }

@@ -100,6 +100,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         disk_stalled: false,
         is_slow: false,
         lacks_catalog: false,
+        may_have_old_catalog: false,
         is_unfounded: false,
         peers: Vec::new(),
         stats: Stats { leading: 1, served, ..Stats::default() },

@@ -78,6 +78,7 @@ impl Server {
             disk_stalled: false,
             is_slow: false,
             lacks_catalog,
+            may_have_old_catalog: false,
             is_unfounded: false,
             peers: Vec::new(),
             stats: Default::default(),

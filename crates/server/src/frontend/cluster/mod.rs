@@ -167,7 +167,7 @@ impl Cluster for Service {
     /// A node that waits for its peers may have nobody to get the catalog from.
     async fn vouch(&self, request: Request<api::VouchRequest>) -> Answer<api::VouchResponse> {
         let caller = Caller::provisional(&request)?;
-        Ok(Response::new(vouching::vouch(&caller, request.into_inner())?))
+        Ok(Response::new(vouching::vouch(caller, request.into_inner()).await?))
     }
 
     async fn install_certificate(
