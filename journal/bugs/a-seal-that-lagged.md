@@ -8,6 +8,6 @@
 
 **Fix.** The census remembers which replicas were in debt, and forgets the creditors once the last has paid.
 
-**Test.** That seed, in the simulator's `seals`. It had stopped failing under other changes before this fix, so it does not guard it.
+**Test.** `a_process_that_is_killed_just_after_it_has_paid_its_debt_needs_no_dead_mate` in the simulator's `seals`. The seed is there too, but other changes had made it pass before this fix.
 
 **Cost.** Four bytes for each replica in debt.
