@@ -19,3 +19,4 @@ The directory still had the first floor, and the empty replica elected itself fr
 **Test.** `an_old_disk_does_not_start_afresh_a_match_that_it_had_alone` in the simulator's `standing`.
 
 **Cost.** In such a zone every old disk waits for an operator, as one that knew of such a partition already did. It votes beside current mates meanwhile. In a zone that is cut off, no disk heals until a link returns.
+Both waits break P142, which stays as it was promised.

@@ -21,6 +21,7 @@ Rising names leave the seal's layout alone, so a node can still go back a releas
 The note is now written before the seal, or a crash between them would look like an earlier run.
 
 **Tests.** `a_zone_that_goes_back_under_its_seals_refuses_however_soon_it_restarts` in the simulator's `standing`, and `seals` in the disk's tests.
+The model `seals_show_old_disks_and_no_others` forgets nothing while the hosts stay up, and takes no honest disk for old. It does forget without the verdict.
 The simulator's other stories, and half of the seeds' old disks, hide this verdict, so they test the keepers as before.
 
 **Cost.** A cluster that is put back on purpose, on hosts that stayed up, needs `cluster vouch --accept-loss`. The right volume counts as old once a wrong one has run in its place.

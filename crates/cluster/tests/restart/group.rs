@@ -66,6 +66,7 @@ pub(crate) enum Mistake {
     AlwaysNeedingRecord,
     IgnoringOtherGroups,
     IgnoringSeal,
+    OnlyLoggingMismatch,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +83,8 @@ pub(crate) struct Rules {
     /// Otherwise every run is Current, as if all its keepers had lost their disks.
     pub(crate) has_record: bool,
     pub(crate) has_seals: bool,
+    /// Whether a seal also shows a disk to be old. Otherwise the other rules must find that out.
+    pub(crate) has_verdicts: bool,
     pub(crate) mistake: Option<Mistake>,
 }
 
@@ -122,6 +125,8 @@ pub(crate) struct Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Seal {
     disk: Disk,
+    /// The runs that this host has had since it booted, if there are verdicts.
+    hosted: Set,
     /// The unbroken line of runs since one that had caught up, if there is one.
     line: Set,
     met: [Set; SEALED],
@@ -341,6 +346,10 @@ impl Member {
             if seal.line != 0 && rules.makes(Mistake::SealGivingStanding) {
                 self.run.standing = Standing::Current;
             }
+        } else if self.seals[0].is_some_and(|it| it.hosted & disk.last() != 0)
+            && !rules.makes(Mistake::OnlyLoggingMismatch)
+        {
+            self.stand(Standing::Old);
         }
     }
 
@@ -590,7 +599,10 @@ impl World {
                     0 => 0,
                     line => line | one(number),
                 };
-                self.members[me].seals[0] = Some(Seal { disk, line, met: self.members[me].met() });
+                let member = &mut self.members[me];
+                let hosted = member.seals[0].map_or(0, |it| it.hosted)
+                    | one_if(number.into(), rules.has_verdicts);
+                member.seals[0] = Some(Seal { disk, hosted, line, met: member.met() });
             }
         }
         self.is_denied |= rules.majorities(self.those(|it| it.run.has_denied)) > rules.f_z;
@@ -618,6 +630,11 @@ impl World {
     pub(crate) fn is_listed(&self, rules: &Rules) -> bool {
         rules.voters().all(|it| self.members[it].vote == Vote::Listed)
             || rules.makes(Mistake::MovingUnlisted)
+    }
+
+    /// Whether a disk that has never gone back is taken for old.
+    pub(crate) fn has_false_alarm(&self) -> bool {
+        self.those(|it| !it.is_harmed && it.run.standing == Standing::Old) != 0
     }
 
     pub(crate) fn is_within_f_d(&self, rules: &Rules) -> bool {

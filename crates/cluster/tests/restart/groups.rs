@@ -7,6 +7,8 @@ use crate::search::{catch, explore, extra};
 
 const KEEPS_LISTED: &str = "no listed decision is forgotten, whatever becomes of the disks";
 const KEEPS_ALL: &str = "no decision is forgotten while at most f_d disks of a group fail";
+const KEEPS_SEALED: &str = "nor while every host stays up, however many disks go back";
+const SPARES_HONEST: &str = "a disk that has never gone back is never old";
 const RECOVERS: &str = "within the tolerance, every member votes again unaided";
 const ALONE: &str = "a lone restart waits for nobody outside its group";
 const BESIDE_DEAD: &str = "members that only crash need no dead mate";
@@ -21,6 +23,7 @@ const LOCAL: Rules = Rules {
     most_faults: 3,
     has_record: true,
     has_seals: false,
+    has_verdicts: false,
     mistake: None,
 };
 const MOVE: Rules = Rules { decision: Decision::Move, ..LOCAL };
@@ -53,6 +56,8 @@ const FIVE_SEALS: Rules = Rules {
 const VOUCHED_SEALS: Rules =
     Rules { faults: &[Fault::PowerCut, Fault::PutBack, Fault::ChangeHost, Fault::Vouch], ..SEALS };
 const CRASHES: Rules = Rules { faults: &[Fault::Crash], most_faults: 3, ..SEALED_VOTERS };
+const UNDER_SEALS: Rules =
+    Rules { faults: &[Fault::PutBack], has_verdicts: true, most_faults: 3, ..SEALED_VOTERS };
 
 fn check(rules: Rules) {
     explore(Rules { most_faults: rules.most_faults + extra(), ..rules });
@@ -100,6 +105,13 @@ fn two_stale_seals_meet_in_a_group_of_five() {
 }
 
 #[test]
+fn seals_show_old_disks_and_no_others() {
+    check(UNDER_SEALS);
+    check(Rules { has_verdicts: true, ..SEALED_VOTERS });
+    check(Rules { has_verdicts: true, ..THERE_AND_BACK });
+}
+
+#[test]
 fn members_crash_beside_a_dead_mate() {
     check(CRASHES);
 }
@@ -134,6 +146,7 @@ fn each_planted_mistake_breaks_a_property() {
         (Mistake::AlwaysNeedingRecord, LOCAL, ALONE),
         (Mistake::IgnoringOtherGroups, REGIONAL, RECOVERS),
         (Mistake::IgnoringSeal, CRASHES, BESIDE_DEAD),
+        (Mistake::OnlyLoggingMismatch, UNDER_SEALS, KEEPS_SEALED),
     ];
     for (mistake, rules, property) in cases {
         catch(Rules { mistake: Some(mistake), ..rules }, mistake, property);
@@ -186,6 +199,15 @@ impl Model for Rules {
                 it.is_decided(rules)
             }),
         ];
+        if self.has_verdicts {
+            properties
+                .push(Property::always(SPARES_HONEST, |_, (it, _): &State| !it.has_false_alarm()));
+        }
+        if self.has_verdicts && self.faults == [Fault::PutBack] {
+            properties.push(Property::always(KEEPS_SEALED, |rules, (it, _): &State| {
+                !it.is_forgotten(rules)
+            }));
+        }
         if self.faults == [Fault::Crash] {
             properties.push(Property::always(BESIDE_DEAD, |rules, (it, _): &State| {
                 it.does_without_last(rules)
