@@ -5,6 +5,12 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 
 ## Disks
 
+- [A seal showed its disk to be old, and the node voted anyway](a-seal-that-was-only-logged.md)
+- [One disk of an earlier cluster replaced confirmed writes](a-disk-of-an-earlier-founding.md)
+- [An old disk healed, and a partition that it had had alone started empty](a-forgotten-partition-of-one.md)
+- [A revoked token vouched for an old disk](a-revoked-token-that-vouched.md)
+- [The simulator's checker did not undo a drop when a disk went back](a-drop-that-the-checker-kept.md)
+- [A seal lagged behind a paid debt](a-seal-that-lagged.md)
 - [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
