@@ -183,7 +183,9 @@ impl Drive {
     /// As [`folder::seal`](crate::folder::seal).
     pub fn seal(&self, log: &mut Log) -> Result<(Seal, LastSeal), Error> {
         let process = Arc::new(self.process());
-        log.seal(process.clone(), (1, xxhash_rust::xxh3::xxh3_64(&process.born.to_le_bytes())))
+        // A real seal's file is named after its disk, so no other disk finds it.
+        let disk = label::read(&*process)?.salt.0;
+        log.seal(process.clone(), (disk, xxhash_rust::xxh3::xxh3_64(&process.born.to_le_bytes())))
     }
 
     /// Kills the process, and moves the drive to a host with this memory. Returns that of the last.
