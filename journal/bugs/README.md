@@ -271,3 +271,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [The engine spoiled its own manifest](too-many-runs.md)
 - [Trades and their neighbours](trades-and-their-neighbours.md)
 - [A drop reached a later keyspace, and a write outlived its drop](a-drop-that-came-late.md)
+- [Refused moves had effects](refused-moves-with-effects.md).
+- [A node failed a new partition for as long as it had traffic](a-search-that-never-looked-again.md).
+- [Refused writes left partitions](refused-writes-that-left-names.md).
+- [A watch at a node that was cut off was silent for good](a-silent-watch.md).
+- [An unknown outcome came with no request ID](an-unknown-outcome-with-no-id.md).
+- [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).

@@ -87,7 +87,11 @@ impl Gateways {
             true => zone.nodes.clone(),
             false => candidates(zone, place).collect(),
         };
-        topology.zones().iter().filter(|zone| !zone.nodes.is_empty()).map(choose).collect()
+        // A drained zone may be switched off for good.
+        let speaks = |zone: &&Zone| {
+            zone.id == home.id || zone.nodes.iter().any(|it| topology.is_active(*it))
+        };
+        topology.zones().iter().filter(speaks).map(choose).collect()
     }
 
     /// How this node's own frames go to a peer.

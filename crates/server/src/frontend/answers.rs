@@ -58,8 +58,10 @@ pub(super) fn shows_values(response: &Response) -> bool {
 /// What is said in place of an answer that the caller may no longer see. With a good token, a retry
 /// of a write finds its result.
 pub(super) fn withheld(asked: Asked, mut why: Error) -> Error {
-    if let Asked::Write(id) = asked {
+    if !matches!(asked, Asked::Question) {
         why.set_fate(Fate::Unknown);
+    }
+    if let Asked::Write(id) = asked {
         why.request_id = api::RequestId(id.0).to_string();
     }
     why

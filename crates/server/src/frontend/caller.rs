@@ -383,6 +383,11 @@ impl Admitted {
         answers::error(self.asked, &Failure::TimedOut)
     }
 
+    /// What to say in place of an answer that cannot be given.
+    pub(super) fn withhold(&self, why: Error) -> Error {
+        answers::withheld(self.asked, why)
+    }
+
     /// Whether the node may have changed something for it.
     pub(super) fn changes_things(&self) -> bool {
         !matches!(self.asked, Asked::Question)

@@ -18,6 +18,8 @@ const MAX_CREATIONS: usize = 1000;
 /// The node's error says more than the client's own timeout would, so it must arrive first.
 const RESPONSE_SLACK: Duration = Duration::from_millis(200);
 const WATCH_PAUSE: Duration = Duration::from_millis(100);
+/// An open watch that has had no change or mark for this long ends with a retryable error.
+const WATCH_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Service;
 
@@ -118,12 +120,13 @@ impl Data for Service {
 
     async fn watch(&self, request: Request<api::WatchRequest>) -> Answer<Self::WatchStream> {
         // A step is taken only when the client has room for it, so a slow watcher queues nothing.
-        let start = (Caller::of(&request)?, request.into_inner());
-        let steps = futures_util::stream::try_unfold(start, async |(caller, mut watch)| {
-            let response = watch_step(&caller, &watch).await?;
-            watch.after = Some(response.through);
-            Ok(Some((response, (caller, watch))))
-        });
+        let start = (Caller::of(&request)?, timeout(&request), request.into_inner());
+        let steps =
+            futures_util::stream::try_unfold(start, async |(caller, patience, mut watch)| {
+                let response = watch_step(&caller, &watch, patience).await?;
+                watch.after = Some(response.through);
+                Ok(Some((response, (caller, WATCH_PATIENCE, watch))))
+            });
         Ok(streamed(steps))
     }
 
@@ -146,16 +149,21 @@ where
     Ok(Response::new(caller.call(kind(request.into_inner()), timeout).await?))
 }
 
-/// Waits out elections and overload. Only trouble with this very node is left to the client.
+/// Waits out elections and overload, for as long as `patience`. After that another node may do better.
 async fn watch_step(
     caller: &Arc<Caller>,
     watch: &api::WatchRequest,
+    patience: Duration,
 ) -> Result<api::WatchResponse, Error> {
+    let began = tokio::time::Instant::now();
+    let left = || patience.saturating_sub(began.elapsed());
     let step = async {
         loop {
             caller.check_token(&caller.handle.catalog())?;
-            match caller.call(Call::Watch(watch.clone()), DEFAULT_TIMEOUT).await {
-                Err(error) if is_passing(&error) => tokio::time::sleep(WATCH_PAUSE).await,
+            match caller.call(Call::Watch(watch.clone()), DEFAULT_TIMEOUT.min(left())).await {
+                Err(error) if is_passing(&error) && left() > 2 * WATCH_PAUSE => {
+                    tokio::time::sleep(WATCH_PAUSE).await;
+                }
                 result => return result,
             }
         }

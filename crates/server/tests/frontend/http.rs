@@ -190,6 +190,16 @@ async fn a_watch_is_a_stream_of_lines() {
 }
 
 #[tokio::test]
+async fn a_watch_that_its_node_cannot_serve_ends_with_a_retryable_error() {
+    let server = Server::start().await;
+    let watch =
+        server.http("GET", "/v1/watch?keyspace=local&partition=unreachable&timeout_ms=500", "");
+    let (status, body) =
+        tokio::time::timeout(std::time::Duration::from_secs(20), watch).await.unwrap();
+    assert_eq!((status, &body["error"]["fate"]), (503, &json!("retry")));
+}
+
+#[tokio::test]
 async fn a_write_that_cannot_be_honoured_in_full_changes_nothing() {
     let server = Server::start().await;
     assert_eq!(server.http("PUT", KEY, "10").await.0, 200);

@@ -191,3 +191,24 @@ async fn a_player_holds_only_a_few_streams() {
     let refused = read(&mut open(channel, &token, vec![get()]).await, 1).await.unwrap_err();
     assert_eq!(edgeward_api::Error::from(refused).reason(), Reason::Overloaded);
 }
+
+#[tokio::test]
+async fn a_write_whose_reply_finds_no_room_is_told_the_id_that_it_was_given() {
+    let server = Server::start().await;
+    server.client().await.partition("local", "p").put("k", vec![0; 900_000]).await.unwrap();
+    let actions = json!([{ "add": { "key": "n", "delta": 1 } }, { "get": { "key": "k" } }]);
+    let write = json!({ "keyspace": "local", "partition": "p", "actions": actions });
+    let write = Request::Transact(edgeward_api::json::from_json(&write).unwrap());
+    let rule = json!({ "access": "write", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] });
+    let token = sign(&KEY, "eve", &json!({ "rules": [rule], "rate": 100_000 }));
+    let mut stream = open(connect(&server).await, &token, vec![write; 40]).await;
+    let unknown = |reply: Reply| match reply.response {
+        Some(Response::Error(it)) if it.fate() == edgeward_api::Fate::Unknown => {
+            Some(it.request_id)
+        }
+        _ => None,
+    };
+    let ids: Vec<_> =
+        read(&mut stream, 40).await.unwrap().into_iter().filter_map(unknown).collect();
+    assert!(!ids.is_empty() && ids.iter().all(|id| !id.is_empty()), "{ids:?}");
+}

@@ -285,6 +285,9 @@ impl StandIn {
     }
 
     fn answer(&mut self, request: &Request) -> Option<Result<Answer, Failure>> {
+        if request.address.name() == "unreachable" {
+            return Some(Err(Failure::Unavailable("it is cut off".into())));
+        }
         let state = self
             .states
             .entry(request.address.id())

@@ -9,6 +9,7 @@ use edgeward_schema::creation::Update;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::shares::Claim;
 use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace};
+use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{State, Version};
 use edgeward_topology::NodeId;
 
@@ -60,6 +61,7 @@ pub(super) fn plan_creation(
     let Some(leader) = leader else { return Ok(Creation::Later) };
     let is_birth =
         IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
+    check_first_write(pending.operation(), is_birth, view)?;
     // A request that was forwarded is not passed on, so zones that disagree cannot bounce it.
     let is_passed_to =
         |leader| view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none();
@@ -118,13 +120,28 @@ fn leader_at(site: &str, placer: &Placer, view: View) -> Result<Option<NodeId>, 
     }
 }
 
+/// Refuses what the new partition would, where that needs no record: an ID from the future, and a match's
+/// first write that is rejected, as every attempt at it is.
+fn check_first_write(operation: &Operation, is_birth: bool, view: View) -> Result<(), Failure> {
+    let Operation::Write { id, body } = operation else { return Ok(()) };
+    if is_birth {
+        State::try_on_empty(body.clone(), Version(0)).map_err(Failure::Rejected)?;
+    } else if body.is_transaction()
+        && view.is_time_agreed()
+        && id.issued_ms() > view.agreed_ms() + MAX_ID_LEAD_MS
+    {
+        return Err(Failure::RequestIdFromFuture);
+    }
+    Ok(())
+}
+
 /// Such a write needs a partition only to remember its result, so that no late attempt at it applies.
 fn may_fail_on_empty(operation: &Operation) -> bool {
     let Operation::Write { body, .. } = operation else { return false };
     let applies = || {
         State::try_on_empty(body.clone(), Version(0)).is_ok_and(|it| it.failed_condition.is_none())
     };
-    body.is_trade() || body.is_transaction() && body.step_counts().0 > 0 && !applies()
+    body.is_trade() || body.is_transaction() && !applies()
 }
 
 /// A group that keeps a lost disk cannot be led by that node, so a mate takes its place.

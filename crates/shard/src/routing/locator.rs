@@ -72,7 +72,7 @@ enum Stage {
     LookingAtMarker,
     /// A first floor is being written for this request, or the tombstone that takes an abandoned one back.
     Putting(Box<Update>, Option<RequestKey>),
-    /// The name is free, and its creation will be tried again.
+    /// The name was free, and could not be created here. Another node may do that, so it is looked up again.
     Resting {
         until: Instant,
     },
@@ -210,16 +210,13 @@ impl Locator {
 
     pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
         let due = self.searches.iter().filter_map(|(id, search)| match search.stage {
-            Stage::Zone { until, .. } if until <= view.now() => Some((*id, false)),
-            Stage::Resting { until } if until <= view.now() => Some((*id, true)),
+            Stage::Zone { until, .. } | Stage::Resting { until } if until <= view.now() => {
+                Some(*id)
+            }
             _ => None,
         });
-        for (id, is_absent) in due.collect::<Vec<_>>() {
-            if is_absent {
-                self.create(id, traffic, view);
-            } else {
-                self.ask_directory(id, traffic, view);
-            }
+        for id in due.collect::<Vec<_>>() {
+            self.ask_directory(id, traffic, view);
         }
     }
 

@@ -1,0 +1,75 @@
+//! The first writes to a name are all served, and one that is refused leaves no live partition.
+
+use edgeward_node::{Address, Failure, Operation};
+use edgeward_sim::{Cluster, Plan, Violation};
+use edgeward_store::{Action, Body, RequestId, Transaction, Write};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const FIRST: NodeId = NodeId(0);
+
+fn write(actions: Vec<Action>) -> Write {
+    Write::Transaction(Transaction { conditions: Vec::new(), actions })
+}
+
+fn put() -> Action {
+    Action::Put { key: "round".into(), value: "one".into(), ttl_ms: None }
+}
+
+fn add_to_a_word() -> Write {
+    write(vec![put(), Action::Add { key: "round".into(), delta: 1 }])
+}
+
+fn beside(cluster: &Cluster, name: &str) -> Address {
+    Address::new(cluster.address(0).keyspace().clone(), name.to_owned().into())
+}
+
+#[test]
+fn a_crowd_is_served_through_a_node_that_does_not_create_the_partition() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.confine(&[ZoneId(1)])?;
+    cluster.put(0)?;
+    // A node that is the name's registrar hears of it anyway, so several names are tried.
+    for number in 0..8 {
+        let address = beside(&cluster, &format!("arena-{number}"));
+        let mut calls = Vec::new();
+        for _ in 0..200 {
+            let operation = cluster.identify(&write(vec![put()]));
+            calls.push(cluster.begin_asking(None, FIRST, &address, operation));
+        }
+        cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+        let is_served = |call: &&usize| matches!(cluster.answer_to(**call), Some(Ok(_)));
+        assert_eq!(calls.iter().filter(is_served).count(), calls.len(), "{address:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refused_write_leaves_no_name() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.result_ttl_ms = 3000;
+    let mut cluster = Cluster::start(plan)?;
+    let rejected = cluster.identify(&add_to_a_word());
+    let Operation::Write { id, body } = cluster.identify(&write(vec![put()])) else {
+        unreachable!()
+    };
+    let ahead = Operation::Write { id: RequestId::new(id.issued_ms() + 600_000, 1), body };
+    let (game, Operation::Write { id, .. }) = cluster.draw_issue(Tolerance::LOCAL, FIRST, 600_000)
+    else {
+        unreachable!()
+    };
+    let issue = Operation::Write { id, body: Body::encode(&add_to_a_word()).unwrap() };
+    for (address, operation) in [
+        (beside(&cluster, "typo"), rejected),
+        (beside(&cluster, "fast-clock"), ahead),
+        (cluster.address(game).clone(), issue),
+    ] {
+        cluster.ask_as(None, FIRST, &address, operation)?.expect_err("it is refused");
+        cluster.wait(30_000)?;
+        let found = cluster.ask_as(None, FIRST, &address, Operation::Locate)?;
+        assert!(
+            matches!(found, Err(Failure::NoSuchPartition | Failure::Finished)),
+            "{address:?}: {found:?}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,13 @@
+# Refused writes left partitions
+
+**Found by** a model that tested a live game from outside.
+
+**How it showed.** An `issue` that failed as `not_an_integer` left a live, empty match. Such a transaction, or a put with an ID from the future, left a chosen name for good.
+
+**Cause.** The partition was created before its first write was judged, and began as deleted only if that write had conditions.
+
+**Fix.** Any transaction that would fail on an empty partition creates a deleted one, which keeps the result and retires. An ID from the future, and a match's first write that is rejected, create nothing.
+
+**Test.** `first_writes::a_refused_write_leaves_no_name` in the simulator.
+
+**Cost.** The first write of each partition is tried once more, in memory.
