@@ -277,3 +277,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A watch at a node that was cut off was silent for good](a-silent-watch.md).
 - [An unknown outcome came with no request ID](an-unknown-outcome-with-no-id.md).
 - [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).
+- [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).

@@ -10,7 +10,8 @@ const PROBATION_US: u64 = 1_000_000;
 /// The next of those may also be far later than any so far.
 const WAITS_PER_CALL: u64 = 8;
 
-/// How late a node's turns have lately been. It fades by half of the time that passes.
+/// How late a node's turns have lately been. It fades by half of the time that passes, and no longer
+/// counts once the node has shown that it is not starved.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lateness {
     late_us: u64,
@@ -26,6 +27,8 @@ impl Lateness {
         self.late_us = self.late_us.saturating_sub(elapsed_us / 2).max(late_us);
         if late_us >= if due_us < self.starved_until_us { TIMELY_US } else { STARVED_US } {
             self.starved_until_us = now_us + RECOVERY_US;
+        } else if !self.may_be_starved() {
+            self.late_us = self.late_us.min(STARVED_US);
         }
     }
 
@@ -58,6 +61,15 @@ mod tests {
         lateness.on_turn(0, 200_000);
         assert_eq!([1000, 400].map(|it| lateness.time_left_ms(it)), [600, 100]);
         lateness.on_turn(600_000, 600_000);
+        assert_eq!(lateness.time_left_ms(1000), 1000);
+    }
+
+    #[test]
+    fn an_hours_freeze_is_forgotten_after_two_timely_seconds() {
+        let (mut lateness, thawed_us) = (Lateness::default(), 3_600_000_000);
+        lateness.on_turn(0, thawed_us);
+        assert_eq!(lateness.time_left_ms(1000), 250);
+        (thawed_us..thawed_us + 2_000_000).step_by(10_000).for_each(|it| lateness.on_turn(it, it));
         assert_eq!(lateness.time_left_ms(1000), 1000);
     }
 
