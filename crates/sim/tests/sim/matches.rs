@@ -323,7 +323,8 @@ fn a_node_that_has_forgotten_only_other_names_can_still_become_a_member() -> Res
     let others = lifetimes.map(|it| cluster.issue(LOCAL, HOME, it).expect("nothing is amiss"));
     cluster.wait(50_000)?;
     assert!(others.iter().all(|it| cluster.recorders(*it).is_empty()));
-    cluster.start_move(it, HOME);
+    // It has finished, so it refuses a move.
+    cluster.confine(&[ZoneId(0)])?;
     cluster.await_leader(it, cluster.zone(ZoneId(0)))?;
     cluster.wait(330_000)?;
     cluster.finish()

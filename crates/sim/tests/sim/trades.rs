@@ -379,7 +379,7 @@ fn a_conditional_write_that_is_refused_leaves_no_partition() -> Result<(), Viola
         market.cluster.ask_as(None, NodeId(0), &at, early)?,
         Err(Failure::RequestIdFromFuture)
     );
-    assert!(!market.is_absent(&at)?);
+    assert!(market.is_absent(&at)?);
     market.cluster.wait(2 * RESULT_TTL_MS)?;
     assert!(market.is_absent(&at)?);
     market.cluster.finish()
