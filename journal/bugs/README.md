@@ -248,6 +248,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [An import made expired partitions live for ever, and stopped half way at a limit](an-import-revived-expired-partitions.md)
 - [One dead site or cut-off node stopped backups, restores and imports](recovery-beside-an-outage.md)
 - [One odd key in a bucket, or a passing error, stopped backups](odd-answers-from-s3.md)
+- [An attempt to break the fixes of recovery](breaking-the-recovery-fixes.md)
+- [A match came back although a damaged copy of its registry showed its end](a-damaged-registry-was-not-read.md)
 - [A restore used versions again](a-restore-used-versions-again.md)
 - [A schedule deleted half of each cut](a-schedule-deleted-half-of-each-cut.md)
 - [A trade unlike a transaction](a-trade-unlike-a-transaction.md)

@@ -10,7 +10,6 @@ And `restore --partition` lost an item whose ticket was in the backup, or double
 **Fix.** A restore mends every image once before its first change ([`rejoin`](../../crates/backup/src/rejoin.rs)). An item that does not fit stays in its parcel. Whatever a record shows and
 cannot mend is a [doubt](../../crates/backup/src/doubt.rs), and stops the command until it is given `--accept-loss`. Neither of the two can be mended unasked:
 a ticket does not say under which key its item arrived, and a parcel does not say from which it left. `lost restore`, which has been confirmed already, names them afterwards.
-So does the restore of a whole keyspace, but for a lack of room, since the keyspace at the other end is often restored next.
 
 **Tests.** `a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_at_risk` and `an_item_stays_in_its_parcel_if_the_restored_destination_is_full`, in `recovery::cut`.
 

@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 
 use crate::Crossing;
+use crate::cut::Name;
 
 /// The transfers that a restore could not vouch for.
 #[derive(Debug, Default)]
@@ -26,6 +27,7 @@ pub struct Doubt {
     pub(crate) risk: Risk,
     /// The end that is taken back.
     pub(crate) restored: Bytes,
+    pub(crate) other: Name,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

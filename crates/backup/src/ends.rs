@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::export_partition_request::Part;
-use edgeward_client::api::{End, ExportPartitionResponse, registry_of};
+use edgeward_client::api::{End, ExportPartitionResponse, Gap, registry_of};
+use edgeward_paxos::PartitionId;
 
 use crate::epitaphs::is_refuted;
-use crate::evidence::{Copies, Errand, Inquiry, Remnant};
+use crate::evidence::{Copies, Errand, Inquiry, Remnant, rank};
 use crate::own_copy::Source;
 use crate::{Admin, Holdings};
 
@@ -50,29 +51,50 @@ pub(crate) async fn read(
     Ok(all)
 }
 
-/// From the last copy of a lost registry, in which a match has finished by having no entry.
+/// From the last copies of a lost registry, in which a match has finished by having no entry. A damaged
+/// one shows that only outside its gaps.
 pub(crate) async fn read_registry(
     admin: &Admin,
     keyspace: &str,
-    (registry, remnant): (&Bytes, Remnant),
+    (registry, copies): (&Bytes, &Copies),
     holdings: &Holdings<'_>,
 ) -> Result<Ends> {
-    let (mut ends, mut listed, mut versions) = (Ends::new(), BTreeSet::new(), BTreeSet::new());
-    let take = |page: ExportPartitionResponse| {
-        ends.extend(page.ends.into_iter().map(|end| (end.partition.clone(), end)));
-        listed.extend(page.listed);
-        versions.insert(page.summary.unwrap_or_default().version);
-        Ok(())
-    };
-    let source = Source { admin, keyspace, partition: registry, node: remnant.node };
-    source.read(Part::Whole, take).await?;
-    let version = remnant.version.min(versions.pop_first().unwrap_or(0));
-    let read = Remnant { committed: remnant.committed.min(version), version, ..remnant };
-    for name in holdings.once_listed(registry, read).filter(|name| !listed.contains(*name)) {
-        let (partition, generation, version) = (name.clone(), 1, u64::MAX);
-        ends.insert(name.clone(), End { partition, generation, version, ..End::default() });
+    let mut ends = Ends::new();
+    let damaged = copies.damaged.iter().map(|it| (it.node, None));
+    for (node, sound) in damaged.chain(copies.remnant.map(|it| (it.node, Some(it)))) {
+        let (mut listed, mut keys, mut gaps) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let mut read = sound.unwrap_or(Remnant { version: u64::MAX, ..Remnant::default() });
+        let take = |page: ExportPartitionResponse| {
+            ends.extend(page.ends.into_iter().map(|end| (end.partition.clone(), end)));
+            listed.extend(page.listed);
+            keys.extend(page.items.iter().map(|it| it.key.to_vec()));
+            gaps.extend(page.gaps);
+            read.version = read.version.min(page.summary.unwrap_or_default().version);
+            read.stamp = sound.map_or(rank(page.stamp), |it| it.stamp);
+            Ok(())
+        };
+        let source = Source { admin, keyspace, partition: registry, node };
+        source.read(if sound.is_some() { Part::Whole } else { Part::Fragment }, take).await?;
+        read.committed = read.committed.min(read.version);
+        let is_absent = |name: &&Bytes| {
+            let key = &entry_key(keyspace, name)[..];
+            let hides = |it: &Gap| it.start <= key && it.end.as_ref().is_none_or(|end| key < end);
+            !(listed.contains(*name) || keys.contains(key) || gaps.iter().any(hides))
+        };
+        for name in holdings.once_listed(registry, read).filter(is_absent) {
+            let (partition, generation, version) = (name.clone(), 1, u64::MAX);
+            ends.insert(name.clone(), End { partition, generation, version, ..End::default() });
+        }
     }
     Ok(ends)
+}
+
+/// A partition's ID, which is stored, and so never changes.
+fn entry_key(keyspace: &str, name: &[u8]) -> [u8; 16] {
+    let length = (keyspace.len() as u32).to_le_bytes();
+    let hash = blake3::hash(&[&length, keyspace.as_bytes(), name].concat());
+    let (words, _) = hash.as_bytes().as_chunks();
+    PartitionId(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])).to_bytes()
 }
 
 /// Gives every node those of the `ends` that would otherwise be forgotten.

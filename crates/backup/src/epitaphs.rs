@@ -77,7 +77,8 @@ mod tests {
             ended_version,
             ..Record::default()
         };
-        let remnant = Remnant { committed: copied, version: 15, node: 0, stamp: rank(None) };
+        let remnant =
+            Remnant { committed: copied, version: 15, node: 0, stamp: rank(None), slots: (0, 0) };
         let copies = Copies { remnant: Some(remnant), ..Copies::default() };
         let mut holdings = Holdings::default();
         let mut it = Saved::default();

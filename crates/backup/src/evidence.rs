@@ -1,6 +1,7 @@
 //! Asks every node what it knows of some partitions, and judges them as an election would: by the
 //! highest floor, and the intents above it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -106,7 +107,7 @@ pub(crate) enum Errand<'a> {
 }
 
 /// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Remnant {
     /// The last version that is known to be committed.
     pub committed: u64,
@@ -116,6 +117,32 @@ pub struct Remnant {
     pub node: u32,
     /// The ballot in which it accepted its last writes.
     pub(crate) stamp: Rank,
+    /// The last slot that it has applied, and the last that it has.
+    pub(crate) slots: (u64, u64),
+}
+
+impl Remnant {
+    pub(crate) fn of(node: u32, record: &Record) -> Option<Self> {
+        let (it, slots) =
+            (record.remnant?, (record.applied, record.applied.max(record.last_logged)));
+        Some(Self {
+            committed: it.committed,
+            version: it.version,
+            node,
+            stamp: rank(it.stamp),
+            slots,
+        })
+    }
+
+    /// The last state of this version among `all`. An expiry, a pin or a hold takes a slot, and makes no version.
+    pub(crate) fn latest(self, all: impl Iterator<Item = Self> + Clone) -> Self {
+        let is_alike = |it: &Self| it.stamp >= self.stamp || it.committed == self.version;
+        let alike = all.filter(|it| it.version == self.version && is_alike(it));
+        let surest = alike.clone().max_by_key(|it| (it.slots.0, Reverse(it.stamp))).unwrap_or(self);
+        let later = alike.filter(|it| it.stamp >= surest.stamp);
+        let latest = later.max_by_key(|it| (it.slots.1, it.stamp, it.node)).unwrap_or(self);
+        Self { committed: self.committed, ..latest }
+    }
 }
 
 /// Orders ballots.
@@ -390,10 +417,7 @@ impl Findings {
         evidence.is_led |= record.leading;
         evidence.replicas.add(node, &record);
         evidence.held.extend(record.members.first().map(|_| floor.0));
-        evidence.remnants.extend(record.remnant.map(|it| {
-            let (committed, version, stamp) = (it.committed, it.version, rank(it.stamp));
-            (floor.0, Remnant { committed, version, node, stamp })
-        }));
+        evidence.remnants.extend(Remnant::of(node, &record).map(|it| (floor.0, it)));
         let intents = record.live_intents.iter().zip(&record.members).skip(1);
         evidence
             .intents
@@ -428,10 +452,12 @@ impl Evidence {
         let (its_generation, surest) = *self.remnants.iter().max()?;
         // A longer tail from an earlier ballot may be a deposed leader's, and lack committed writes.
         let alike = self.remnants.iter().filter(|it| it.0 == its_generation).map(|it| it.1);
-        let longest =
-            alike.filter(|it| it.stamp >= surest.stamp).max_by_key(|it| (it.version, *it))?;
+        let longest = alike
+            .clone()
+            .filter(|it| it.stamp >= surest.stamp)
+            .max_by_key(|it| (it.version, *it))?;
         (its_generation >= generation.max(self.generation()))
-            .then_some(Remnant { committed: surest.committed, ..longest })
+            .then_some(Remnant { committed: surest.committed, ..longest.latest(alike) })
     }
 
     /// Whether its highest floor is a tombstone that awaits no restore.
@@ -551,9 +577,38 @@ mod tests {
             findings.partitions[&Bytes::new()].remnant(0).unwrap()
         };
         let stamp = |round| (0, round, 0, 0);
-        assert_eq!(best(3), Remnant { committed: 10, version: 12, node: 1, stamp: stamp(3) });
-        assert_eq!(best(2), Remnant { committed: 10, version: 12, node: 1, stamp: stamp(2) });
-        assert_eq!(best(1), Remnant { committed: 10, version: 10, node: 0, stamp: stamp(2) });
+        assert_eq!(
+            best(3),
+            Remnant { committed: 10, version: 12, node: 1, stamp: stamp(3), slots: (0, 0) }
+        );
+        assert_eq!(
+            best(2),
+            Remnant { committed: 10, version: 12, node: 1, stamp: stamp(2), slots: (0, 0) }
+        );
+        assert_eq!(
+            best(1),
+            Remnant { committed: 10, version: 10, node: 0, stamp: stamp(2), slots: (0, 0) }
+        );
+    }
+
+    #[test]
+    fn of_two_copies_of_one_version_the_one_with_more_slots_is_kept_unless_its_leader_was_deposed()
+    {
+        // Each has applied so many slots, and accepted so many, in such a round.
+        for (best, other) in
+            [((4, 5, 1), (4, 4, 1)), ((5, 5, 1), (4, 4, 2)), ((5, 5, 2), (4, 7, 1))]
+        {
+            for node in 0..2 {
+                let mut findings = Findings::default();
+                for (node, (applied, last_logged, round)) in [(node, best), (1 - node, other)] {
+                    let stamp = Some(Ballot { round, ..Ballot::default() });
+                    let remnant = Some(Copy { committed: 3, version: 3, stamp });
+                    findings
+                        .add(node, Record { remnant, applied, last_logged, ..Record::default() });
+                }
+                assert_eq!(findings.partitions[&Bytes::new()].remnant(0).unwrap().node, node);
+            }
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::clock::unix_ms;
 use crate::directory::SYSTEM_KEYSPACE;
-use crate::evidence::{NODES_AT_ONCE, nodes, rank};
+use crate::evidence::{NODES_AT_ONCE, nodes};
 use crate::format::Writer;
 use crate::own_copy::Source;
 use crate::survey::ANSWER_WITHIN;
@@ -68,6 +68,8 @@ impl Forks {
         let mut writer = Writer::new(root, describe(admin, keyspace).await?);
         writer.manifest.salvaged = Some("forked replicas".into());
         for (partition, copy) in newest {
+            let all = copies.range((partition.clone(), 0)..=(partition.clone(), u32::MAX));
+            let copy = copy.latest(all.filter_map(|(_, it)| *it));
             let source = Source { admin, keyspace, partition, node: copy.node };
             writer.add(&source.whole(copy).await?).await?;
         }
@@ -107,11 +109,6 @@ impl Source<'_> {
         let mut cluster = self.admin.client.cluster(Some(self.node)).await?;
         let call = async { Ok(cluster.inspect_partitions(request).await?) };
         let mut seen = self.admin.client.in_time(call).await.map_err(|it| self.cannot_read(it))?;
-        Ok(seen.records.pop().and_then(|it| it.remnant).map(|it| Remnant {
-            committed: it.committed,
-            version: it.version,
-            node: self.node,
-            stamp: rank(it.stamp),
-        }))
+        Ok(seen.records.pop().and_then(|it| Remnant::of(self.node, &it)))
     }
 }

@@ -71,6 +71,9 @@ pub struct Manifest {
     /// after its keyspace and a slash.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsettled: Vec<String>,
+    /// The partitions that are saved with no expiry, escaped, because below level 3 nothing showed which they had.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub without_expiry: Vec<String>,
 }
 
 /// A transfer of which a backup has only one end. Its names are escaped.

@@ -268,8 +268,8 @@ impl Recovery<'_> {
         }
         let inquiry = &survey.inquiry;
         for Loss { partition, copies, .. } in &survey.lost {
-            if let Some(remnant) = copies.remnant.filter(|_| is_registry(partition)) {
-                let (keyspace, last) = (&inquiry.keyspace, (partition, remnant));
+            if is_registry(partition) && *copies != Copies::default() {
+                let (keyspace, last) = (&inquiry.keyspace, (partition, copies));
                 let ends = ends::read_registry(admin, keyspace, last, self.holdings).await?;
                 ends::hand_on(admin, inquiry, self.holdings, ends).await?;
             }

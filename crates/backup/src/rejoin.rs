@@ -134,9 +134,16 @@ impl<'a> Rejoin<'a> {
         self.live.names.contains(name)
     }
 
-    /// Those so far, of the partitions that are sure to be loaded.
+    /// Those so far, of the partitions that are sure to be loaded, which the rest of the cut will not settle.
     pub(crate) fn doubts(&self) -> impl Iterator<Item = &Doubt> {
-        self.doubts.values().filter(|it| self.extent.are_replaced || !self.is_live(&it.restored))
+        let is_cut =
+            self.extent.is_whole && self.saved.manifests().iter().all(Manifest::is_complete);
+        self.doubts
+            .values()
+            .filter(move |it| {
+                !(it.risk == Risk::MayHaveArrived && is_cut && self.goes_back(&it.other))
+            })
+            .filter(|it| self.extent.are_replaced || !self.is_live(&it.restored))
     }
 
     /// Delivers the items for which an image of `backup` has tickets, if the backups have their parcels
@@ -202,7 +209,9 @@ impl<'a> Rejoin<'a> {
         let admin = self.admin;
         let follow = async |(id, Lead { doubt, other, key, version })| {
             let item = read_key(admin, &other, key).await;
-            let is_well = item.is_some_and(|item| version.is_none_or(|it| it == item.version));
+            let is_well = item.is_some_and(|item| version.is_none_or(|it| it == item.version))
+                // The survey reads no parcels outside the cut.
+                || doubt.risk == Risk::Gone && read_key(admin, &other, parcel_key(&id)).await.is_some();
             (!is_well).then_some((id, doubt))
         };
         let leads = stream::iter(std::mem::take(&mut self.leads)).map(&follow);
@@ -218,7 +227,12 @@ impl<'a> Rejoin<'a> {
         let deliver = async |(id, parcel): (&Bytes, &TransferRecord)| {
             let own = other_end(parcel);
             let ticket = read_key(admin, &own, ticket(id, &own).key).await?;
-            TransferKey::record(&ticket.value).filter(|it| !names(it, &own))?;
+            let from = TransferKey::record(&ticket.value).filter(|it| !names(it, &own))?;
+            // Or the restore of an older backup has brought the ticket back, and the item to its source.
+            let kept = read_key(admin, &other_end(&from), from.key).await;
+            if kept.is_some_and(|it| it.value == parcel.value) {
+                return Some(own.to_string());
+            }
             let arrive =
                 Transaction::new().if_exists(ticket.key.clone()).if_absent(parcel.key.clone());
             let arrive = arrive.delete(ticket.key).put(parcel.key.clone(), parcel.value.clone());
@@ -246,6 +260,14 @@ impl<'a> Rejoin<'a> {
     fn goes_back(&self, name: &Name) -> bool {
         let is_in_cut = self.saved.manifests().iter().any(|it| *it.keyspace == *name.keyspace);
         self.is_restored(name) || self.extent.is_whole && is_in_cut
+    }
+
+    /// Whether one that this restore does not load keeps what it has.
+    fn stays(&self, name: &Name) -> bool {
+        match *name.keyspace == *self.keyspace {
+            true => !self.extent.deletes_others,
+            false => !self.goes_back(name),
+        }
     }
 
     fn is_sure_to_go_back(&self, name: &Name) -> bool {
@@ -282,7 +304,7 @@ impl<'a> Rejoin<'a> {
             !(extent.are_replaced && is_restored(name) || is_own && extent.deletes_others)
         };
         self.loose_ends.live += entries.iter().filter(|it| stays(&it.partition)).count();
-        entries.retain(|it| stays(&it.partition) || !(extent.is_whole || extent.are_lost));
+        entries.retain(|it| stays(&it.partition) || !extent.are_lost);
         let read = async |name: Name| {
             admin.pay(0).await;
             let records = timeout(ATTEMPT, partition(admin, &name).transfer_records()).await;
@@ -312,7 +334,7 @@ impl<'a> Rejoin<'a> {
                 }
                 (false, true, false) => _ = self.live.expecting.insert(name.clone()),
                 (true, _, false) => _ = self.live.tickets.insert(id),
-                (true, false, true) if self.saved.get(&id).is_none() => {
+                (true, false, true) if self.saved.get(&id).is_none() && self.stays(&other) => {
                     let (doubt, key) =
                         (doubt(&id, name, &other, Risk::Arrived), ticket(&id, name).key);
                     self.leads.insert(id, Lead { doubt, other, key, version: None });
@@ -353,9 +375,10 @@ fn weight(keys: &[(Bytes, Held)]) -> usize {
 }
 
 fn doubt(id: &Bytes, from: &Name, to: &Name, risk: Risk) -> Doubt {
-    let restored = if risk == Risk::Arrived { from } else { to }.partition.clone();
+    let (restored, other) = if risk == Risk::Arrived { (from, to) } else { (to, from) };
+    let (restored, other) = (restored.partition.clone(), other.clone());
     let (id, from, to) = (id.escape_ascii().to_string(), from.to_string(), to.to_string());
-    Doubt { transfer: Crossing { id, from, to }, risk, restored }
+    Doubt { transfer: Crossing { id, from, to }, risk, restored, other }
 }
 
 fn other_end(record: &TransferRecord) -> Name {
@@ -373,6 +396,10 @@ fn ticket(id: &Bytes, source: &Name) -> Item {
     let key = TransferKey::PREFIX.into();
     let record = TransferRecord { keyspace, partition, key, ..TransferRecord::default() };
     TransferKey { id: id.clone(), is_parcel: false }.item(&record)
+}
+
+fn parcel_key(id: &Bytes) -> Bytes {
+    TransferKey { id: id.clone(), is_parcel: true }.item(&TransferRecord::default()).key
 }
 
 fn names(record: &TransferRecord, name: &Name) -> bool {

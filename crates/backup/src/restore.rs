@@ -13,7 +13,6 @@ use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::{Keyspace, TrackRestoreRequest, is_registry};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::doubt::Risk;
 use crate::image::Image;
 use crate::loader::{Loader, Tally, hash};
 use crate::parcels::Parcels;
@@ -220,14 +219,13 @@ async fn load(
     Ok(())
 }
 
-/// A complete keyspace is often restored before the others that its transfers name, so there only a lack of room counts.
 async fn refuse_losses(
     loader: &Loader<'_>,
     rejoin: &Rejoin<'_>,
     (manifest, is_whole): (&Manifest, bool),
     trading: &BTreeSet<Bytes>,
 ) -> Result<()> {
-    let (mut lines, is_complete) = (String::new(), is_whole && manifest.is_complete());
+    let mut lines = String::new();
     for name in trading.iter().map(|it| it.escape_ascii()) {
         lines += &format!(
             "\n  {name} had trades under way, which end whole only if all their partitions go back with it"
@@ -236,7 +234,7 @@ async fn refuse_losses(
     for name in manifest.unsettled.iter().filter(|_| is_whole) {
         lines += &format!("\n  the backup could not follow the trades and transfers of {name}");
     }
-    for doubt in rejoin.doubts().filter(|it| !is_complete || it.risk == Risk::NoRoom) {
+    for doubt in rejoin.doubts() {
         let name = std::slice::from_ref(&doubt.restored);
         if !(rejoin.is_live(&doubt.restored) && loader.has_loaded_any(name).await?) {
             lines += &format!("\n  {doubt}");

@@ -50,6 +50,8 @@ struct Unversioned {
     /// Of the expiry, the pin, and the trades under way.
     hash: u64,
     slot: Option<u64>,
+    /// The end of the times of its requests, which never goes back.
+    issued_ms: u64,
     ends_ms: u64,
     is_salvaged: bool,
     has_trades: bool,
@@ -76,6 +78,7 @@ impl Saved {
         let unversioned = Unversioned {
             hash: hash(&rest.expect("writing to memory cannot fail")),
             slot: image.moment.slot,
+            issued_ms: image.issue_times.last().map_or(0, |it| it.end),
             ends_ms: expiry.map_or(u64::MAX, |it| it.at_ms),
             is_salvaged: image.read_at_ms == 0,
             has_trades: !image.moment.unsettled.is_empty(),
@@ -94,11 +97,11 @@ impl Saved {
         }
     }
 
-    /// Whether `other` is a later state of the same version. With no slots to tell by, the longer life loses no key.
+    /// Whether `other` is a later state of the same version. If neither slots nor requests tell, the longer life loses no key.
     fn is_followed_by(self, other: Self) -> bool {
         let has_slots = self.unversioned.slot.and(other.unversioned.slot).is_some();
         let rank = |Self { generation, unversioned: it, .. }| {
-            (generation, it.slot.filter(|_| has_slots).unwrap_or(it.ends_ms), it.is_salvaged)
+            (generation, it.slot.filter(|_| has_slots), it.issued_ms, it.ends_ms, it.is_salvaged)
         };
         (other.version == self.version && self.is_within(other))
             && (other.unversioned.hash != self.unversioned.hash && rank(other) > rank(self))
@@ -276,6 +279,24 @@ mod tests {
     }
 
     #[test]
+    fn with_no_slots_the_state_that_has_taken_a_later_request_wins() {
+        let saved = |read_at_ms, issued_ms, at_ms| {
+            let (expiry, issue_times) = (Expiry::new(at_ms, None), vec![0..1, 2..issued_ms]);
+            Saved::of_image(&Image {
+                version: 1,
+                read_at_ms,
+                expiry,
+                issue_times,
+                ..Image::default()
+            })
+        };
+        for (earlier, later) in [(1, 0), (0, 1)] {
+            let (earlier, later) = (saved(earlier, 5, None), saved(later, 6, Some(9)));
+            assert_eq!([earlier.better(later), later.better(earlier)], [later; 2]);
+        }
+    }
+
+    #[test]
     fn a_copy_of_a_registry_has_had_an_entry_if_its_tail_has_all_that_the_backup_read() {
         let name = Bytes::from("m~z~1000~00000000000000000000000000000001");
         let read =
@@ -288,7 +309,8 @@ mod tests {
         for (committed, version, round, has_had) in
             [(7, 7, 1, true), (6, 7, 2, true), (6, 6, 2, false), (6, 9, 1, false)]
         {
-            let copy = Remnant { committed, version, node: 0, stamp: (0, round, 0, 0) };
+            let copy =
+                Remnant { committed, version, node: 0, stamp: (0, round, 0, 0), slots: (0, 0) };
             assert_eq!(holdings.once_listed(b"~issued~z", copy).count() == 1, has_had, "{copy:?}");
         }
     }
@@ -299,7 +321,8 @@ mod tests {
         let saved =
             |committed, version, stamp| Saved { committed, version, stamp, ..Saved::default() };
         // Versions 11 and 12 were under way together, and the backup was read between their commits.
-        let remnant = Remnant { committed: 10, version: 12, node: 0, stamp: stamp(2) };
+        let remnant =
+            Remnant { committed: 10, version: 12, node: 0, stamp: stamp(2), slots: (0, 0) };
         let salvage = saved(10, 12, Some(remnant.stamp));
         for (round, version) in [(Some(1), 12), (Some(2), 12), (Some(3), 11), (None, 11)] {
             let backup = saved(11, 11, round.map(stamp));

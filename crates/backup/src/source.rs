@@ -93,11 +93,15 @@ impl<'a> Source<'a> {
     }
 
     /// What turns one version into another. `None` if those changes are no longer kept.
+    ///
+    /// Below level 3 its expiry may be a later version's, which will do only if the backup `has_earlier` to set beside it.
+    /// Otherwise it has none if `may_drop` agrees to that, and else this is `None` too.
     pub(crate) async fn amendment<'l>(
         &self,
         versions: Range<u64>,
         keep_ms: u32,
         large: &'l Semaphore,
+        (has_earlier, may_drop): (bool, impl FnOnce() -> bool),
     ) -> Result<Option<Read<'l, Amendment>>, Error> {
         let mut overlay = Overlay { through: versions.start, ..Overlay::default() };
         let (mut permit, mut summary) = (None, None);
@@ -120,7 +124,7 @@ impl<'a> Source<'a> {
         if summary.is_none() && !is_current {
             let page = self.changes(versions.end, "", keep_ms).await?;
             summary = page.expiries.into_iter().find(|it| it.version == versions.end);
-            if page.after != versions.end || summary.is_none() && is_deleted {
+            if page.after != versions.end {
                 return Ok(None);
             }
         }
@@ -130,6 +134,14 @@ impl<'a> Source<'a> {
                 amendment.image.expiry = Expiry::new(it.expires_at_ms, it.provisional_ttl_ms);
             }
             None => amendment.image.moment.is_exact = is_current,
+        }
+        let Amendment { image, base } = &mut amendment;
+        let will_do = image.expiry.is_none() || has_earlier && !matches!(base, Base::Nothing);
+        if !image.moment.is_exact && (is_deleted || !will_do) {
+            if !may_drop() {
+                return Ok(None);
+            }
+            image.expiry = None;
         }
         Ok(Some((amendment, permit)))
     }

@@ -4,15 +4,19 @@ use edgeward_backup::{Crossing, LooseEnds, Manifest, StrayTransfers};
 
 const MOST_WARNINGS: usize = 20;
 
-/// Names the transfers whose items a restore may lose or double.
-pub(super) fn warn_of_cut(Manifest { crossings, unsettled, .. }: &Manifest) {
+/// Names the transfers whose items a restore may lose or double, and the expiries that it lacks.
+pub(super) fn warn_of_cut(Manifest { crossings, unsettled, without_expiry, .. }: &Manifest) {
     let crossing = |Crossing { id, from, to }: &Crossing| {
         format!("the backup has only one end of transfer {id}, from {from} to {to}")
     };
     let doubt = |name| {
         format!("the trades and transfers of {name} could not be followed, and may be cut in two")
     };
-    let mut all = unsettled.iter().map(doubt).chain(crossings.iter().map(crossing));
+    let lasting = |name| {
+        format!("{name} is saved with no expiry, since below level 3 its own could not be told")
+    };
+    let all = unsettled.iter().map(doubt).chain(crossings.iter().map(crossing));
+    let mut all = all.chain(without_expiry.iter().map(lasting));
     all.by_ref().take(MOST_WARNINGS).for_each(|it| eprintln!("warning: {it}"));
     if let more @ 1.. = all.count() {
         eprintln!("warning: the backup's manifest.json names {more} more of these");

@@ -13,7 +13,7 @@ use serde_json::{Value as Json, json};
 
 use super::issued::{HOUR, issue};
 use super::text;
-use crate::support::TestCluster;
+use crate::support::{PATIENCE, TestCluster};
 
 pub(super) const KEYSPACES: [&str; 2] = ["local", "other"];
 pub(super) const SWORDS: usize = 24;
@@ -242,6 +242,7 @@ async fn a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_a
     let backup = cluster.back_up("local", "");
     let restore = |name| format!("restore {backup} --overwrite --partition {name}");
     ada.transact(record(true, "bob").delete("sword")).await.unwrap();
+    let later = cluster.back_up("local", "");
     bob.transact(Transaction::new().delete("~transfer/in/the-id").put("sword", "rare"))
         .await
         .unwrap();
@@ -254,6 +255,30 @@ async fn a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_a
     assert_eq!(text(&bob, "sword").await, None);
     cluster.run(&restore("bob --partition ada --label both"));
     assert_eq!(text(&ada, "sword").await.unwrap(), "rare");
+
+    // The repeat of a finished restore must not take the older backup's ticket for its own.
+    for backup in [&later, &backup, &later] {
+        cluster.run(&format!("restore {backup} --overwrite"));
+    }
+    assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [Some("rare".into()), None]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_a_whole_keyspace_if_the_other_end_is_outside_the_cut() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create other");
+    let client = cluster.client().await;
+    let [ada, bob] = KEYSPACES.map(|it| client.partition(it, "player"));
+    ada.put("sword", "rare").await.unwrap();
+    let source = format!("restore {} --overwrite", cluster.back_up("local", ""));
+    let transfer = send(&ada, "sword", &bob).await;
+    let destination = format!("restore {} --overwrite", cluster.back_up("other", ""));
+    let arrive = Transaction::new().delete(format!("~transfer/in/{}", transfer.id));
+    bob.transact(arrive.put("sword", "rare")).await.unwrap();
+    cluster.refused(&source, "it exists twice");
+    transfer.finish().await.unwrap();
+    cluster.refused(&destination, "the item is lost");
+    assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [None, Some("rare".into())]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -357,4 +382,51 @@ async fn a_backup_gives_each_partition_the_expiry_that_it_had_with_those_keys() 
         let mut own = lines.iter().filter(|it| it["partition"] == stake["partition"]);
         assert!(own.all(|it| it["expires_at_ms"].is_null()), "{stake}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn below_level_3_a_backup_ends_although_guests_with_expiries_keep_coming() {
+    let cluster = TestCluster::running(3, &["--pretend-level", "2"]);
+    let clients = join_all(["z0-s0", "z1-s0", "z2-s0"].map(|it| cluster.client_at(it))).await;
+    let (guests, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let play = async |me: usize| {
+        let client = &clients[me % 3];
+        while !is_over.load(Relaxed) {
+            let number = guests.fetch_add(1, Relaxed);
+            let guest = client.partition("local", format!("guest-{number}"));
+            guest.expire(Some(HOUR)).await.unwrap();
+            for turn in 1..3 + number % 10 {
+                let player =
+                    client.partition("local", format!("player-{}", (number + 13 * turn) % 100));
+                let pay = |delta| Transaction::new().add(format!("gold/{me}"), delta);
+                client.trade([(&guest, pay(-1)), (&player, pay(1))]).await.unwrap();
+            }
+        }
+    };
+    let back_up = async {
+        while guests.load(Relaxed) < 160 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let mut command = cluster.operator("backup create local --to backups");
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap());
+        let output = tokio::time::timeout(PATIENCE, output).await;
+        is_over.store(true, Relaxed);
+        super::printed(&output.expect("the backup never ended").unwrap(), 0)
+    };
+    let (backup, _) = tokio::join!(back_up, join_all((0..80).map(play)));
+    cluster.run(&format!("restore {} --into copy", backup["backup"].as_str().unwrap()));
+    cluster.run("export copy --to lines");
+    let lines = std::fs::read_to_string(cluster.folder().join("lines")).unwrap();
+    let (named, mut gold) = (backup["manifest"]["without_expiry"].to_string(), 0);
+    for line in lines.lines().map(|it| it.parse::<Json>().unwrap()) {
+        let name = line["partition"].to_string();
+        match line["value"].as_str() {
+            Some(value) => gold += value.parse::<i64>().unwrap(),
+            None => assert!(
+                line["expires_at_ms"].is_u64() || name.contains("player") || named.contains(&name),
+                "{line}"
+            ),
+        }
+    }
+    assert_eq!(gold, 0);
 }

@@ -48,7 +48,7 @@ async fn damage(cluster: &TestCluster, nodes: &[NodeId]) {
 }
 
 /// It changes the page, and changes it back.
-fn is_saved(cluster: &TestCluster, node: NodeId) -> bool {
+pub(super) fn is_saved(cluster: &TestCluster, node: NodeId) -> bool {
     plant(cluster, node, |page| {
         let at = page.windows(MARK.len() - 1).position(|it| it == &MARK[1..]).unwrap();
         page[at - 1] = MARK[0];

@@ -5,17 +5,21 @@ use std::time::{Duration, Instant};
 
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::{FenceZoneRequest, InspectPartitionsRequest, ListPartitionsRequest};
-use edgeward_client::{Client, Partition, Reason};
+use edgeward_client::{Client, Partition, Reason, Transaction};
 use edgeward_link::{Cut, Rules};
 use edgeward_local::loopback_addresses;
+use edgeward_node::Address;
 use edgeward_topology::{NodeId, TopologyFile, ZoneId};
+use futures_util::future::join_all;
 use serde_json::json;
 
 use super::backup::make_large;
+use super::damaged::is_saved;
 use super::issued::{HOUR, issue, refusal, seen_by};
 use super::premises::{until_directory_is_copied, until_directory_is_whole, until_whole};
 use super::{names, printed, sorted, text};
 use crate::clients::until_well;
+use crate::scrub::{MARK, plant};
 use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
 async fn read_refusal(partition: &Partition) -> Reason {
@@ -374,8 +378,57 @@ async fn names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuil
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_stays_finished_if_only_the_last_replica_of_its_registry_knows() {
+    lose_all_but_one_replica_of_a_registry(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_stays_finished_if_that_replica_is_damaged_elsewhere() {
+    lose_all_but_one_replica_of_a_registry(true).await;
+}
+
+/// Gives the registry several pages, and marks an entry that is far from that of `game`.
+async fn fill_registry(inside: &Client, game: &Partition) -> Vec<Partition> {
+    let place = |it: &Partition| Address::new("game".into(), it.name().clone()).id().to_bytes()[0];
+    let born = async |prefix: &str| {
+        let first = Transaction::new().put("gold", "1");
+        inside.issue("game", HOUR, first).prefix(prefix.to_owned()).await.unwrap().partition
+    };
+    let long = "m".repeat(150);
+    let mut all = join_all((0..400).map(|_| born(&long))).await;
+    loop {
+        let marked = born(str::from_utf8(MARK).unwrap()).await;
+        if place(&marked).abs_diff(place(game)) > 100 {
+            all.push(marked);
+            return all;
+        }
+        marked.delete_partition().await.unwrap();
+    }
+}
+
+/// Damages the page of that entry, once a checkpoint has saved it.
+async fn damage_registry(cluster: &TestCluster, node: NodeId) {
+    let site = cluster.zone("z2").iter().position(|it| *it == node).unwrap();
+    for attempt in 1..=8 {
+        let filler =
+            cluster.client_of(&[node], &format!("z2-s{site}")).await.partition("local", "filler");
+        for _ in 0..16 * attempt {
+            filler.put("key", vec![0; 256 << 10]).await.unwrap();
+        }
+        cluster.kill(node).unwrap();
+        if is_saved(cluster, node) {
+            return assert!(plant(cluster, node, |_| ()));
+        }
+        cluster.start_and_wait();
+    }
+    panic!("the entry never reached the engine");
+}
+
+async fn lose_all_but_one_replica_of_a_registry(is_damaged: bool) {
     let file = TopologyFile::grid([3, 4, 1], |_, _| ROUND_TRIP_MS, loopback_addresses());
-    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    let cluster = TestCluster::create(
+        TopologyFile { directory_partitions: 4, ..file },
+        if is_damaged { &["--checkpoint-mb", "1"] } else { &[] },
+    );
     cluster.start_and_wait();
     let ([first, live], _) = two_born(&cluster, "z2").await;
     let outside = cluster.client().await;
@@ -390,12 +443,21 @@ async fn a_match_stays_finished_if_only_the_last_replica_of_its_registry_knows()
     let game = seen_by(&outside, &issue(&inside, "game", HOUR).await);
     game.pin(format!("z2-s{spare}")).await.unwrap();
     until_whole(&cluster, &[&game]).await;
+    let mut live = vec![first, live];
+    if is_damaged {
+        live.extend(fill_registry(&inside, &game).await.iter().map(|it| seen_by(&outside, it)));
+    }
     let (its_members, backup) = (members(&game).await, cluster.back_up("game", ""));
     let last = *born_on.iter().find(|it| !its_members.contains(it)).unwrap();
     game.delete_partition().await.unwrap();
-    until("it retires", || names(&cluster.run("ls game")["entries"]) == sorted([&first, &live]));
+    until("it retires", || names(&cluster.run("ls game")["entries"]) == sorted(&live));
     until_whole(&cluster, &[&registry]).await;
     assert!(members(&registry).await.contains(&last), "the registry followed its match");
+    if is_damaged {
+        damage_registry(&cluster, last).await;
+        its_members.iter().for_each(|node| cluster.kill(*node).unwrap());
+        cluster.start(last).unwrap();
+    }
     wipe(&cluster, &its_members);
     until("the registry is lost", || {
         names(&cluster.run("lost list z2 --keyspace game")["lost"]).contains(&"~issued~z2")
@@ -405,8 +467,8 @@ async fn a_match_stays_finished_if_only_the_last_replica_of_its_registry_knows()
     cluster.run(&format!("lost restore z2 --keyspace game --from {backup} --confirm z2"));
     let read = game.get("gold").await.map_err(|error| error.reason());
     assert_eq!(read.err(), Some(Reason::Finished), "a match that had finished came back");
-    for partition in [&first, &live] {
-        assert_eq!(text(partition, "gold").await.unwrap(), "1");
+    for gold in join_all(live.iter().map(|it| text(it, "gold"))).await {
+        assert_eq!(gold.unwrap(), "1");
     }
 }
 
