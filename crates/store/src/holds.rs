@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView, own_part};
 use crate::endings::Endings;
 use crate::key_range::{KeyRange, past_prefix};
-use crate::limits::MAX_UNSETTLED_BYTES;
-use crate::{Body, Party, Read, RequestId};
+use crate::limits::{MAX_STRANDED_BYTES, MAX_UNSETTLED_BYTES};
+use crate::{Body, Level, Party, Read, RequestId};
+
+/// Attempts whose IDs are no further apart than this share [`MAX_UNSETTLED_BYTES`].
+const ONE_TIME_MS: u64 = 1000;
 
 /// Few partitions have any at one time, so it is boxed, and dropped once it is empty.
 #[derive(Default, Serialize, Deserialize)]
@@ -99,10 +102,10 @@ impl Holds {
         self.holds.iter().map(|hold| hold.attempt).min()
     }
 
-    /// The ranges in which no hold keeps reads out, in order.
+    /// The ranges in which no hold keeps reads out, in order and apart.
     pub(crate) fn readable_ranges(&self) -> Vec<KeyRange<'_>> {
         let claims = self.holds.iter().flat_map(|hold| &hold.claims);
-        let mut shut = Vec::from_iter(claims.filter(|it| it.is_write));
+        let mut shut = Vec::from_iter(claims.filter(|it| it.is_write && !it.is_empty()));
         shut.sort_by_key(|it| &it.start);
         let (mut ranges, mut start) = (Vec::new(), &[][..]);
         for claim in shut {
@@ -120,14 +123,6 @@ impl Holds {
         let expiry = Claim::key(key, true);
         let claims = self.holds.iter_mut().flat_map(|hold| &mut hold.claims);
         claims.for_each(|it| it.is_write |= it.meets(&expiry));
-    }
-
-    /// The partition expires, and with it whatever the held parts were to write.
-    pub(crate) fn lapse(&mut self) {
-        for hold in &mut self.holds {
-            (hold.part, hold.growth) = (Bytes::from_static(&EMPTY_TRANSACTION), 0);
-            hold.claims.iter_mut().for_each(|it| it.is_write = true);
-        }
     }
 
     /// A trade's outcome is not told until every part has its version. A decision from below level 3 names
@@ -152,6 +147,12 @@ impl Holds {
         growth: u64,
     ) {
         self.holds.push(Hold { attempt, others, claims: Claim::of_write(&part), part, growth });
+    }
+
+    /// Holds the keys of a part that cannot be done, so that this is still so at the decision.
+    pub(crate) fn hold_stopped(&mut self, attempt: RequestId, others: Vec<Party>, part: &[u8]) {
+        let (claims, part) = (Claim::of_write(part), Bytes::from_static(&EMPTY_TRANSACTION));
+        self.holds.push(Hold { attempt, others, claims, part, growth: 0 });
     }
 
     pub(crate) fn have_deciders(&self) -> bool {
@@ -195,22 +196,32 @@ impl Holds {
         holds.chain(commits).chain(decisions)
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.memory() >= MAX_UNSETTLED_BYTES
+    /// Whether `attempt` must be kept out. An outage strands the attempts of one time, so those may take only
+    /// a share of the room.
+    pub(crate) fn is_full(&self, attempt: RequestId, level: Level) -> bool {
+        let is_near = |it: RequestId| it.issued_ms().abs_diff(attempt.issued_ms()) <= ONE_TIME_MS;
+        match self.memory() {
+            ..MAX_UNSETTLED_BYTES => false,
+            MAX_STRANDED_BYTES.. => true,
+            _ => level < Level::THIRD || self.memory_of(is_near) >= MAX_UNSETTLED_BYTES,
+        }
     }
 
     /// Replicas must agree on it, so it goes by no type's size.
     pub(crate) fn memory(&self) -> usize {
+        self.memory_of(|_| true) + self.endings.memory()
+    }
+
+    fn memory_of(&self, counts: impl Fn(RequestId) -> bool) -> usize {
         let claim = |it: &Claim| 56 + it.start.len() + it.end.as_ref().map_or(0, Vec::len);
         let hold = |it: &Hold| {
             80 + it.others.iter().map(Party::size).sum::<usize>()
                 + it.part.len()
                 + it.claims.iter().map(claim).sum::<usize>()
         };
-        let holders = self.decisions.iter().flat_map(|(_, holders)| holders).map(Party::size);
-        self.holds.iter().map(hold).chain(holders).sum::<usize>()
-            + 48 * self.decisions.len()
-            + self.endings.memory()
+        let decisions = self.decisions.iter().filter(|it| counts(it.0));
+        let decisions = decisions.map(|(_, all)| 48 + all.iter().map(Party::size).sum::<usize>());
+        self.holds.iter().filter(|it| counts(it.attempt)).map(hold).chain(decisions).sum()
     }
 }
 
@@ -296,8 +307,26 @@ impl Claim {
         Self { start: start.into(), end: end.map(Vec::from), is_write }
     }
 
+    fn is_empty(&self) -> bool {
+        self.end.as_ref().is_some_and(|end| *end <= self.start)
+    }
+
     fn meets(&self, other: &Self) -> bool {
         let reaches = |one: &Self, to: &Self| one.end.as_ref().is_none_or(|end| to.start < *end);
         (self.is_write || other.is_write) && reaches(self, other) && reaches(other, self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_ends_before_it_starts_makes_no_key_readable_twice() {
+        let (others, part, growth) = Default::default();
+        let claims = vec![Claim::range(b"z", Some(b"a"), true)];
+        let hold = Hold { attempt: RequestId(1), others, part, growth, claims };
+        let holds = Holds { holds: vec![hold], ..Holds::default() };
+        assert!(matches!(holds.readable_ranges()[..], [KeyRange { start: [], end: None }]));
     }
 }

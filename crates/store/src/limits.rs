@@ -29,8 +29,14 @@ pub const MAX_TRADE_BYTES: usize = 256 << 10;
 /// The most keys and values that a trade's gets may return together. With all else that a result
 /// has, that fits in one reply of 16 MiB. Only its coordinator checks this.
 pub const MAX_TRADE_READ_BYTES: usize = 31 << 19;
-/// A partition takes part in no further trade while its holds and decisions take this much.
+/// A partition takes part in no further trade while its holds and decisions take this much. From level 3 on
+/// only those of about that trade's time count.
 pub const MAX_UNSETTLED_BYTES: usize = 512 << 10;
+/// The same for those of any time.
+pub const MAX_STRANDED_BYTES: usize = 3 * MAX_UNSETTLED_BYTES;
+/// The most keys and values that the gets of a trade's holders may return together. With their other results
+/// and the decider's part, that fits in [`MAX_TRANSACTION_BYTES`]. Only its coordinator checks this.
+pub const MAX_HELD_READ_BYTES: usize = 13 << 18;
 /// The most keys in one page of a scan.
 pub const MAX_SCAN_ITEMS: usize = 10_000;
 /// The most keys and values in one page of a scan: any one key fits.

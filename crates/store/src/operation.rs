@@ -104,6 +104,11 @@ pub struct Decision {
     pub verdict: Verdict,
 }
 
+impl Decision {
+    /// The fingerprint of a trade that only reads. Its ID is its coordinator's, and is used once.
+    pub const OF_VIEW: u64 = 0;
+}
+
 /// One part of a restore. From the first part to the last, the partition answers nothing else.
 ///
 /// A part that was applied before changes nothing, so a restore is resumed by repeating it.

@@ -49,17 +49,18 @@ impl Written {
         self.items_at(Version(0)).for_each(|item| item.version = pending_version(holder));
     }
 
-    /// Gives those items what the holder's commit gave them, and says whether it had any. With no record the part
-    /// was lost, and their version is from before any that the partition can have again.
-    pub fn complete(&mut self, holder: usize, record: Option<&CommitRecord>) -> bool {
-        let mut expiries_ms = record.iter().flat_map(|it| it.expiries_ms.iter().copied());
-        let mut had_any = false;
+    /// Whether it has such items.
+    pub(crate) fn awaits(&mut self, holder: usize) -> bool {
+        self.items_at(pending_version(holder)).next().is_some()
+    }
+
+    /// Gives those items what the holder's commit gave them.
+    pub fn complete(&mut self, holder: usize, record: &CommitRecord) {
+        let mut expiries_ms = record.expiries_ms.iter().copied();
         for item in self.items_at(pending_version(holder)) {
-            item.version = record.map_or(Version(1), |it| it.version);
+            item.version = record.version;
             item.expires_at_ms = expiries_ms.next().unwrap_or(item.expires_at_ms);
-            had_any = true;
         }
-        had_any
     }
 
     pub(crate) fn items_at(&mut self, version: Version) -> impl Iterator<Item = &mut Item> {

@@ -219,3 +219,23 @@ fn send(address: &str, bytes: &[u8]) {
     stream.shutdown(Shutdown::Write).ok();
     stream.read_to_end(&mut Vec::new()).ok();
 }
+
+#[test]
+fn the_repeat_of_a_trade_is_not_called_refused_once_its_keyspace_is_dropped() {
+    let cluster = TestCluster::running(1, &[]);
+    let address = &cluster.topology().node(FIRST).unwrap().client_address;
+    let trade = |fields: &str| {
+        let access = r#"--cacert "$EDGEWARD_CA" -H "Authorization: Bearer $EDGEWARD_TOKEN""#;
+        let part = r#"{"keyspace": "game", "partition": "a", "actions": [{"add": {"key": "k", "delta": 1}}]}"#;
+        let body = format!(r#"{{{fields} "parts": [{part}]}}"#);
+        run(&cluster, 0, &format!("curl -sS {access} https://{address}/v1/trade -d '{body}'"))
+    };
+    run(&cluster, 0, "edgeward keyspace create game --result-ttl 5s");
+    let id = format!(r#""request_id": "{}","#, edgeward_client::RequestId::generate());
+    until("it has applied", || trade(&id).contains(r#""applied":true"#));
+    run(&cluster, 0, "edgeward keyspace drop game --confirm game");
+    for (fields, fate) in [(&*id, r#""fate":"unknown""#), ("", r#""fate":"refused""#)] {
+        let answer = trade(fields);
+        assert!(answer.contains("no_such_keyspace") && answer.contains(fate), "{answer}");
+    }
+}

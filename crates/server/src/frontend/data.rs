@@ -146,7 +146,16 @@ where
     T: TryFrom<reply::Response, Error = Error>,
 {
     let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
-    Ok(Response::new(caller.call(kind(request.into_inner()), timeout).await?))
+    let mut call = kind(request.into_inner());
+    let may_be_repeat = call.request_id_mut().is_some_and(|id| !id.is_empty());
+    let answer = caller.call(call, timeout).await.map_err(|mut error| {
+        // An earlier call may have applied before the keyspace was dropped. On a stream, the SDK knows if there was one.
+        if may_be_repeat && error.reason() == edgeward_api::Reason::NoSuchKeyspace {
+            error.set_fate(edgeward_api::Fate::Unknown);
+        }
+        error
+    });
+    Ok(Response::new(answer?))
 }
 
 /// Waits out elections and overload, for as long as `patience`. After that another node may do better.

@@ -210,21 +210,14 @@ impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, 
                 })
             }
             Err(Failure::Finished) => {
-                let in_registry = async {
-                    let Some(birth) = self.first(registry).await? else {
-                        return Ok(Elsewhere::Nowhere(Failure::Finished));
-                    };
-                    Ok(match birth_refusal(&birth) {
-                        Some(refusal) => Elsewhere::Nowhere(refusal),
-                        None if self.is_anothers(birth).await? => anothers,
-                        None => Elsewhere::Nowhere(Failure::Finished),
-                    })
+                let Some(birth) = self.first(registry).await? else {
+                    return Ok(Elsewhere::Nowhere(Failure::Finished));
                 };
-                match in_registry.await {
-                    // No birth can follow under a forgotten ID, and a name that was never issued has finished too.
-                    Err(failure) if failure == EXPIRED => Ok(Elsewhere::Nowhere(Failure::Finished)),
-                    found => found,
-                }
+                Ok(match birth_refusal(&birth) {
+                    Some(refusal) => Elsewhere::Nowhere(refusal),
+                    None if self.is_anothers(birth).await? => anothers,
+                    None => Elsewhere::Nowhere(Failure::Finished),
+                })
             }
             Err(failure) => Err(failure),
         }
@@ -484,6 +477,14 @@ mod tests {
             let answer = zone.send_with_failure(issue(3, false), Some(failing)).await;
             assert_eq!(answer, Err(Failure::TimedOut), "{failing}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_call_whose_id_the_registry_has_forgotten_is_not_told_that_its_match_has_finished() {
+        let (zone, call) = (Zone::default(), issue(1, false));
+        let state = State::new(Version(1), Retention::refusing_before(NOW_MS + 1));
+        zone.0.borrow_mut().insert(to_registry(call.clone()).address.name().clone(), state);
+        assert_eq!(zone.send(call).await, Err(EXPIRED));
     }
 
     #[tokio::test]

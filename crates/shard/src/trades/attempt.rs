@@ -12,7 +12,7 @@
 
 use edgeward_schema::trade::{self, Leftover, Standing, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
-use edgeward_store::limits::MAX_TRANSACTION_READ_BYTES;
+use edgeward_store::limits::MAX_HELD_READ_BYTES;
 use edgeward_store::{
     ActionResult, Body, Decision, Finding, Found, Level, Party, Prepared, Read, Rejection,
     RequestId, Stopped, TradeStep, Verdict, Written,
@@ -186,8 +186,8 @@ impl Attempt {
                 errand,
             );
         }
-        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
-            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
+        if self.read_bytes > MAX_HELD_READ_BYTES {
+            let (size, limit) = (self.read_bytes as u64, MAX_HELD_READ_BYTES as u64);
             let too_large = Rejection::TransactionTooLarge { size, limit };
             return drop(self.on_rejected(self.results.len() - 1, too_large, errand));
         }
@@ -202,16 +202,19 @@ impl Attempt {
     }
 
     fn ask_decider(&mut self, verdict: Verdict, errand: &mut Errand) {
-        let may_commit = matches!(verdict, Verdict::Prepared(_));
-        let needs_part = may_commit || matches!(verdict, Verdict::Stopped(_));
-        if !may_commit {
+        // The other parts must stay as they were found for as long as the decider may test its own.
+        let needs_part = matches!(verdict, Verdict::Prepared(_) | Verdict::Stopped(_));
+        if !needs_part {
             errand.release(self.id, std::mem::take(&mut self.holders));
         }
         let (part, holders) =
             (&self.trade.parts[self.decider], self.holders.iter().map(Party::from).collect());
         let decision = Decision {
             attempt: self.id,
-            fingerprint: trade::fingerprint(&self.trade),
+            fingerprint: match self.trade.only_reads() {
+                true => Decision::OF_VIEW,
+                false => trade::fingerprint(&self.trade),
+            },
             holders,
             verdict,
         };

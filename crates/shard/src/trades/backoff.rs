@@ -2,6 +2,7 @@
 
 use edgeward_cluster::{View, ms};
 use edgeward_partition::RequestKey;
+use edgeward_schema::Failure;
 use rand::Rng;
 
 use crate::requests::Place;
@@ -11,9 +12,15 @@ use crate::traffic::Traffic;
 const FIRST_MS: u64 = 20;
 /// That time doubles so often at most. Each attempt costs commits, and its holds are in the others' way.
 const DOUBLINGS: u32 = 6;
+/// A player is charged for each call, so it must call again for more attempts than these.
+const PLAYERS_ATTEMPTS: u32 = 4;
 
 pub(super) fn rest(key: RequestKey, traffic: &mut Traffic, view: View) {
-    let Some(misses) = traffic.requests().get(key).map(|it| it.misses()) else { return };
+    let Some(call) = traffic.requests().get(key) else { return };
+    let misses = call.misses();
+    if call.request().player.is_some() && misses + 1 >= PLAYERS_ATTEMPTS {
+        return traffic.fail(key, Failure::Overloaded, view);
+    }
     let until = view.now() + ms(traffic.rng().random_range(0..FIRST_MS << misses.min(DOUBLINGS)));
     traffic.requests_mut().update(key, |it| {
         it.add_miss();

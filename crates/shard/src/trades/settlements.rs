@@ -66,7 +66,7 @@ impl WaitingCall {
             if !records.contains_key(&place) && view.catalog().level >= Level::THIRD {
                 return backoff::rest(self.key, traffic, view);
             }
-            self.written.complete(place, records.get(&place));
+            records.get(&place).inspect(|record| self.written.complete(place, record));
         }
         traffic.finish(self.key, Response::of(Ok(Answer::Written(self.written))), view);
     }

@@ -4,8 +4,8 @@
 //! expiry, and every other request comes after it.
 //!
 //! - A held key stays, and its holds shut everybody else out until they have ended.
-//! - A partition expires at once. Its holds lapse: they keep their keys shut, and will write nothing.
-//! - A match outlasts its holds, since its end is final. It takes no write meanwhile.
+//! - A partition or a match outlasts its holds, and takes no write meanwhile. It can be read, as any can whose
+//!   expiry is late. If it expired at once, a trade could be decided after somebody had seen that.
 //!
 //! Below [`Level::THIRD`] a hold only puts expiry off, and leaders keep back the writes that this endangers.
 
@@ -23,9 +23,7 @@ impl Contents {
     pub(super) fn expire(&mut self, pager: &mut Pager) -> Result<(), Damage> {
         let (now_ms, shuts_out) = (self.now_ms, self.level >= Level::THIRD);
         self.deadline = self.deadline.map(|it| it.confirm(now_ms).unwrap_or(it));
-        let may_lapse = shuts_out && self.ends_ms.is_none();
-        if self.deletion_ms() <= now_ms && (may_lapse || !self.holds_any()) {
-            self.change_holds(Holds::lapse);
+        if self.deletion_ms() <= now_ms && !self.holds_any() {
             return self.delete_partition(true, pager);
         }
         let (mut expired, ranges) = (Vec::new(), searched(self.holds.as_deref(), self.level));

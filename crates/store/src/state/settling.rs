@@ -114,13 +114,15 @@ impl Contents {
             else {
                 continue;
             };
-            let mut has_changed = false;
-            for (number, holder) in holders.iter().enumerate() {
-                let record = records.iter().find(|it| it.0 == *holder).map(|(_, record)| record);
-                has_changed |= written.complete(number, record);
-            }
-            if has_changed {
-                self.results.replace(id, &Ok(written), pager)?;
+            let awaited = Vec::from_iter((0..holders.len()).filter(|it| written.awaits(*it)));
+            let completed = awaited.iter().try_for_each(|&number| {
+                let record = records.iter().find(|it| it.0 == holders[number]);
+                record.map(|(_, record)| written.complete(number, record))
+            });
+            if !awaited.is_empty() {
+                // A holder that was lost, or has retired, has taken its share of the result with it.
+                let outcome = completed.map(|()| written).ok_or(Rejection::RequestIdExpired);
+                self.results.replace(id, &outcome, pager)?;
             }
         }
         Ok(())

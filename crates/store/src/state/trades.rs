@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use super::{Contents, State};
-use crate::body::{WriteView, own_part};
+use crate::body::{WriteView, is_trade, own_part};
 use crate::holds::{Claim, Claims, Holds, Unsettled};
 use crate::paged::Pager;
 use crate::remembered::Remembered;
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// All that is remembered under an attempt's ID has this, so that the first step's result stands.
-const ATTEMPT_FINGERPRINT: u64 = 0;
+const ATTEMPT_FINGERPRINT: u64 = Decision::OF_VIEW;
 
 /// What a write does about the holds in its way.
 #[derive(Clone, Copy, PartialEq)]
@@ -92,6 +92,18 @@ impl Contents {
         self.holds.as_ref().is_some_and(|it| it.oldest_against(claim().as_slice()).is_some())
     }
 
+    /// Whether what this write reads is left out of its remembered result. No client repeats a preparation or
+    /// the decision of a view, and a coordinator that has lost such an answer can make another attempt.
+    #[inline]
+    pub(super) fn forgets_reads(&self, body: &[u8], fingerprint: u64) -> bool {
+        fingerprint == ATTEMPT_FINGERPRINT && self.level >= Level::THIRD && is_trade(body)
+    }
+
+    fn read_room(&self, fingerprint: u64) -> usize {
+        let is_free = fingerprint == ATTEMPT_FINGERPRINT && self.level >= Level::THIRD;
+        if is_free { usize::MAX } else { self.read_budget.room() }
+    }
+
     pub(super) fn holds_any(&self) -> bool {
         self.holds.as_ref().is_some_and(|it| it.holds_any())
     }
@@ -104,7 +116,7 @@ impl Contents {
         let (part, attempt) = match WriteView::parse(body) {
             Ok(WriteView::Trade { part, step }) => match *step {
                 _ if part.is_empty() => return Way::Free,
-                _ if holds.is_full() => return Way::GivesUp,
+                _ if holds.is_full(id, self.level) => return Way::GivesUp,
                 // One hold after another could put the partition's end off for ever.
                 TradeStep::Prepare { .. } if is_due => return Way::GivesUp,
                 TradeStep::Prepare { others, .. } if others.is_empty() => (part, None),
@@ -236,9 +248,14 @@ impl Contents {
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
+        let read_room = self.read_room(ATTEMPT_FINGERPRINT);
         // The version that it will make is not known yet.
-        let plan = match self.plan_part(part, Version(0), self.read_budget.room(), clock, pager)? {
+        let plan = match self.plan_part(part, Version(0), read_room, clock, pager)? {
             Ok(plan) => plan,
+            Err(Err(rejection)) if self.level >= Level::THIRD => {
+                self.change_holds(|it| it.hold_stopped(attempt, others, part));
+                return Ok(Err(rejection));
+            }
             Err(outcome) => return Ok(outcome),
         };
         let (part, growth) = (Bytes::copy_from_slice(part), plan.growth.max(0) as u64);
@@ -249,7 +266,7 @@ impl Contents {
     fn decide(
         &mut self,
         (id, part): (RequestId, &[u8]),
-        Decision { attempt, holders, verdict, .. }: Decision,
+        Decision { attempt, holders, verdict, fingerprint }: Decision,
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
@@ -277,7 +294,7 @@ impl Contents {
         }
         let (at, results) = (results_before.len(), [results_before, results_after].concat());
         let mut whole = Written { version: Version(0), failed_condition: None, results };
-        let Some(read_room) = self.read_budget.room().checked_sub(whole.read_bytes()) else {
+        let Some(read_room) = self.read_room(fingerprint).checked_sub(whole.read_bytes()) else {
             return Ok(Err(Rejection::ResultsFull { limit: limits::MAX_REMEMBERED_READ_BYTES }));
         };
         let version = if self.level >= Level::THIRD { self.next_version() } else { Version(0) };

@@ -114,23 +114,35 @@ fn a_held_key_expires_and_a_match_ends_only_after_the_commit() {
 }
 
 #[test]
-fn a_partition_expires_under_a_hold_and_keeps_what_is_written_afterwards() {
-    for step in [TradeStep::Commit, TradeStep::Release] {
+fn a_partition_expires_after_its_holds_and_before_any_write_that_waited() {
+    for (step, gold) in [(TradeStep::Commit, "6"), (TradeStep::Release, "5")] {
         let mut replica = Replica::at(Level::THIRD);
         replica.act([put("gold", "5"), put("offer", "1"), put("old", "1")]);
         replica.write(&Write::ExpirePartition(Some(10))).unwrap();
-        let held = [replica.hold(add("gold", 1)), replica.hold(get("offer"))];
+        let [payment, look] = [replica.hold(add("gold", 1)), replica.hold(get("offer"))];
         replica.now_ms += 100;
-        replica.act([put("note", "kept")]);
-        assert_eq!(replica.value("old"), None);
-        for key in ["gold", "offer"] {
-            assert_eq!(replica.read(&Read::Get { key: text(key) }), Err(Rejection::Held));
-        }
-        held.into_iter().for_each(|it| replica.end(it, step.clone()));
+        let (id, note) = (replica.next_id(), part([put("note", "kept")]));
+        assert_eq!(replica.send(id, note.clone()), Err(Rejection::Held));
+        assert_eq!(replica.read(&Read::Get { key: text("gold") }), Err(Rejection::Held));
+        replica.end(payment, step.clone());
+        assert_eq!(replica.value("gold"), Some(text(gold)));
+        replica.end(look, step);
+        replica.send(id, note).unwrap();
         replica.tick(1000);
-        let values = ["gold", "offer", "note"].map(|it| replica.value(it));
-        assert_eq!(values, [None, None, Some(text("kept"))]);
+        let values = ["gold", "offer", "old", "note"].map(|it| replica.value(it));
+        assert_eq!(values, [None, None, None, Some(text("kept"))]);
     }
+}
+
+#[test]
+fn a_part_whose_action_fails_holds_its_keys_until_the_decider_has_tested_its_own() {
+    let mut replica = Replica::at(Level::THIRD);
+    replica.act([put("stock", "sold out")]);
+    let (attempt, restock) = (replica.next_id(), actions_only([put("stock", "0")]));
+    assert!(replica.prepare_as(attempt, add("stock", 1)).unwrap_err().is_of_action());
+    assert_eq!(replica.write(&restock), Err(Rejection::Held));
+    replica.end(attempt, TradeStep::Release);
+    replica.write(&restock).unwrap();
 }
 
 #[test]

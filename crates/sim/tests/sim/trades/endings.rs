@@ -82,17 +82,22 @@ fn a_cluster_at_the_second_level_trades_but_tells_no_item_without_its_version()
 /// Bob is cut off as Ada decides. Eve hears of the decision, unless the coordinator dies first.
 #[test]
 fn the_surviving_parts_agree_when_their_decider_is_written_off() -> Result<(), Violation> {
-    for has_eve_heard in [true, false] {
+    let coordinators = [(None, true), (Some(300), true), (Some(10), false), (Some(0), false)];
+    for ((dies_after_ms, has_eve_heard), dark_ms) in
+        coordinators.into_iter().flat_map(|it| [(it, 0), (it, 3000)])
+    {
         let mut market = Market::open()?;
         let (ada, bob, eve) = (market.ada.clone(), market.bob.clone(), market.join("eve", 7)?);
         let parts = [(&ada, add("gold", -2)), (&bob, add("gold", 1)), (&eve, add("gold", 1))];
         let payout = market.cluster.draw_trade(COORDINATOR, &parts);
         market.ask_until_proposed(payout)?;
         market.cluster.isolate(market.cluster.zone(ZoneId(1)));
-        market.cluster.wait(if has_eve_heard { 300 } else { 10 })?;
-        market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
+        market.cluster.wait(dies_after_ms.unwrap_or(300))?;
+        if dies_after_ms.is_some() {
+            market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
+        }
         market.cluster.inflict(Harm::Kill.on(market.cluster.zone(ZoneId(0))));
-        market.cluster.wait(3000)?;
+        market.cluster.wait(dark_ms)?;
         market.cluster.heal();
         market.cluster.inflict(Harm::Kill.on(market.cluster.zone(ZoneId(0))));
         market.cluster.wait(2 * RESULT_TTL_MS)?;
@@ -153,9 +158,12 @@ fn a_repeat_gets_its_result_although_a_holders_keyspace_has_gone() -> Result<(),
     let first = market.ask(prize.clone())?.expect("it is calm");
     market.write(6, &pot, &Write::DeletePartition)?.expect("it is calm");
     market.drop_keyspace_of(&pot)?;
-    market.cluster.wait(5000)?;
-    assert_eq!(market.ask(prize)?, Ok(first));
-    assert_eq!(market.ask(late)?, Err(Failure::NoSuchKeyspace("winter".into())));
+    // At first the coordinator has yet to hear of the drop.
+    for wait_ms in [0, 5000] {
+        market.cluster.wait(wait_ms)?;
+        assert_eq!(market.ask(prize.clone())?, Ok(first.clone()));
+        assert_eq!(market.ask(late.clone())?, Err(Failure::NoSuchKeyspace("winter".into())));
+    }
     Ok(())
 }
 
@@ -251,4 +259,50 @@ fn a_hold_ends_whose_absent_decider_is_in_a_closed_keyspace() -> Result<(), Viol
     market.cluster.wait(20_000)?;
     assert_eq!((market.read(3, &bob)?, market.is_absent(&fair)?), (Ok(Some(0)), true));
     Ok(())
+}
+
+#[test]
+fn no_item_is_told_with_a_version_that_its_lost_holder_never_gave() -> Result<(), Violation> {
+    let mut plan = calm();
+    plan.result_ttl_ms = 600_000;
+    let mut market = Market::open_in([1, 0], plan)?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let trade = market.cluster.draw_trade(COORDINATOR, &[(&ada, add("gold", -1)), (&bob, forge())]);
+    market.ask_until_proposed(trade.clone())?;
+    market.cluster.isolate(market.cluster.zone(ZoneId(0)));
+    market.cluster.wait(10_000)?;
+    market.write_off(&bob)?;
+    market.cluster.wait(20_000)?;
+    assert_eq!(market.read(3, &ada)?, Ok(Some(99)));
+    assert_eq!(market.ask(trade)?.map_err(|it| it.fate()), Err(Fate::Unknown));
+    Ok(())
+}
+
+/// Ada's shop opens just as Bob's stock becomes a number, so a buyer finds either both or neither.
+#[test]
+fn an_actions_error_and_the_conditions_are_of_one_moment() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let put = |key: &'static str, value: &'static str| {
+        steps([Action::Put { key: key.into(), value: value.into(), ttl_ms: None }])
+    };
+    let count = steps([Action::Add { key: "stock".into(), delta: 1 }]);
+    for lead_ms in (0..200).step_by(5) {
+        let [close, open] = [("0", "sold out"), ("1", "0")].map(|(open, stock)| {
+            market
+                .cluster
+                .draw_trade(COORDINATOR, &[(&ada, put("open", open)), (&bob, put("stock", stock))])
+        });
+        market.ask(close)?.expect("it is calm");
+        let buy = market
+            .cluster
+            .draw_trade(COORDINATOR, &[(&ada, add("open", -1)), (&bob, count.clone())]);
+        let call = market.cluster.begin_asking(None, COORDINATOR, &ada, buy);
+        market.cluster.wait(lead_ms)?;
+        market.cluster.ask_as(None, NodeId(3), &ada, open)?.expect("it is calm");
+        market.cluster.wait_until(|it| it.answer_to(call).is_some())?;
+        let answer = market.cluster.answer_to(call);
+        assert!(matches!(answer, Some(Ok(_))), "{answer:?} after {lead_ms} ms");
+    }
+    market.check_retires(&bob)
 }

@@ -1,5 +1,7 @@
 //! What trades do to the other requests of their partitions.
 
+use edgeward_node::shares::Player;
+
 use super::endings::steps;
 use super::*;
 
@@ -102,8 +104,7 @@ fn open_bug_a_holder_with_a_short_result_time_refuses_a_timely_trade() {
 }
 
 #[test]
-#[should_panic(expected = "nothing holds its keys")]
-fn open_bug_large_stranded_holds_keep_out_trades_of_other_keys() {
+fn large_stranded_holds_keep_out_no_trade_of_other_keys() {
     let play = || -> Outcome {
         let mut market = Market::open()?;
         let (abel, ada, bob) = (market.join("abel", 7)?, market.ada.clone(), market.bob.clone());
@@ -128,4 +129,107 @@ fn open_bug_large_stranded_holds_keep_out_trades_of_other_keys() {
         market.ask(gift)
     };
     play().expect("no rule is broken").expect("nothing holds its keys");
+}
+
+fn draw_map(bytes: usize) -> Write {
+    Write::Transaction(steps([Action::Put {
+        key: "map".into(),
+        value: vec![0; bytes].into(),
+        ttl_ms: None,
+    }]))
+}
+
+#[test]
+fn views_of_busy_partitions_leave_no_values_among_the_results() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let both = [(0, market.ada.clone()), (3, market.bob.clone())];
+    for (node, at) in &both {
+        market.write(*node, at, &draw_map(500_000))?.expect("it is calm");
+    }
+    let view =
+        market.cluster.draw_trade(COORDINATOR, &both.each_ref().map(|(_, at)| (at, look("map"))));
+    let call = market.cluster.begin_asking(None, COORDINATOR, &market.ada, view);
+    while market.cluster.answer_to(call).is_none() {
+        for (node, at) in &both {
+            market.write(*node, at, &Write::Transaction(add("steps", 1)))?.expect("it is calm");
+        }
+    }
+    assert!(
+        matches!(market.cluster.answer_to(call), Some(Ok(Answer::Written(it))) if it.read_bytes() > 1_000_000)
+    );
+    for (node, at) in &both {
+        let Ok(Answer::Located(it)) =
+            market.cluster.ask_as(None, NodeId(*node), at, Operation::Locate)?
+        else {
+            panic!("it is calm")
+        };
+        assert!(it.result_bytes < 100_000, "{}", it.result_bytes);
+    }
+    Ok(())
+}
+
+/// How much a trade has read whose parts each get a map, and write.
+fn read_maps(parts: usize, bytes: usize) -> Result<Result<usize, Failure>, Violation> {
+    let (mut market, mut all) = (Market::open()?, Vec::new());
+    for number in 0..parts {
+        all.push(market.join(&format!("map{number}"), 0)?);
+        market.write(0, &all[number], &draw_map(bytes))?.expect("it is calm");
+    }
+    let part = steps([look("map").actions, add("views", 1).actions].concat());
+    let parts = Vec::from_iter(all.iter().map(|at| (at, part.clone())));
+    let trade = market.cluster.draw_trade(NodeId(0), &parts);
+    Ok(market.cluster.ask_as(None, NodeId(0), &all[0], trade)?.map(|answer| match answer {
+        Answer::Written(it) => it.read_bytes() - parts.len() * "map".len(),
+        other => panic!("a trade gave {other:?}"),
+    }))
+}
+
+#[test]
+fn the_parts_of_a_trade_may_read_more_together_than_one_transaction() -> Result<(), Violation> {
+    assert_eq!(read_maps(4, 1 << 20)?, Ok(4 << 20));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "each part is within its limits")]
+fn open_bug_a_trade_that_writes_reads_no_more_than_its_decision_can_carry() {
+    read_maps(5, 1 << 20).expect("no rule is broken").expect("each part is within its limits");
+}
+
+#[test]
+fn a_players_call_pays_for_only_a_few_attempts() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (abel, bob, eve) = (market.join("abel", 3)?, market.bob.clone(), market.join("eve", 3)?);
+    market.pay_until_proposed()?;
+    market.cluster.isolate(market.cluster.zone(ZoneId(0)));
+    market.cluster.wait(5000)?;
+    let slots = |it: &Cluster| {
+        let last = |node| Some(it.node(node)?.replica(eve.id())?.acceptor().log().last().0);
+        it.all().iter().filter_map(last).max().expect("it exists")
+    };
+    let before = slots(&market.cluster);
+    let gift =
+        market.cluster.draw_trade(NodeId(3), &[&abel, &bob, &eve].map(|at| (at, add("gold", 1))));
+    let answer = market.cluster.ask_as(Some(Player::named("ada")), NodeId(3), &abel, gift)?;
+    assert_eq!(answer, Err(Failure::Overloaded));
+    assert!(slots(&market.cluster) - before <= 8);
+    Ok(())
+}
+
+/// `journal/bugs/what-trades-cannot-do.md` shows that it cannot be mended.
+#[test]
+#[should_panic(expected = "the write followed a read of the trade")]
+fn open_bug_a_write_that_follows_a_read_of_one_part_gets_its_version_before_another() {
+    let play = || -> Result<bool, Violation> {
+        let mut market = Market::open()?;
+        market.pay_and_cut_off()?;
+        market
+            .write(3, &market.bob.clone(), &Write::Transaction(add("gems", 1)))?
+            .expect("other keys go on");
+        market.cluster.heal();
+        market.cluster.wait(20_000)?;
+        assert_eq!(market.paid()?, 1);
+        Ok(market.bobs_version("gold")? < market.bobs_version("gems")?)
+    };
+    assert!(play().expect("no rule is broken"), "the write followed a read of the trade");
 }
