@@ -63,6 +63,15 @@ impl Body {
                 | TradeStep::Follow
                 | TradeStep::Decide(Decision { verdict: Verdict::Stopped(_), .. }),
             ) => Level::THIRD,
+            Some(TradeStep::Decide(Decision { verdict: Verdict::Prepared(it), .. }))
+                if it
+                    .results_before
+                    .iter()
+                    .chain(&it.results_after)
+                    .any(|it| it.awaits_commit()) =>
+            {
+                Level::THIRD
+            }
             _ if self.gets_own_write() => Level::THIRD,
             _ => Level::TRADES,
         }

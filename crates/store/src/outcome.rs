@@ -78,6 +78,11 @@ impl Written {
 }
 
 impl ActionResult {
+    /// Whether it is an item whose version only its holder's commit will tell.
+    pub(crate) fn awaits_commit(&self) -> bool {
+        matches!(self, Self::Got(Some(it)) if it.version >= pending_version(crate::limits::MAX_TRADE_PARTS))
+    }
+
     /// The size of the key and the value, if it is that of a get which found them.
     pub fn read_bytes(&self) -> usize {
         match self {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Failure, Operation};
 use edgeward_store::{Body, Claims, Party, Rejection, RequestId, State, Unsettled};
@@ -19,7 +19,7 @@ use crate::residency;
 const REVIEW_EVERY: Duration = ms(1000);
 /// Overlapping holds could keep a scan waiting for ever. After this long, no more are taken in its way until it is served.
 const STARVED_AFTER: Duration = ms(250);
-/// Each is looked at after every commit.
+/// Each is looked at after every commit. So many more may wait for holds that are stuck.
 const MAX_WAITING: usize = 256;
 
 /// Empty unless the state has holds or decisions.
@@ -41,14 +41,24 @@ impl Open {
         let own = Claims::of_write(body);
         let starved = self.waiting.iter().filter(|(_, since)| env.now() - *since >= STARVED_AFTER);
         starved.filter_map(|(key, _)| env.shard().request(*key)).any(|it| {
-            let claims = match &it.operation {
-                Operation::Write { id, body } if body.is_trade() && *id >= attempt => return false,
-                Operation::Write { body, .. } => Claims::of_write(body),
-                Operation::Read(read) => Claims::of_read(read),
-                _ => Claims::of_export(),
-            };
-            claims.meet(&own) && !state.holds_against(&claims).any(|it| self.stuck.contains(&it))
+            if matches!(&it.operation, Operation::Write { id, body } if body.is_trade() && *id >= attempt) {
+                return false;
+            }
+            let claims = claims(&it.operation);
+            claims.meet(&own) && !self.is_stuck(&claims, state)
         })
+    }
+
+    fn is_stuck(&self, claims: &Claims, state: &State) -> bool {
+        state.holds_against(claims).any(|it| self.stuck.contains(&it))
+    }
+
+    fn has_room_for(&self, operation: &Operation, state: &State) -> bool {
+        match self.waiting.len() / MAX_WAITING {
+            0 => true,
+            1 => !self.stuck.is_empty() && !self.is_stuck(&claims(operation), state),
+            _ => false,
+        }
     }
 }
 
@@ -76,8 +86,8 @@ impl Trades {
         {
             return Err(Failure::Rejected(Rejection::Abandoned));
         }
-        let must_wait = is_held_up(operation, state);
-        if must_wait && open.waiting.len() >= MAX_WAITING {
+        let must_wait = is_held_up(operation, state, env.view());
+        if must_wait && !open.has_room_for(operation, state) {
             return Err(Failure::Overloaded);
         }
         open.waiting.extend(must_wait.then_some((key, env.now())));
@@ -128,9 +138,9 @@ impl Trades {
                 stuck: BTreeSet::new(),
             })
         });
-        let shard = env.shard();
+        let (shard, view) = (env.shard(), env.view());
         let is_free = |(key, _): &mut (RequestKey, Instant)| {
-            shard.request(*key).is_none_or(|it| !is_held_up(&it.operation, state))
+            shard.request(*key).is_none_or(|it| !is_held_up(&it.operation, state, view))
         };
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
         self.0.take_if(|_| !state.has_unsettled());
@@ -155,9 +165,18 @@ fn leftover(attempt: RequestId, unsettled: &Unsettled, own: Address) -> Leftover
     Leftover { attempt, decider: Address::from(&others[0]), holders, peers, standing }
 }
 
-fn is_held_up(operation: &Operation, state: &State) -> bool {
+fn claims(operation: &Operation) -> Claims {
     match operation {
-        Operation::Write { id, body } => state.holds_up_write(*id, body),
+        Operation::Write { body, .. } => Claims::of_write(body),
+        Operation::Read(read) => Claims::of_read(read),
+        _ => Claims::of_export(),
+    }
+}
+
+fn is_held_up(operation: &Operation, state: &State, view: View) -> bool {
+    let now_ms = if view.is_time_agreed() { view.agreed_ms() } else { 0 };
+    match operation {
+        Operation::Write { id, body } => state.holds_up_write(*id, body, now_ms),
         Operation::Read(read) => state.holds_up_read(read),
         Operation::Export { .. } | Operation::ExportChanges { .. } => state.holds_up_export(),
         _ => false,

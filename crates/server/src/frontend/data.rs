@@ -150,8 +150,8 @@ where
     let may_be_repeat = call.request_id_mut().is_some_and(|id| !id.is_empty());
     let answer = caller.call(call, timeout).await.map_err(|mut error| {
         // An earlier call may have applied before the keyspace was dropped. On a stream, the SDK knows if there was one.
-        if may_be_repeat && error.reason() == edgeward_api::Reason::NoSuchKeyspace {
-            error.set_fate(edgeward_api::Fate::Unknown);
+        if may_be_repeat && error.reason() == Reason::NoSuchKeyspace {
+            error.set_fate(Fate::Unknown);
         }
         error
     });

@@ -55,10 +55,10 @@ impl Contents {
     }
 
     /// Whether only its holds keep the partition from being deleted, with whatever is written meanwhile.
-    pub(super) fn is_end_put_off(&self) -> bool {
+    pub(super) fn is_end_put_off(&self, now_ms: u64) -> bool {
         let deadline = self.deadline.filter(|it| it.provisional_ttl_ms().is_none());
         self.holds_any()
-            && deadline.map_or(NEVER, Deadline::at_ms).min(self.lifetime_end_ms()) <= self.now_ms
+            && deadline.map_or(NEVER, Deadline::at_ms).min(self.lifetime_end_ms()) <= now_ms
     }
 }
 

@@ -56,11 +56,14 @@ impl State {
         self.contents.is_held(|| Some(Claim::everything(false)))
     }
 
-    /// Whether a leader must keep the write back until a hold has ended.
-    pub fn holds_up_write(&self, id: RequestId, body: &Body) -> bool {
+    /// Whether a leader must keep the write back until a hold has ended. Its time may be later than the state's.
+    pub fn holds_up_write(&self, id: RequestId, body: &Body, now_ms: u64) -> bool {
         match self.contents.way(id, &body.0) {
             // Below `Level::THIRD` the log would let it in, to be deleted.
-            Way::Free => self.contents.is_end_put_off() && !own_part(&body.0).is_empty(),
+            Way::Free => {
+                self.contents.is_end_put_off(now_ms.max(self.contents.now_ms))
+                    && !own_part(&body.0).is_empty()
+            }
             way => way == Way::Waits,
         }
     }
@@ -111,7 +114,7 @@ impl Contents {
     /// An attempt waits only for younger ones, or while it holds nothing anywhere. So none waits in a circle.
     fn way(&self, id: RequestId, body: &[u8]) -> Way {
         let Some(holds) = &self.holds else { return Way::Free };
-        let is_ending = self.level >= Level::THIRD && self.is_end_put_off();
+        let is_ending = self.level >= Level::THIRD && self.is_end_put_off(self.now_ms);
         let is_due = is_ending || self.level < Level::THIRD && self.deletion_ms() <= self.now_ms;
         let (part, attempt) = match WriteView::parse(body) {
             Ok(WriteView::Trade { part, step }) => match *step {

@@ -153,18 +153,18 @@ fn no_write_goes_into_a_partition_whose_end_a_hold_puts_off() {
         replica.write(&Write::ExpirePartition(Some(10))).unwrap();
         let (attempt, id, note) =
             (replica.hold(get("gems")), replica.next_id(), part([put("note", "")]));
-        assert!(!replica.state.holds_up_write(id, &note));
+        assert!(!replica.state.holds_up_write(id, &note, 0));
         replica.tick(100);
         let [trade, younger] = [(); 2].map(|()| replica.next_id());
-        assert!(replica.state.holds_up_write(id, &note));
+        assert!(replica.state.holds_up_write(id, &note, 0));
         if level == Level::THIRD {
             assert_eq!(replica.send(id, note.clone()), Err(Rejection::Held));
             assert_eq!(replica.send(trade, decision(younger)), Err(Rejection::Abandoned));
         } else {
-            assert!(replica.state.holds_up_write(trade, &decision(younger)));
+            assert!(replica.state.holds_up_write(trade, &decision(younger), 0));
         }
         replica.end(attempt, TradeStep::Commit);
-        assert!(!replica.state.holds_up_write(id, &note));
+        assert!(!replica.state.holds_up_write(id, &note, 0));
     }
 }
 
@@ -401,4 +401,20 @@ fn holds_and_decisions_keep_their_bytes() {
         format!("{:?}", PageId::of(&replica.seal().head)),
         "91868109166cbca948bf50cfc18e71d6"
     );
+}
+
+#[test]
+fn a_decision_whose_result_awaits_a_holders_version_needs_the_third_level() {
+    let step = TradeStep::Prepare { decider: party(), others: vec![] };
+    let mut holder = Replica::at(Level::THIRD);
+    let attempt = holder.next_id();
+    let mut written =
+        holder.step(attempt, Some(&part([put("sword", ""), get("sword")])), step).unwrap();
+    written.await_commit(0);
+    let verdict =
+        Verdict::Prepared(Prepared { results_after: written.results, ..Prepared::default() });
+    let step =
+        TradeStep::Decide(Decision { attempt, fingerprint: 7, holders: vec![party()], verdict });
+    assert_eq!(Body::of_trade(Some(&part([add("gold", 1)])), step).trade_level(), Level::THIRD);
+    assert_eq!(decision(attempt).trade_level(), Level::TRADES);
 }

@@ -233,3 +233,52 @@ fn open_bug_a_write_that_follows_a_read_of_one_part_gets_its_version_before_anot
     };
     assert!(play().expect("no rule is broken"), "the write followed a read of the trade");
 }
+
+#[test]
+fn requests_that_wait_for_a_stranded_hold_leave_room_for_those_of_other_keys()
+-> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (abel, bob) = (market.join("abel", 3)?, market.bob.clone());
+    market.pay_until_proposed()?;
+    market.cluster.isolate(market.cluster.zone(ZoneId(0)));
+    market.cluster.wait(5000)?;
+    let get = |key: &'static str| Operation::Read(Read::Get { key: key.into() });
+    for _ in 0..300 {
+        market.cluster.begin_asking(None, NodeId(3), &bob, get("gold"));
+    }
+    let gift =
+        market.cluster.draw_trade(COORDINATOR, &[&abel, &bob].map(|at| (at, add("gems", 1))));
+    market.ask_until_logged(gift, &bob, 1)?;
+    market.cluster.wait(10)?;
+    market.cluster.ask_as(None, NodeId(3), &bob, get("gems"))?.expect("its hold soon ends");
+    Ok(())
+}
+
+/// The leader is paused across the deadline, so the write comes before any command that has a later time.
+#[test]
+fn no_write_is_confirmed_and_then_deleted_by_an_expiry_that_a_hold_put_off() -> Result<(), Violation>
+{
+    for level in [Level::TRADES, Level::THIRD] {
+        let mut plan = calm();
+        plan.settings.limits.level = level;
+        let mut market = Market::open_in([0, 1], plan)?;
+        let bob = market.bob.clone();
+        market.write(3, &bob, &Write::ExpirePartition(Some(3000)))?.expect("it is calm");
+        market.pay_until_proposed()?;
+        market.cluster.isolate(market.cluster.zone(ZoneId(0)));
+        market.cluster.wait(2500)?;
+        market.cluster.inflict_for(Harm::Pause.on(market.cluster.zone(ZoneId(1))), 1000);
+        market.cluster.wait(900)?;
+        let late = market.write(3, &bob, &Write::Transaction(add("gems", 1)))?;
+        market.cluster.heal();
+        market.cluster.wait(10_000)?;
+        let kept = market.write(3, &bob, &Write::Transaction(add("gems", -1)))?;
+        assert!(
+            late.is_err()
+                || matches!(kept, Ok(Answer::Written(it)) if it.failed_condition.is_none()),
+            "at {level:?}"
+        );
+        assert_eq!(market.read(3, &bob)?, Ok(None));
+    }
+    Ok(())
+}
