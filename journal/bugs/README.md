@@ -280,3 +280,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [An unknown outcome came with no request ID](an-unknown-outcome-with-no-id.md).
 - [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).
 - [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).
+- [A confirmed trade lost a part to an expiry](a-part-that-lapsed.md)
+- [A held empty range made a live key expire](a-range-that-ends-before-it-starts.md)
+- [A trade was rejected for a state that never existed](an-error-of-no-moment.md)
+- [A trade's result had versions that no holder gave](versions-that-no-holder-gave.md)
+- [Two calls were called refused by nodes that could not know](refused-though-it-may-have-applied.md)
+- [What is still open in trades](what-trades-cannot-do.md)

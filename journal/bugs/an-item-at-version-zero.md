@@ -13,7 +13,7 @@ The item's expiry was counted from the preparation, and the stored one from the 
 | The coordinator fills the versions in | A retry and `Outcome` would still get the remembered zeros. |
 | **The decider's result is completed too** | A holder keeps a record of its commit, which whoever settles the trade takes to the decider. Lookups waited for that step already. |
 
-**The fix** needs level 3. Below it, such a trade is refused. A holder that was lost, or deleted and retired, before its record was fetched has none. Its items are then told at version 1, which no key there can have again.
+**The fix** needs level 3. Below it, such a trade is refused. A holder that was lost, or deleted and retired, before its record was fetched has none. The outcome is then [unknown](versions-that-no-holder-gave.md).
 
 **The tests** are the stories `an_item_that_a_trade_wrote_is_told_as_it_is_stored_whoever_settles_it` and `a_cluster_at_the_second_level_trades_but_tells_no_item_without_its_version`,
 and the store's `every_copy_of_a_result_is_completed_and_no_other_outcome_waits`. A decision now names its request, so the `Outcome` of another request of that millisecond no longer waits for a dark holder.

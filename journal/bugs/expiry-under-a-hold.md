@@ -13,12 +13,12 @@ A due key's holds become exclusive, and expiry looks only between exclusive clai
 
 | option | verdict |
 |---|---|
-| Every write waits for the holds | Safe, but one dark decider stops keys that it never named. It is used for matches, whose end is final, and by leaders below level 3. |
+| **Every write waits for the holds** | Safe, but one dark decider stops the writes of a partition that is past its time. Leaders do this below level 3 too. |
 | Expire all but the held keys | That loads every leaf, where a deletion loads none. And a held put would outlive the partition whose keys its conditions had seen. |
-| **Expire it all, and let the holds lapse** | They keep their keys shut, and write nothing. To any read the trade came just before those keys expired. |
+| Expire it all, and let the holds lapse | It was built first, and [lost confirmed parts](a-part-that-lapsed.md). |
 
 Below level 3 a leader also refuses a preparation that overlaps a hold while some key is due.
 
-**The tests** are in `crates/store/tests/store/trades.rs`, from `a_partition_expires_under_a_hold_and_keeps_what_is_written_afterwards` on.
+**The tests** are in `crates/store/tests/store/trades.rs`, from `a_partition_expires_after_its_holds_and_before_any_write_that_waited` on.
 
-**The cost.** A read of a due key waits for a hold that only read it, and so does a backup. A watcher is told of the partition's expiry, and never of the part that lapsed.
+**The cost.** A read of a due key waits for a hold that only read it, and so does a backup. A partition expires as late as its last hold ends.

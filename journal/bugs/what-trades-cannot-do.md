@@ -1,0 +1,29 @@
+# What is still open in trades
+
+Models that built and tested trades found these. A holder H has prepared its part, and is then cut off from the decider D.
+
+## A dark decider blocks the held keys
+
+In one run D had committed, and a client has read its part. In another D never heard of the trade, and will fence it. H has had the same messages in both.
+P160 demands the new value of a held key in the first run, and the old one in the second. So H can give neither.
+If the decision were kept elsewhere, the same two runs would exist for a holder that is cut off from that place. The story is `a_hold_waits_for_a_dark_decider_until_that_is_back_or_written_off`.
+
+That does not show that an outcome must stay unknown after a long outage. It does because results expire, as any write's do.
+
+## A write can get its version before a part that its writer has seen
+
+A client writes another key of H, which P37 obliges H to confirm, with a version. In the first run that client has read D's part, so H's part must have the earlier version.
+In the second the part never applies, and P17 and P19 allow no version to be skipped for it. H cannot tell the runs apart, so it is wrong in one.
+
+The first run is ruled out only if nobody can read any part before all have versions. A dark `local` holder would then block the keys and watchers of a `regional` decider, against P34.
+So this order and those promises cannot all hold. The story is `open_bug_a_write_that_follows_a_read_of_one_part_gets_its_version_before_another`.
+
+## Those that could be mended
+
+| bug | what it would take |
+|---|---|
+| A holder with a shorter result time than its decider refuses a timely ID. | The attempt needs a later time than the client's ID. But the equal times are what refuses a repeat whose decider has changed, after a keyspace was made again. Without another such guard, a refusal would become a double payment. |
+| Holders cannot read more than 3.25 MiB together. | The decision would span several log entries. |
+| `Outcome` at the decider shows what other parts read, to a token that covers only the decider. Those values are also stored in the decider's zones. | A result must name its partitions, or each holder keep its own share of it. |
+
+The first two have `open_bug_` stories.
