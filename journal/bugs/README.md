@@ -238,6 +238,7 @@ Checks that were wrong, too kind, or dependent on timing.
 ## Where two features meet
 
 - [A match forged by a trade](a-match-forged-by-a-trade.md)
+- [Checks counted on a member that could not carry its group](a-member-that-could-not-carry.md)
 - [A repeat after a drop](a-repeat-after-a-drop.md)
 - [A restore did not look at its transfers before it began](a-restore-did-not-look-ahead.md)
 - [A restore that was run again destroyed data, or did nothing](a-restore-that-was-run-again.md)
@@ -266,7 +267,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Holds before the decider was found](holds-before-the-decider-was-found.md)
 - [Watchers multiplied a change's memory and time](a-copy-for-each-watcher.md)
 - [A revoked token worked at a node that nobody could dial](a-node-that-nobody-can-dial.md)
+- [A pre-vote that crossed a handoff deposed the transferee](a-pre-vote-that-crossed-a-handoff.md)
 - [A keyspace's admin held off its own revocation](a-revocation-held-off.md)
+- [`disk prune` deleted the only copies of a partition](remains-that-held-a-moved-partition.md)
 - [Trades gathered results without a limit](results-that-trades-gather.md)
 - [Two ways in which one SDK differed from the others](sdks-that-differed.md)
 - [A write was stamped with a time from before it was sent](stamped-before-it-was-sent.md)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use edgeward_client::Reason;
 use edgeward_client::api::list_partitions_response::Entry;
-use edgeward_client::api::{ListPartitionsRequest, Member};
+use edgeward_client::api::{ListPartitionsRequest, Member, topology};
 use futures_util::{StreamExt, stream};
 
 use crate::Admin;
@@ -40,13 +40,25 @@ pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<
     let if_silent = async |entry: Entry| {
         let partition = admin.client.partition(&*entry.keyspace, entry.partition.clone());
         let error = partition.locate().timeout(ANSWER_WITHIN).await.err()?;
-        let has_ended = matches!(error.reason(), Reason::Finished | Reason::NoSuchPartition);
+        let has_ended = matches!(
+            error.reason(),
+            Reason::Finished | Reason::NoSuchPartition | Reason::NoSuchKeyspace
+        );
         (!has_ended).then_some(entry)
     };
     let is_left = |member: &Member| disks.get(&member.node) == Some(&member.incarnation);
-    let suspects = entries.into_iter().filter(|it| !it.members.iter().any(is_left));
+    let topology = admin.client.topology();
+    let most_new = topology.zones.iter().map(|zone| count_new_disks(zone, disks)).max();
+    // It may also have moved onto disks that were lost before they could tell the directory.
+    let may_hide = |it: &Entry| 2 * most_new.unwrap_or(0) * it.zones.len() > it.members.len();
+    let suspects = entries.into_iter().filter(|it| may_hide(it) || !it.members.iter().any(is_left));
     let answers = stream::iter(suspects).map(&if_silent).buffer_unordered(admin.pace.parallel);
     let silent = answers.filter_map(std::future::ready).next().await;
     let found = silent.or(unread.into_iter().next());
     Ok(found.map(|it| format!("{}/{}", it.keyspace, it.partition.escape_ascii())))
+}
+
+fn count_new_disks(zone: &topology::Zone, disks: &BTreeMap<u32, u32>) -> usize {
+    let nodes = zone.sites.iter().flat_map(|site| &site.nodes);
+    nodes.filter(|node| disks.get(&node.id) != Some(&0)).count()
 }

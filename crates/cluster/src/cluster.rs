@@ -534,8 +534,12 @@ impl Cluster {
     }
 
     /// The node's view of itself. `stats` and `totals` are the shard's.
-    pub fn status(&self, stats: Stats, totals: Totals) -> Status {
+    pub fn status(&self, mut stats: Stats, totals: Totals) -> Status {
         let view = self.view();
+        let host = |node| view.topology().host_of(node);
+        let others = || view.peers().monitored().filter(|it| host(it.node) != host(view.me().node));
+        stats.at_risk.slack.hears_nobody =
+            others().next().is_some() && others().all(|it| view.peers().is_silent(it.node));
         Status {
             member: view.me(),
             phase: view.phase().clone(),

@@ -157,6 +157,25 @@ pub struct Stats {
     pub largest: Vec<(Address, u64)>,
 }
 
+/// What it would cost the partitions of one node if nodes were stopped.
+#[derive(Clone, Debug, Default)]
+pub struct Slack {
+    /// Whether the count has taken in the node's start, and all that it has since learned of its peers.
+    pub is_current: bool,
+    /// The nodes that one of its partitions cannot spare, since too few others could carry it.
+    pub needed: BTreeSet<NodeId>,
+    /// The other members of its partitions whose groups have one member each.
+    pub lone_mates: BTreeSet<NodeId>,
+    /// The partitions that have no other member.
+    pub sole_copies: u64,
+    /// About what their snapshots would take.
+    pub sole_bytes: u64,
+    /// Whether any of its partitions has an election quorum that is up.
+    pub has_quorum: bool,
+    /// Whether it has peers on other hosts, and all of them are silent.
+    pub hears_nobody: bool,
+}
+
 /// How many live intents some partitions have.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LiveIntents {
@@ -183,7 +202,7 @@ pub struct Served {
     pub busiest: Vec<(Address, Rates)>,
 }
 
-/// The part of the [`Stats`] that is zero in a healthy cluster.
+/// The part of the [`Stats`] whose counts are zero in a healthy cluster.
 #[derive(Clone, Debug, Default)]
 pub struct AtRisk {
     /// Replicas whose leader is down, or is still unknown a few seconds after a move or a creation.
@@ -200,8 +219,8 @@ pub struct AtRisk {
     /// The nodes that have not told it what they hold since it started: those of its zone, and any others
     /// that one of its partitions waits for.
     pub awaited: BTreeSet<NodeId>,
-    /// The nodes without which one of its groups, being a member short already, would lack a majority.
-    pub needed: BTreeSet<NodeId>,
+    /// Which nodes its partitions can spare.
+    pub slack: Slack,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
     /// Replicas that have a lost disk to replace, or an old one's debt to pay, and still can.
@@ -212,6 +231,14 @@ pub struct AtRisk {
     pub damaged: u64,
     /// For each keyspace, the replicas that hold commits which their partitions' later leaders lack.
     pub forked: BTreeMap<String, u64>,
+}
+
+impl Status {
+    /// Whether it hears no other host, and has no partition that can do without them.
+    pub fn is_cut_off(&self) -> bool {
+        let slack = &self.stats.at_risk.slack;
+        slack.hears_nobody && !slack.has_quorum
+    }
 }
 
 impl AtRisk {

@@ -11,7 +11,7 @@ use edgeward_store::{Changes, Export, Level, Rejection, Stage, State, Version};
 
 use crate::core::Core;
 use crate::env::Env;
-use crate::{damage, fragment, offload, residency, tail};
+use crate::{carrying, damage, fragment, offload, residency, tail};
 
 /// So many take under 3 MiB of an answer.
 const MOST_HASHES: usize = 150_000;
@@ -52,12 +52,12 @@ pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Result<Answer, 
     }))))
 }
 
-/// Whether every member is up on a host of its own, and each data member has all that the leader inherited.
+/// Whether every member is up on a host of its own, and each data member is filled.
 pub(crate) fn is_fully_replicated(core: &Core, view: View) -> bool {
-    let (leader, configuration) = (core.leader(), core.leader().configuration());
+    let configuration = core.leader().configuration();
     configuration.members().iter().copied().all(view.voters(configuration))
         && !shares_host(configuration, view.topology())
-        && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
+        && configuration.data_members().iter().all(|it| carrying::is_filled(*it, core, view))
 }
 
 /// One page for a backup.

@@ -3,7 +3,9 @@
 use edgeward_cluster::View;
 use edgeward_paxos::{Configuration, Member};
 use edgeward_schema::issued::is_registry;
+use edgeward_topology::NodeId;
 
+use crate::carrying::{is_able, is_filled, last_members};
 use crate::core::Core;
 use crate::describe::Shortfall;
 use crate::election::{Situation, Trouble};
@@ -33,7 +35,7 @@ pub struct Likeness<'a> {
 pub enum Lead {
     /// This node does.
     Here {
-        /// A bit for each data member that lacks what the leader inherited.
+        /// A bit for each data member that lacks what was committed.
         unfilled: u64,
     },
     /// This member does, in the run with that boot count.
@@ -85,9 +87,9 @@ impl<'a> Survey<'a> {
                 (Lead::By(known.member, known.boot), "")
             }
             Role::Leading(leading) => {
-                let (leader, descriptor) = (core.leader(), core.descriptor());
+                let descriptor = core.descriptor();
                 let members = configuration.data_members().iter().enumerate();
-                let unfilled = members.filter(|(_, it)| !leader.holds(**it, leader.inherited()));
+                let unfilled = members.filter(|(_, it)| !is_filled(**it, core, view));
                 let unfilled = unfilled.map(|(at, _)| 1 << at).sum();
                 let is_at_rest =
                     !is_registry(descriptor.name) && leading.is_at_rest(unfilled == 0, core, view);
@@ -103,6 +105,36 @@ impl<'a> Survey<'a> {
             Some(leading) => leading.needs_review(self.core, view),
             None => Situation::of(self.core, view).trouble() != Trouble::None,
         }
+    }
+
+    /// Gives `add` the nodes that it cannot spare, as far as this member knows.
+    pub fn find_needed(self, is_sound_here: bool, view: View, mut add: impl FnMut(NodeId)) {
+        for live in self.core.intents().live() {
+            let carries = |it| {
+                is_able(it, live, view)
+                    && !self.is_lagging(it, view)
+                    && (is_sound_here || it != view.me())
+            };
+            last_members(live, carries, &mut add);
+        }
+    }
+
+    /// Whether it is led here, and a member that is up lacks data. The others cannot know of that.
+    pub fn has_laggard(self, view: View) -> bool {
+        let leader = self.core.replica().leader();
+        let mut members = leader.iter().flat_map(|it| it.configuration().data_members());
+        members.any(|it| self.is_lagging(*it, view) && view.is_up(*it))
+    }
+
+    fn is_lagging(self, member: Member, view: View) -> bool {
+        self.role.leading().is_some_and(|it| !it.is_settling(self.core, view))
+            && self.core.leader().configuration().holds_data(member)
+            && !is_filled(member, self.core, view)
+    }
+
+    /// About what a snapshot of it would take.
+    pub fn snapshot_bytes(self) -> u64 {
+        self.core.content().size().snapshot_bytes()
     }
 
     /// `None` unless this node leads it.

@@ -348,6 +348,7 @@ impl NodePort {
                 && !it.disk_stalled
                 && !it.lacks_catalog
                 && !it.is_unfounded
+                && !it.is_cut_off()
         };
         let version = match &status {
             Some(status) if !status.lacks_catalog => {

@@ -1679,11 +1679,13 @@ type NodeStatus struct {
 	// Why, for `PHASE_UNTRUSTED`. Otherwise, whom it has been waiting for since it started.
 	PhaseDetail string `protobuf:"bytes,6,opt,name=phase_detail,json=phaseDetail,proto3" json:"phase_detail,omitempty"`
 	// Whether its disk has stopped finishing writes.
-	DiskStalled bool               `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	Peers       []*NodeStatus_Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	Stats       *Stats             `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
-	Totals      *Totals            `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events      *EventCounts       `protobuf:"bytes,11,opt,name=events,proto3" json:"events,omitempty"`
+	DiskStalled bool `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// Whether its disk has too little room for writes that add data.
+	DiskLow bool               `protobuf:"varint,28,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	Peers   []*NodeStatus_Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
+	Stats   *Stats             `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
+	Totals  *Totals            `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
+	Events  *EventCounts       `protobuf:"bytes,11,opt,name=events,proto3" json:"events,omitempty"`
 	// Of its copy of the topology and keyspaces.
 	CatalogVersion uint64 `protobuf:"varint,12,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// How many partitions the root and the directory have together. Each needs a leader.
@@ -1775,6 +1777,13 @@ func (x *NodeStatus) GetPhaseDetail() string {
 func (x *NodeStatus) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
 	}
 	return false
 }
@@ -1881,8 +1890,16 @@ type Stats struct {
 	Damaged uint64 `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Partitions that it leads with too many members on one host. They are short of replicas too.
 	SharingHosts uint64 `protobuf:"varint,20,opt,name=sharing_hosts,json=sharingHosts,proto3" json:"sharing_hosts,omitempty"`
-	// The nodes without which one of its groups, being a member short already, would lack a majority.
+	// The nodes that one of its partitions cannot spare, since the other members are down, behind or low on room.
 	Needed []uint32 `protobuf:"varint,25,rep,packed,name=needed,proto3" json:"needed,omitempty"`
+	// Whether these counts have yet to take in its start, or news of a peer.
+	Counting bool `protobuf:"varint,26,opt,name=counting,proto3" json:"counting,omitempty"`
+	// The nodes with which it shares a partition whose groups have one member each.
+	LoneMates []uint32 `protobuf:"varint,27,rep,packed,name=lone_mates,json=loneMates,proto3" json:"lone_mates,omitempty"`
+	// Partitions that have no other member, and so must be copied elsewhere as it stops.
+	SoleCopies uint64 `protobuf:"varint,28,opt,name=sole_copies,json=soleCopies,proto3" json:"sole_copies,omitempty"`
+	// About how many bytes those have.
+	SoleBytes uint64 `protobuf:"varint,29,opt,name=sole_bytes,json=soleBytes,proto3" json:"sole_bytes,omitempty"`
 	// For each keyspace, its replicas that hold confirmed writes which their partitions' leaders lack.
 	Forked map[string]uint64 `protobuf:"bytes,21,rep,name=forked,proto3" json:"forked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// How much of its size limit the largest partition that it leads has used.
@@ -2024,6 +2041,34 @@ func (x *Stats) GetNeeded() []uint32 {
 		return x.Needed
 	}
 	return nil
+}
+
+func (x *Stats) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
+}
+
+func (x *Stats) GetLoneMates() []uint32 {
+	if x != nil {
+		return x.LoneMates
+	}
+	return nil
+}
+
+func (x *Stats) GetSoleCopies() uint64 {
+	if x != nil {
+		return x.SoleCopies
+	}
+	return 0
+}
+
+func (x *Stats) GetSoleBytes() uint64 {
+	if x != nil {
+		return x.SoleBytes
+	}
+	return 0
 }
 
 func (x *Stats) GetForked() map[string]uint64 {
@@ -6062,7 +6107,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xe9\b\n" +
+	"\x10GetStatusRequest\"\x84\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -6071,7 +6116,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x123\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x1d.edgeward.v1.NodeStatus.PhaseR\x05phase\x12!\n" +
 	"\fphase_detail\x18\x06 \x01(\tR\vphaseDetail\x12!\n" +
-	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x122\n" +
+	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x12\x19\n" +
+	"\bdisk_low\x18\x1c \x01(\bR\adiskLow\x122\n" +
 	"\x05peers\x18\b \x03(\v2\x1c.edgeward.v1.NodeStatus.PeerR\x05peers\x12(\n" +
 	"\x05stats\x18\t \x01(\v2\x12.edgeward.v1.StatsR\x05stats\x12+\n" +
 	"\x06totals\x18\n" +
@@ -6105,7 +6151,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
 	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
-	"\x0fPHASE_UNFOUNDED\x10\a\"\xaf\x05\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xaa\x06\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
@@ -6128,7 +6174,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0eleading_system\x18\f \x01(\x04R\rleadingSystem\x12\x18\n" +
 	"\adamaged\x18\r \x01(\x04R\adamaged\x12#\n" +
 	"\rsharing_hosts\x18\x14 \x01(\x04R\fsharingHosts\x12\x16\n" +
-	"\x06needed\x18\x19 \x03(\rR\x06needed\x126\n" +
+	"\x06needed\x18\x19 \x03(\rR\x06needed\x12\x1a\n" +
+	"\bcounting\x18\x1a \x01(\bR\bcounting\x12\x1d\n" +
+	"\n" +
+	"lone_mates\x18\x1b \x03(\rR\tloneMates\x12\x1f\n" +
+	"\vsole_copies\x18\x1c \x01(\x04R\n" +
+	"soleCopies\x12\x1d\n" +
+	"\n" +
+	"sole_bytes\x18\x1d \x01(\x04R\tsoleBytes\x126\n" +
 	"\x06forked\x18\x15 \x03(\v2\x1e.edgeward.v1.Stats.ForkedEntryR\x06forked\x12'\n" +
 	"\x0ffullest_percent\x18\x1e \x01(\x04R\x0efullestPercent\x1a9\n" +
 	"\vForkedEntry\x12\x10\n" +

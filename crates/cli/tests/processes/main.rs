@@ -33,6 +33,7 @@ mod released;
 mod scrub;
 mod sdk;
 mod seals;
+mod stopping;
 mod support;
 mod sync_order;
 mod tokens;

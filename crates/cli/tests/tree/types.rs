@@ -42,6 +42,7 @@ const PLAIN: &[&str] = &[
     "Served",
     "Settings",
     "Shortfall",
+    "Slack",
     "Stats",
     "Status",
     "Strain",

@@ -41,7 +41,7 @@ pub struct Profile<'a> {
     pub is_inherited: bool,
     /// Its recent requests a second.
     pub rate: f32,
-    /// Whether every member is up on a host of its own, and none lacks what the leader inherited.
+    /// Whether every member is up on a host of its own, and none lacks what was committed.
     pub is_fully_replicated: bool,
     /// Whether a snapshot of it is cheap enough to send only for the sake of fuller frames.
     pub is_small: bool,

@@ -8,8 +8,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Limits, View, is_repair_urgent};
-use edgeward_paxos::{Ballot, Leader, Member, Replica, Slot, Snapshot};
+use edgeward_cluster::{Instant, Limits, Phase, View, is_repair_urgent};
+use edgeward_paxos::{Ballot, Configuration, Leader, Member, Replica, Slot, Snapshot, is_majority};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
@@ -309,7 +309,9 @@ impl Outgoing {
             _ => Priority::Routine,
         };
         let mut members = replica.acceptor().intents().live().flat_map(|live| live.members());
-        let is_urgent = is_refill || members.any(|it| is_repair_urgent(*it, view));
+        let is_urgent = is_refill
+            || members.any(|it| is_repair_urgent(*it, view))
+            || replica.leader().is_some_and(|it| self.holds_up(it.configuration(), view));
         // At the pace that was too slow for the last snapshot, this one would be too late as well.
         let is_paced = !self.is_awaited && self.outrun == 0 && !is_urgent;
         let rank = match self.is_fetch(replica.acceptor().promised()) {
@@ -320,6 +322,19 @@ impl Outgoing {
             if is_paced { Receiver::Paced(self.to.node) } else { Receiver::Unpaced(self.to.node) },
             rank,
         )
+    }
+
+    /// Whether the partition will soon stand still without it, because its receiver is needed for a
+    /// quorum, or its only member is stopping.
+    fn holds_up(&self, configuration: &Configuration, view: View) -> bool {
+        match configuration.members() {
+            [_] => *view.phase() == Phase::Leaving,
+            _ => configuration.data_groups().any(|group| {
+                group.contains(&self.to)
+                    && group.len() > 1
+                    && !is_majority(group, |it| it != self.to && view.is_up(it))
+            }),
+        }
     }
 
     fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {

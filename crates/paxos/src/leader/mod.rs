@@ -156,6 +156,15 @@ impl Leader {
         self.follower(member).is_some_and(|follower| follower.joined && follower.matched >= slot)
     }
 
+    /// Whether `member` has its state and all that the leader inherited, and is known to have lost nothing
+    /// that was committed since.
+    pub fn keeps_up(&self, member: Member) -> bool {
+        self.follower(member).is_some_and(|it| {
+            let owed = self.inherited.max(it.lost_through.min(self.commit));
+            it.joined && it.has_state && !it.is_forked && it.matched >= owed
+        })
+    }
+
     /// The last slot that an earlier ballot may have committed.
     pub fn inherited(&self) -> Slot {
         self.inherited

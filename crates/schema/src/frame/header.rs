@@ -131,7 +131,8 @@ pub struct Load {
     pub puts_repairs_first: bool,
     /// The neighbours that have not reported to it since it started.
     pub awaited: NodeMask,
-    /// The neighbours that may have reported slots which it still lacks. An old disk names all, since it needs them to clear it.
+    /// The neighbours that may have reported slots which it still lacks, or that have what a follower of its lacks.
+    /// An old disk names all, since it needs them to clear it.
     pub creditors: NodeMask,
     /// The nodes of its zone whose disks were replaced in its run, and whose new ones cannot vouch for it yet.
     /// They follow the checksum of its records of disks. `None` if it needs nobody to vouch for it.
@@ -143,7 +144,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// Whether its disk may be an old one, which has forgotten slots that `node` holds.
+    /// Whether its disk may be an old one, which has forgotten slots that `node` holds, or a follower of its lacks them.
     pub fn may_need_slots_of(&self, node: NodeId) -> bool {
         self.awaited.may_include(node) || self.creditors.may_include(node)
     }

@@ -94,6 +94,15 @@ impl Background {
         self.census.creditors()
     }
 
+    /// The nodes that must keep their disks until a laggard has caught up.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = NodeId> {
+        self.census.sources()
+    }
+
+    pub(crate) fn are_stats_current(&self) -> bool {
+        self.census.is_current()
+    }
+
     pub(crate) fn kept_disk(&self) -> Option<Member> {
         self.census.kept_disk()
     }

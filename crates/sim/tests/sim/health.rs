@@ -15,7 +15,7 @@ fn troubles(cluster: &Cluster) -> u64 {
 }
 
 /// Three nodes, and a partition of about 1 MB that takes seconds to copy.
-fn with_a_large_partition(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation> {
+pub(crate) fn with_a_large_partition(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     plan.partitions[0].is_large = true;
     (plan.settings.snapshot_bytes_per_second, plan.settings.placement.follow) =
@@ -80,9 +80,14 @@ fn a_member_that_a_move_leaves_behind_for_long_is_trouble() -> Result<(), Violat
     cluster.wait(500)?;
     cluster.move_to(0, NodeId(1))?;
     cluster.wait(1000)?;
-    assert_eq!(troubles(&cluster), 0);
+    // The first node leads a part of the directory, whose snapshot waits behind that one.
+    let at_the_others = |cluster: &Cluster| {
+        let counts = statuses(cluster).skip(1).map(|it| it.stats.at_risk);
+        counts.map(|it| it.leaderless + it.short_of_replicas).sum::<u64>()
+    };
+    assert_eq!((at_the_others(&cluster), troubles(&cluster)), (0, 1));
     cluster.wait(5000)?;
-    assert_eq!(troubles(&cluster), 1);
+    assert_eq!(at_the_others(&cluster), 1);
     cluster.settle()?;
     cluster.wait(1000)?;
     assert_eq!(troubles(&cluster), 0);

@@ -166,6 +166,10 @@ impl Report<'_> {
                  other disks are current. Restore the newest disk, or go on without what it has \
                  forgotten: `edgeward cluster vouch --accept-loss` and the node's name."
             }
+            Phase::Serving if status.disk_low => {
+                "low on disk space, so its groups take new data only while the others are up. Free \
+                 some space, or add nodes. Until then, stop no other node."
+            }
             Phase::Serving => return None,
             Phase::Opening => "opening the disk. If that lasts, check for free space.",
             Phase::Checking if status.catalog_version == 0 && status.incarnation != 0 => {

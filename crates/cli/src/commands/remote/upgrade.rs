@@ -12,6 +12,10 @@ use serde_json::json;
 use super::output::Output;
 use super::status::{ask_all, names};
 
+/// What a node can surely copy to others in the 20 s that a stop takes at most.
+const MOST_SOLE_BYTES: u64 = 128 << 20;
+const MOST_SOLE_COPIES: u64 = 10_000;
+
 pub(super) async fn finalize(client: &Client, force: bool, output: &mut Output) -> Result<bool> {
     let call = client.ask(FinalizeRequest { force }, async |mut node, it| node.finalize(it).await);
     let response = client.change(call).await?;
@@ -71,6 +75,13 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
             obstacles
                 .push(format!("{}: groups share hosts, so stop one node at a time.", zone.name));
         }
+        let counting = here().filter(|it| it.stats.as_ref().is_some_and(|it| it.counting));
+        if let Some(names) = among(&zone.nodes, &counting.map(|it| it.node).collect())
+            && hosts > 0
+        {
+            obstacles
+                .push(format!("{names}: still counting partitions, after a start or a change."));
+        }
         if hosts > 1 {
             obstacles.push(format!("{}: stop only one of a zone's hosts at a time.", zone.name));
         }
@@ -82,6 +93,36 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
         obstacles.push(format!(
             "{names}: needed by groups that are a member short already. See `edgeward status`."
         ));
+    }
+    obstacles.extend(obstacles_of_lone_members(nodes, &Vec::from_iter(serving())));
+    obstacles
+}
+
+/// With f_d = 0 a node is a whole group. Another zone stands in for it, or else it hands its data off as it stops.
+fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<String> {
+    let is_leaving = |node: u32| nodes.iter().any(|it| u32::from(it.0) == node);
+    let has_heir = serving.iter().any(|it| !is_leaving(it.node) && !it.disk_low);
+    let mut obstacles = Vec::new();
+    for status in serving.iter().filter(|it| is_leaving(it.node)) {
+        let (node, Some(stats)) = (status.node, &status.stats) else { continue };
+        if let Some(mate) = stats.lone_mates.iter().find(|it| is_leaving(**it)) {
+            obstacles.push(format!(
+                "n{node}: shares partitions of f_d = 0 with n{mate}, so stop one of them at a time."
+            ));
+        }
+        if stats.sole_copies > 0 && !has_heir {
+            obstacles.push(format!(
+                "n{node}: has the only copy of {} partitions, and no other node can take them.",
+                stats.sole_copies
+            ));
+        } else if stats.sole_copies > MOST_SOLE_COPIES || stats.sole_bytes > MOST_SOLE_BYTES {
+            obstacles.push(format!(
+                "n{node}: has the only copy of {} partitions, of about {} MiB, which is more than a \
+                 stop has time to hand off. Run `edgeward cluster drain n{node}` first.",
+                stats.sole_copies,
+                stats.sole_bytes >> 20
+            ));
+        }
     }
     obstacles
 }
@@ -107,6 +148,40 @@ mod tests {
         }));
         obstacles(&Vec::from_iter(nodes.iter().copied().map(NodeId)), &statuses, &topology)
             .is_empty()
+    }
+
+    /// Of three zones of three nodes, where n0 reports `stats`.
+    fn may_stop_beside(stats: &Stats, nodes: &[u16]) -> bool {
+        let file = TopologyFile::grid([3, 3, 1], |_, _| 20, loopback_addresses());
+        let statuses = Vec::from_iter((0..9).map(|node| NodeStatus {
+            node,
+            phase: Phase::Serving.into(),
+            stats: Some(if node == 0 { stats.clone() } else { Stats::default() }),
+            ..NodeStatus::default()
+        }));
+        let nodes = Vec::from_iter(nodes.iter().copied().map(NodeId));
+        obstacles(&nodes, &statuses, &Topology::new(file).unwrap()).is_empty()
+    }
+
+    #[test]
+    fn a_node_that_is_still_counting_holds_up_its_zone_alone() {
+        let stats = Stats { counting: true, ..Stats::default() };
+        assert!(!may_stop_beside(&stats, &[1]) && may_stop_beside(&stats, &[3]));
+    }
+
+    #[test]
+    fn two_groups_of_one_that_share_a_partition_stop_in_turn() {
+        let stats = Stats { lone_mates: vec![3, 6], ..Stats::default() };
+        assert!(!may_stop_beside(&stats, &[0, 3]) && may_stop_beside(&stats, &[0, 4, 7]));
+    }
+
+    #[test]
+    fn a_node_with_more_sole_copies_than_it_can_hand_off_must_be_drained() {
+        let with = |sole_copies, sole_bytes| Stats { sole_copies, sole_bytes, ..Stats::default() };
+        assert!(may_stop_beside(&with(20, 10 << 20), &[0]));
+        for stats in [with(20, 700 << 20), with(100_000, 10 << 20)] {
+            assert!(!may_stop_beside(&stats, &[0]) && may_stop_beside(&stats, &[1]));
+        }
     }
 
     #[test]

@@ -55,6 +55,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase: phase.into(),
         phase_detail,
         disk_stalled: status.disk_stalled,
+        disk_low: handle.metrics().disk_low.get() != 0,
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats)),
@@ -77,6 +78,7 @@ fn stats(stats: &Stats) -> api::Stats {
         incarnation: member.incarnation.0,
         partitions,
     });
+    let slack = &stats.at_risk.slack;
     mirror!(stats => Stats {
         leading, replicas, witnessing, tombstones, catalog_version, leading_system;
         live_intents: stats.live_intents.sum,
@@ -88,7 +90,11 @@ fn stats(stats: &Stats) -> api::Stats {
         damaged: stats.at_risk.damaged,
         forked: stats.at_risk.forked.clone().into_iter().collect(),
         short_of_replicas: stats.at_risk.short_or_behind(),
-        needed: stats.at_risk.needed.iter().copied().map(number).collect(),
+        needed: slack.needed.iter().copied().map(number).collect(),
+        counting: !slack.is_current,
+        lone_mates: slack.lone_mates.iter().copied().map(number).collect(),
+        sole_copies: slack.sole_copies,
+        sole_bytes: slack.sole_bytes,
         stranded: stranded.collect()
     })
 }

@@ -1,0 +1,107 @@
+//! Which nodes a partition cannot spare, as `edgeward cluster can-stop` and a failing disk must know.
+
+use std::collections::BTreeSet;
+
+use edgeward_node::{Member, Status};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+use crate::damage::NODES;
+use crate::health::with_a_large_partition;
+
+fn status(cluster: &Cluster, node: NodeId) -> Status {
+    cluster.node(node).expect("it runs").status()
+}
+
+fn needed(cluster: &Cluster) -> BTreeSet<NodeId> {
+    cluster.all().iter().flat_map(|node| status(cluster, node).stats.at_risk.slack.needed).collect()
+}
+
+fn lags(cluster: &Cluster) -> bool {
+    let log = |node| cluster.replica(node, 0).expect("it is a member").acceptor().log();
+    log(NODES[2]).matched() < log(NODES[0]).commit()
+}
+
+/// The third node was cut off, so it has no debts. Its snapshot takes long.
+fn with_a_laggard() -> Result<Cluster, Violation> {
+    let mut cluster = with_a_large_partition(100_000)?;
+    cluster.wait(6000)?;
+    cluster.isolate(NODES[2]);
+    (0..6).try_for_each(|_| cluster.enlarge(0, 100_000))?;
+    cluster.wait(3000)?;
+    cluster.heal();
+    Ok(cluster)
+}
+
+#[test]
+fn the_mates_of_a_member_that_was_cut_off_are_needed_until_it_has_caught_up()
+-> Result<(), Violation> {
+    let (mut cluster, mut checks) = (with_a_laggard()?, 0);
+    while lags(&cluster) {
+        assert!(needed(&cluster).contains(&NODES[1]), "at check {checks}");
+        assert!(
+            status(&cluster, NODES[0]).stats.at_risk.short_of_replicas > 0,
+            "at check {checks}"
+        );
+        cluster.wait(50)?;
+        checks += 1;
+    }
+    assert!(checks > 200, "it caught up too soon to tell, after {checks} checks");
+    cluster.wait_until(|it| needed(it).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_failing_disk_is_kept_until_a_mate_that_lags_has_caught_up() -> Result<(), Violation> {
+    let mut cluster = with_a_laggard()?;
+    cluster.condemn(NODES[1]);
+    let is_replaced = |it: Status| it.member != Member::founding(NODES[1]);
+    while lags(&cluster) {
+        let is_kept = cluster.node(NODES[1]).is_some_and(|node| !is_replaced(node.status()));
+        assert!(is_kept, "the leader was left with the only copy");
+        cluster.wait(200)?;
+    }
+    cluster.wait_until(|it| it.node(NODES[1]).is_some_and(|node| is_replaced(node.status())))?;
+    cluster.finish()
+}
+
+#[test]
+fn the_mates_of_a_member_that_is_low_on_room_are_needed() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::InReserve.on(NODES[1]));
+    cluster.wait(2000)?;
+    assert_eq!(needed(&cluster), [NODES[0], NODES[2]].into());
+    cluster.heal();
+    cluster.wait(2000)?;
+    assert_eq!(needed(&cluster), BTreeSet::new());
+    cluster.finish()
+}
+
+#[test]
+fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(), Violation> {
+    let tolerances = [Tolerance::LOCAL, Tolerance { f_d: 0, f_z: 0 }];
+    let mut plan = Plan::calm([3, 3, 1], &tolerances);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    (0..2).try_for_each(|partition| cluster.put(partition))?;
+    cluster.move_to(1, NODES[1])?;
+    cluster.settle()?;
+    let cases =
+        [(cluster.zone(ZoneId(0)), false), (NODES[0].into(), true), (NODES[1].into(), false)];
+    for (nodes, expected) in cases {
+        cluster.isolate(nodes);
+        cluster.wait(3000)?;
+        for node in cluster.all().iter() {
+            assert_eq!(
+                status(&cluster, node).is_cut_off(),
+                expected && nodes.contains(node),
+                "{node}"
+            );
+        }
+        cluster.heal();
+        cluster.settle()?;
+    }
+    cluster.finish()
+}

@@ -1,0 +1,29 @@
+# Checks counted on a member that could not carry its group
+
+**Who found it.** Models that tested the core, the operator's tools and the clients from outside.
+
+**How it showed.** `status --check` and `can-stop` said yes, and the stop then made writes fail.
+
+| the member | what the check had missed |
+|---|---|
+| had been cut off, and lacked 164 of 170 MB | it asked only for what the leader had *inherited* |
+| was low on room | it did not look at room |
+| was a group of one, and stopped together with another zone's | it looked only at partitions that were in trouble already |
+| had 700 MB alone | a stop has 20 s, and its snapshots began at 2 MiB/s |
+| had just started | until its first census, it needed nobody |
+
+`/readyz` also said yes on a node that heard nobody. A new story showed that a failing disk was set aside on the word of a mate that lagged, which left one copy.
+
+**Cause.** Each check had its own idea of a sound member, and took an empty count for a good one.
+
+**Fix.** `partition/carrying` has the one definition, and every census applies it to every partition. A node says when its count is out of date.
+A leader tells a failing disk that it is needed through `Load::creditors`, which nothing else reads, so no format changes.
+A snapshot is not paced if commits will wait for it, or its only holder is stopping.
+
+**Tests.** `carrying` in the simulator, `stopping` with real nodes, and those of `remote/upgrade`.
+
+**Cost.** A roll waits for laggards, and for room. A node with over 128 MiB alone must be drained first.
+
+**What is left.** `can-stop` reserves nothing. So with f_d = 0 and f_z above 0, loops in two zones can each get a yes, and the runbook has those go in turn.
+A stopping node could instead wait until it has been replaced in such groups. That is not built.
+In a group of five with two laggards, a failing disk still counts on both.
