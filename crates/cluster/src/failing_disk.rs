@@ -4,7 +4,7 @@
 //! have no majority without it.** It first says in every frame that it means to give the disk up. Of
 //! several nodes that do, only an old one or else the lowest counts on the others, so they never go together. None
 //! counts on a node whose disk is old, or may be, because it has restarted and has yet to catch up with this one.
-//! Nor does a leader count on a member that lacks its floor or its inherited slots: it may be the only one to have them.
+//! Nor does a leader count on a member that lacks its floor or committed slots: it may be the only one to have them.
 //!
 //! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
 //! spare, leaders first replace the disk as if it were lost, while it still votes.
@@ -92,8 +92,7 @@ fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> boo
     let me = view.me();
     let lags = |leader: &Leader, member: Member| {
         leader.untold(replica.acceptor()).any(|it| it == member)
-            || leader.configuration().holds_data(member)
-                && !leader.holds(member, leader.inherited())
+            || leader.configuration().holds_data(member) && !leader.keeps_up(member)
     };
     let goes_first = |node: NodeId| node < me.node && view.standing() != Standing::Old;
     let stays = |member: Member| {
