@@ -266,6 +266,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Holders that disagreed](holders-that-disagreed.md)
 - [Holds before the decider was found](holds-before-the-decider-was-found.md)
 - [Watchers multiplied a change's memory and time](a-copy-for-each-watcher.md)
+- [The directory became weaker than the keyspaces that need it](a-directory-weaker-than-its-keyspaces.md)
 - [A revoked token worked at a node that nobody could dial](a-node-that-nobody-can-dial.md)
 - [A pre-vote that crossed a handoff deposed the transferee](a-pre-vote-that-crossed-a-handoff.md)
 - [A keyspace's admin held off its own revocation](a-revocation-held-off.md)

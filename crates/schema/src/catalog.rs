@@ -7,7 +7,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use edgeward_paxos::Floor;
 use edgeward_store::Level;
-use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile, Zone};
+use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile, Zone, ZoneId};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -267,10 +267,42 @@ impl Catalog {
         if name != SYSTEM_KEYSPACE {
             return self.keyspaces.get(name).map(Cow::Borrowed);
         }
-        // The directory must survive whatever any keyspace does, as far as the topology allows.
+        Some(Cow::Owned(Keyspace::new(self.system_tolerance())))
+    }
+
+    /// Whether a system partition keeps its `present` tolerance, although it would be given the `usual` one.
+    /// It gives up no zone because its witnesses' zones have come to lack hosts.
+    pub fn system_keeps(&self, present: Tolerance, usual: Tolerance) -> bool {
+        let (wanted, topology) = (self.highest_tolerance(), &self.topology);
+        let count = |test: fn(&Topology, ZoneId, Tolerance) -> bool| {
+            topology.zones().iter().filter(|zone| test(topology, zone.id, present)).count()
+        };
+        let whole = count(Topology::zone_holds);
+        (usual.f_d..=wanted.f_d).contains(&present.f_d)
+            && (usual.f_z..=wanted.f_z).contains(&present.f_z)
+            && whole >= present.data_groups()
+            && whole + count(Topology::lacks_only_hosts) >= present.groups()
+    }
+
+    /// The keyspaces that can be placed, and would survive more zones than the directory. All of a partition's
+    /// groups have one size, so zones of different sizes may not let it survive both nodes and zones.
+    pub fn outlasting_directory(&self) -> impl Iterator<Item = &str> {
+        let system = self.system_tolerance();
+        let outlasts = move |it: &Keyspace| {
+            it.tolerance.f_z > system.f_z
+                && self.topology.check_holds(it.tolerance, |zone| it.allows(zone)).is_ok()
+        };
+        self.keyspaces.iter().filter(move |(_, it)| outlasts(it)).map(|(name, _)| name.as_str())
+    }
+
+    fn highest_tolerance(&self) -> Tolerance {
         let tolerances = || self.keyspaces.values().map(|keyspace| keyspace.tolerance);
         let most = |field: fn(Tolerance) -> u8| tolerances().map(field).max().unwrap_or(0);
-        let wanted = Tolerance { f_d: most(|it| it.f_d), f_z: most(|it| it.f_z) };
+        Tolerance { f_d: most(|it| it.f_d), f_z: most(|it| it.f_z) }
+    }
+
+    /// The directory must survive whatever any keyspace does, as far as the topology allows.
+    fn system_tolerance(&self) -> Tolerance {
         let topology = &self.topology;
         // If only hosts are lacking, it keeps the copies that it has. A single one would be less safe still.
         let has_nodes = |zone: &Zone| topology.lacks_only_hosts(zone.id, Tolerance::LOCAL);
@@ -278,7 +310,7 @@ impl Catalog {
             topology.check_holds(tolerance, |_| true).is_ok()
                 || tolerance == Tolerance::LOCAL && topology.zones().iter().any(has_nodes)
         };
-        Some(Cow::Owned(Keyspace::new(best_tolerance(wanted, holds))))
+        best_tolerance(self.highest_tolerance(), holds)
     }
 
     /// The value for [`CATALOG_KEY`].

@@ -277,6 +277,13 @@ impl Cluster {
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }
 
+    /// Says in the catalog that these nodes have one host.
+    pub fn join_hosts(&mut self, nodes: Nodes) -> Result<(), Violation> {
+        let join = |it: Topology, node| it.with_host(node, "shared").expect("they are in one zone");
+        let topology = nodes.iter().fold(self.catalog.topology.clone(), join);
+        self.publish(Catalog { topology, ..self.catalog.clone() })
+    }
+
     /// Confines every keyspace to `zones`, and does not wait for partitions to leave the others.
     pub fn confine(&mut self, zones: &[ZoneId]) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();

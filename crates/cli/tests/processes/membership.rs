@@ -366,3 +366,10 @@ async fn a_node_that_is_up_but_slow_to_answer_holds_up_no_removal() {
     cluster.wait_ready(PATIENCE).unwrap();
     until("the removal", || shell(&cluster, "edgeward cluster remove n3").status.success());
 }
+
+#[test]
+fn no_keyspace_is_made_that_would_survive_more_zones_than_the_directory() {
+    let cluster = founded([3, 3, 1], |node| node < 7);
+    let create = "keyspace create wide --f-d 0 --f-z 1";
+    check(&cluster, &[(create, 1, "more zones than the directory")]);
+}

@@ -370,7 +370,7 @@ fn is_short(core: &Core, view: View) -> bool {
     // Hosts can change, so the floors that every node works out at the founding cannot depend on them.
     if core.descriptor().keyspace == SYSTEM_KEYSPACE {
         return shares_host(first, view.topology())
-            && placer().is_ok_and(|it| it.check_holds().is_ok());
+            && placer().is_ok_and(|it| it.can_spread(first));
     }
     let can_replace = || placer().is_ok_and(|placer| placer.can_replace_lost_member());
     present != first

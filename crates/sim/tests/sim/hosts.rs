@@ -1,7 +1,7 @@
 //! Machines that run several nodes each. None may come to hold two members of a group.
 
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 /// Nodes 0 to 2 share the first host, 3 to 5 the second, and so on.
 fn started(shape: [usize; 3], names_hosts: bool) -> Result<Cluster, Violation> {
@@ -101,4 +101,44 @@ fn a_directory_that_is_founded_on_one_machine_leaves_it_before_its_first_write()
     cluster.add_keyspace(Tolerance { f_d: 0, f_z: 0 })?;
     assert!(cluster.now_ms() > 4000);
     cluster.finish()
+}
+
+/// Three zones of four nodes. The last zone's come to be on two hosts.
+fn with_a_zone_short_of_hosts() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 4, 1], &[Tolerance::REGIONAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.settle()?;
+    cluster.join_hosts((9..12).map(NodeId).collect())?;
+    cluster.wait(30_000).map(|()| cluster)
+}
+
+#[test]
+fn the_directory_gives_up_no_zone_because_one_has_come_to_lack_hosts() -> Result<(), Violation> {
+    for dark in 0..3 {
+        let mut cluster = with_a_zone_short_of_hosts()?;
+        cluster.await_directory(Tolerance::REGIONAL)?;
+        cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(dark))));
+        cluster.add_keyspace(Tolerance { f_d: 0, f_z: 0 })?;
+        cluster.put(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_zone_that_lacks_hosts_stops_no_repair_or_move_in_the_others() -> Result<(), Violation> {
+    let mut cluster = with_a_zone_short_of_hosts()?;
+    let dead = (cluster.members(0) & cluster.zone(ZoneId(1))).iter().next().expect("it has three");
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.wait(40_000)?;
+    assert!(!cluster.members(0).contains(dead));
+    cluster.move_to(0, NodeId(1))?;
+    cluster.wait(45_000)?;
+    let ballot = |it: &Cluster| it.replica(NodeId(1), 0).map(|it| it.acceptor().promised());
+    let settled = ballot(&cluster);
+    cluster.wait(45_000)?;
+    assert_eq!(ballot(&cluster), settled, "it goes on changing its members");
+    Ok(())
 }

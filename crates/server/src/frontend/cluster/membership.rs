@@ -144,7 +144,19 @@ fn check_promises(catalog: &Catalog, new: &Topology) -> Result<(), String> {
     if !new.nodes().any(|node| new.is_active(node.id)) {
         return Err("no node would be left".into());
     }
-    Ok(())
+    check_directory(catalog, &Catalog { topology: new.clone(), ..catalog.clone() })
+}
+
+/// A partition is found through the directory, so no keyspace may come to promise more than that survives.
+pub(super) fn check_directory(old: &Catalog, new: &Catalog) -> Result<(), String> {
+    match new.outlasting_directory().find(|name| old.outlasting_directory().all(|it| it != *name)) {
+        None => Ok(()),
+        Some(name) => Err(format!(
+            "keyspace {name} would survive more zones than the directory, which has groups of three \
+             once any zone has three hosts: give {} zones three hosts each, in one `cluster apply`",
+            new.keyspaces[name].tolerance.groups()
+        )),
+    }
 }
 
 fn nodes(numbers: &[u32]) -> Result<Vec<NodeId>, Error> {

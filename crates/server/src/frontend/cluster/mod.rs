@@ -336,8 +336,10 @@ fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Resul
         let message = format!("a cluster has at most {MAX_KEYSPACES} keyspaces");
         return Err(Error::new(Reason::CatalogFull, message));
     }
+    let before = catalog.clone();
     catalog.add_keyspace(name, keyspace.clone());
-    Ok(())
+    membership::check_directory(&before, catalog)
+        .map_err(|why| Error::new(Reason::CannotPlace, why))
 }
 
 fn describe(name: &str, keyspace: &Keyspace) -> api::Keyspace {
