@@ -237,6 +237,7 @@ Checks that were wrong, too kind, or dependent on timing.
 
 ## Where two features meet
 
+- [A former member dropped the last copy on hearsay](a-copy-dropped-on-hearsay.md)
 - [A match forged by a trade](a-match-forged-by-a-trade.md)
 - [Checks counted on a member that could not carry its group](a-member-that-could-not-carry.md)
 - [A repeat after a drop](a-repeat-after-a-drop.md)

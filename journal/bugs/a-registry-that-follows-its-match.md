@@ -39,5 +39,5 @@ Marking the former member as forked would have kept its copy too. But a stale fl
 
 ## What is left
 
-A former member that hears of the floor before it has found the later members silent still drops its copy.
+A former member that hears of the floor before it has found the later members silent still dropped its copy, [until later](a-copy-dropped-on-hearsay.md).
 A match that finishes in its birth zone leaves no epitaph, so three disks can still hold all that shows its end, as P138 says.

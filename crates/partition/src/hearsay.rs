@@ -1,10 +1,10 @@
 //! When a former member keeps its copy although it knows that the partition has left.
 //!
 //! Its leader's word shows that later copies exist. The directory's, or another former member's, does not.
-//! If the later members are out of reach, this copy may be all that a salvage can find. It is then kept like
-//! a learner's, until a leader answers or a later floor comes.
+//! The later members may be lost, and not yet missed, so this copy may be all that a salvage can find.
+//! **So it is kept like a learner's, until a leader answers or the generation ends.**
 
-use edgeward_paxos::{Floor, Member, Message, is_majority};
+use edgeward_paxos::{Floor, Message};
 use edgeward_schema::PreVote;
 
 use crate::core::Core;
@@ -16,12 +16,7 @@ use crate::input::Input;
 pub(crate) fn spare_last_copy(input: &Input, core: &Core, env: &mut Env) {
     let floor = floor_in(input).filter(|it| it.ballot > core.intents().floor().ballot);
     let Some(floor) = floor else { return };
-    let view = env.view();
-    let is_away =
-        |it: Member| !view.is_up(it) || view.zone_of(it.node).is_some_and(|it| view.is_dark(it));
-    // A floor vouches only for majorities. The rest may be empty.
-    let may_be_last = floor.configuration.data_groups().all(|group| is_majority(group, is_away));
-    env.outbox().spare_copy(may_be_last.then_some((core.id(), floor.ballot)));
+    env.outbox().spare_copy(Some((core.id(), floor.ballot)));
 }
 
 #[inline]

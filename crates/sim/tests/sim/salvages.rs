@@ -198,3 +198,27 @@ fn a_copy_that_is_left_behind_lasts_for_as_long_as_its_partitions_new_zone_is_da
     cluster.wait_until(|it| !it.holders(0).contains(former))?;
     cluster.finish()
 }
+
+/// Its mates tell it of the move as it starts, when it has yet to miss anybody.
+#[test]
+fn a_former_member_keeps_its_copy_although_it_has_yet_to_find_the_later_ones_silent()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([4, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, former) = (Cluster::start(plan)?, NODES[2]);
+    cluster.put(0)?;
+    cluster.move_to(0, NODES[0])?;
+    cluster.settle()?;
+    cluster.inflict(Harm::Kill.on(former));
+    cluster.move_to(0, NodeId(11))?;
+    cluster.wait(3000)?;
+    cluster.heal();
+    cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(3))));
+    cluster.wait(30_000)?;
+    let floor = cluster.replica(former, 0).unwrap().acceptor().intents().floor();
+    assert!(floor.configuration.members().iter().any(|it| it.node == NodeId(11)));
+    assert!(cluster.ask(former, 0, own_copy(Bytes::new()))?.is_ok());
+    cluster.heal();
+    cluster.wait_until(|it| !it.holders(0).contains(former))?;
+    cluster.finish()
+}
