@@ -268,6 +268,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Holds before the decider was found](holds-before-the-decider-was-found.md)
 - [Watchers multiplied a change's memory and time](a-copy-for-each-watcher.md)
 - [The directory became weaker than the keyspaces that need it](a-directory-weaker-than-its-keyspaces.md)
+- [A node with a full disk went on relaying through a gateway that was down](a-full-node-kept-a-dead-gateway.md)
 - [A revoked token worked at a node that nobody could dial](a-node-that-nobody-can-dial.md)
 - [A pre-vote that crossed a handoff deposed the transferee](a-pre-vote-that-crossed-a-handoff.md)
 - [A keyspace's admin held off its own revocation](a-revocation-held-off.md)

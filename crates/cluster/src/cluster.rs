@@ -364,7 +364,15 @@ impl Cluster {
 
     /// The peers that have gone down, come up or restarted since the last call.
     pub fn take_peer_changes(&mut self) -> Vec<PeerChange> {
-        self.known.peers_mut().take_changes()
+        let changes = self.known.peers_mut().take_changes();
+        // A node that is unwell makes no sweeps, and yet it relays.
+        if changes.iter().any(|it| !it.up)
+            && self.view().health() == Health::Unwell
+            && self.view().settings().is_large(self.view().topology())
+        {
+            self.known.choose_gateways(self.clock.instant);
+        }
+        changes
     }
 
     /// Monitors `node` at least this closely, until two sweeps have ended without another call.
