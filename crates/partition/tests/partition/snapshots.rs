@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_partition::{Effect, Input, Item, Partition};
-use edgeward_paxos::{Configuration, Floor, Intents};
+use edgeward_paxos::{Configuration, Floor, Message};
 use edgeward_schema::{PeerMessage, PreVote, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -247,7 +247,7 @@ fn a_replay_reads_the_head_of_a_dropped_state_before_it_installs_another() {
         (host.partition.replica().id(), host.partition.replica().acceptor().intents().floor());
     let configuration = Configuration::new(vec![vec![member(0)]]);
     let without = Floor { ballot: floor.ballot.next_hop(), configuration, ..floor.clone() };
-    host.handle(Input::Intents(&Intents::new(without)));
+    host.handle(Input::Message(member(0), Message::Collect(Box::new(without))));
     host.handle(Input::Checkpoint);
     assert_eq!(host.disk.pages().len(), 1, "the head has not been read");
 
@@ -277,7 +277,7 @@ fn a_member_that_returns_does_not_look_for_pages_that_it_deleted_while_its_head_
     let configuration = Configuration::new(vec![vec![member(0)]]);
     let without = Floor { ballot: floor.ballot.next_hop(), configuration, ..floor.clone() };
     snapshot.ballot = without.ballot.next_hop();
-    host.handle(Input::Intents(&Intents::new(without)));
+    host.handle(Input::Message(member(0), Message::Collect(Box::new(without))));
     host.handle(Input::Checkpoint);
     host.finish_all_reads();
 
