@@ -230,8 +230,9 @@ impl Content {
 
     /// Starts on the pages that the unapplied slots need, whether those are committed or not.
     pub(crate) fn read_ahead(&mut self, replica: &Replica, env: &mut Env) {
+        let slots = if env.shard().is_cache_crowded() { 1 } else { READ_AHEAD_SLOTS };
         self.preload(replica, env, |state, log, pages| {
-            let mut unapplied = log.from(log.applied().next()).take(READ_AHEAD_SLOTS);
+            let mut unapplied = log.from(log.applied().next()).take(slots);
             unapplied.try_for_each(|entry| state.preload_ahead(&entry.value, pages))
         });
     }

@@ -38,6 +38,9 @@ pub trait ShardView {
     /// Whether the shard has the memory to read another partition into its cache.
     fn has_room_to_load(&self) -> bool;
 
+    /// Whether the cache is so far over its size that partitions in use must give their pages back.
+    fn is_cache_crowded(&self) -> bool;
+
     /// Whether it has the memory to read back the values that a replica has offloaded.
     fn has_room_to_reload(&self) -> bool;
 
@@ -85,6 +88,12 @@ pub trait Disk: Pages {
 
     /// Whether the partition is waiting for something that it asked for.
     fn is_waiting(&self) -> bool;
+
+    /// Has [`crate::Input::PagesRead`] follow the next save that is made. One must be under way.
+    fn await_save(&mut self);
+
+    /// Lets another partition read, if they take turns because the cache is crowded.
+    fn end_turn(&mut self);
 
     /// How many background reads are queued or under way, for all partitions.
     fn read_backlog(&self) -> usize;

@@ -4,6 +4,10 @@
 //! Each function returns whether everything is in memory. If it is not, the reads have been asked
 //! for, and [`crate::Input::PagesRead`] follows. The pages stay at hand only until the end of that
 //! input, unless the state keeps them or they are asked for again while others are being read.
+//!
+//! A committed slot cannot be refused, and may load and change a thousand times its size. Eviction
+//! spares a partition that is in use. So **while the cache is crowded, a partition keeps pages only
+//! until the work that needed them is done, and it applies no slot while it owes a save.**
 
 use bytes::Bytes;
 use edgeward_paxos::Log;
@@ -13,6 +17,9 @@ use edgeward_store::{Damage, Pages, Read, State, Version};
 use crate::core::Core;
 use crate::effect::RequestKey;
 use crate::env::Env;
+
+/// Pages that take less are left to eviction.
+const FEW_PAGES_BYTES: usize = 256 << 10;
 
 /// For something that needs the head and no page.
 #[inline]
@@ -40,6 +47,57 @@ pub(crate) fn admit(core: &mut Core, env: &mut Env) -> bool {
     }
     load_head(core, env);
     true
+}
+
+/// Whether the state must be saved before more is applied. A save is atomic, so the old pages and the
+/// new ones are held at once, on the disk and in memory. One that does not fit would fail again after
+/// every start.
+#[inline]
+pub(crate) fn owes_save(core: &Core, env: &mut Env) -> bool {
+    core.content().cached().is_some_and(|state| {
+        let rewritten = state.rewritten_bytes();
+        rewritten > env.disk().largest_save().min(room_for_saves(env) / 2)
+            || is_crowding(state, rewritten, env)
+    })
+}
+
+/// Makes a save that is owed, unless the disk has too many to make. Returns whether it did.
+pub(crate) fn save_if_room(core: &mut Core, env: &mut Env) -> bool {
+    let has_room = env.disk().save_backlog() <= room_for_saves(env);
+    if has_room {
+        core.save(env);
+        env.disk().end_save();
+        give_back_if_crowded(core, env);
+    }
+    has_room
+}
+
+/// Called only after a slot, a read or a save. At any other time it could take the same pages from
+/// a slot again and again, before the last had come.
+#[inline]
+pub(crate) fn give_back_if_crowded(core: &mut Core, env: &mut Env) {
+    if env.shard().is_cache_crowded() {
+        env.disk().end_turn();
+        if core.content().cached().is_some_and(|it| is_crowding(it, it.page_memory(), env)) {
+            core.with_state(env, |state, _| {
+                state.shed();
+                Ok(())
+            });
+        }
+    }
+}
+
+/// A save writes the whole head, so pages are worth giving back only if they take more than that.
+#[inline]
+fn is_crowding(state: &State, page_bytes: usize, env: &Env) -> bool {
+    page_bytes > FEW_PAGES_BYTES
+        && env.shard().is_cache_crowded()
+        && page_bytes > state.memory() - state.page_memory()
+}
+
+#[inline]
+fn room_for_saves(env: &Env) -> usize {
+    env.view().settings().memory.write_backlog() / 4
 }
 
 pub(crate) fn load_for_changes(core: &mut Core, after: Version, env: &mut Env) -> bool {

@@ -13,7 +13,7 @@ use edgeward_schema::{Facts, LogRecord, Position, decode};
 use edgeward_storage::{Error, Lsn, Reader, Save};
 use rand::rngs::SmallRng;
 
-use crate::disk::Key;
+use crate::disk::{Key, Readers};
 use crate::partitions::{Index, Partitions, adopt_forgotten, withhold_forgotten};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
@@ -172,6 +172,10 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
     ) -> Result<(), Error> {
         self.partitions.run(index, &mut self.traffic, view, call);
         read_pages(self.reader, &mut self.partitions, &mut self.traffic, view);
+        while self.partitions.disk().engine().page_reads().is_save_awaited() {
+            self.partitions.disk().error().map_or_else(|| self.make_saves(), Err)?;
+            read_pages(self.reader, &mut self.partitions, &mut self.traffic, view);
+        }
         self.partitions.disk().error().map_or(Ok(()), Err)
     }
 
@@ -226,7 +230,7 @@ fn row_is_missing(id: PartitionId) -> Error {
 fn read_pages(reader: &dyn Reader, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
     loop {
         let disk = partitions.disk_mut();
-        while let Some(read) = disk.poll_page_read(view.now()) {
+        while let Some(read) = disk.poll_page_read(Readers::All, view.now()) {
             disk.on_page_read(read.run(reader), view.now());
         }
         let Some(id) = disk.engine_mut().page_reads_mut().wake() else { return };

@@ -93,6 +93,12 @@ impl Disk for ScriptedDisk {
         self.misses
     }
 
+    fn await_save(&mut self) {
+        unreachable!("saves are made at once");
+    }
+
+    fn end_turn(&mut self) {}
+
     fn is_waiting(&self) -> bool {
         !self.asked.is_empty()
     }

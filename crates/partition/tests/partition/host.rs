@@ -256,6 +256,10 @@ impl ShardView for Requests {
         true
     }
 
+    fn is_cache_crowded(&self) -> bool {
+        false
+    }
+
     fn has_room_to_reload(&self) -> bool {
         true
     }

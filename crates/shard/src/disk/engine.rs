@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::key::Key;
 use super::page_reads::{PageRead, PageReads};
+use super::read_queue::Readers;
 
 pub(crate) struct Engine {
     page_reads: PageReads,
@@ -80,8 +81,8 @@ impl Engine {
         self.lacked
     }
 
-    pub(crate) fn poll_page_read(&mut self, now: Instant) -> Option<PageRead> {
-        self.page_reads.poll(now).inspect(|_| self.reads += 1)
+    pub(crate) fn poll_page_read(&mut self, readers: Readers, now: Instant) -> Option<PageRead> {
+        self.page_reads.poll(readers, now).inspect(|_| self.reads += 1)
     }
 
     /// How many page reads the driver has been given.
@@ -167,6 +168,7 @@ impl Engine {
                 self.unsaved.remove(&key);
             }
         }
+        self.page_reads.on_saved();
         if self.unsaved.is_empty() {
             self.unsaved.shrink_to(1024);
         }

@@ -7,6 +7,7 @@
 mod engine;
 mod key;
 mod page_reads;
+mod read_queue;
 mod wal_buffer;
 
 use std::collections::VecDeque;
@@ -23,10 +24,14 @@ use edgeward_store::{Damage, PageId, Pages};
 use engine::Engine;
 pub(crate) use key::Key;
 pub use page_reads::{PageRead, PageReadResult};
+pub(crate) use read_queue::Readers;
 use wal_buffer::WalBuffer;
 
 /// A save takes about a quarter of the free room at most, but want of room makes none smaller than this.
 const LEAST_SAVE_BYTES: usize = 1 << 20;
+/// Saves go together up to this size. A compaction keeps the engine's last buffers in memory until it
+/// ends, which no share of the budget counts, and each of them holds such a group whole.
+const MOST_GROUPED_BYTES: usize = 8 << 20;
 
 /// The log's buffer and the state engine, as the shard sees them. The driver does the real I/O.
 pub struct Disk {
@@ -78,7 +83,7 @@ impl Disk {
 
     /// The next save for the state engine. There is none until the last one has been made.
     pub fn poll_save(&mut self) -> Option<Save> {
-        let most_bytes = self.largest_save();
+        let most_bytes = self.largest_save().min(MOST_GROUPED_BYTES);
         self.engine.poll_save(self.wal.synced(), most_bytes).filter(|_| self.distrust.is_none())
     }
 
@@ -88,8 +93,8 @@ impl Disk {
     }
 
     /// The next read of the state engine, which a partition waits for. Each must be made.
-    pub fn poll_page_read(&mut self, now: Instant) -> Option<PageRead> {
-        self.engine.poll_page_read(now)
+    pub(crate) fn poll_page_read(&mut self, readers: Readers, now: Instant) -> Option<PageRead> {
+        self.engine.poll_page_read(readers, now)
     }
 
     /// Takes the result of a [`PageRead`].
@@ -266,6 +271,14 @@ impl partition::Disk for PartitionDisk<'_> {
 
     fn misses(&self) -> u64 {
         self.disk.engine.lacked()
+    }
+
+    fn await_save(&mut self) {
+        self.disk.engine.page_reads_mut().await_save(self.id);
+    }
+
+    fn end_turn(&mut self) {
+        self.disk.engine.page_reads_mut().end_turn(self.id);
     }
 
     fn is_waiting(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Reads of the state engine that the driver makes, on other threads, while a partition waits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use edgeward_storage::{Error, Reader};
 use rustc_hash::FxHashMap;
 
 use super::key::Key;
+use super::read_queue::{ReadQueue, Readers};
 
 /// A partition that wants more asks again as these arrive.
 const MOST_AWAITED: usize = 64;
@@ -59,7 +60,7 @@ impl PageRead {
 #[derive(Default)]
 pub(crate) struct PageReads {
     waits: FxHashMap<PartitionId, Wait>,
-    queue: VecDeque<(PartitionId, Key)>,
+    queue: ReadQueue,
     in_flight: usize,
     /// Of all that has arrived.
     held_bytes: usize,
@@ -67,6 +68,8 @@ pub(crate) struct PageReads {
     moved_at: Instant,
     /// The partitions for which something has arrived.
     woken: VecDeque<PartitionId>,
+    /// Those that are woken when the next save has been made.
+    awaiting_save: BTreeSet<PartitionId>,
 }
 
 /// What one partition has asked for.
@@ -106,7 +109,7 @@ impl PageReads {
         if wait.awaited < MOST_AWAITED {
             wait.awaited += 1;
             wait.entries.push(Entry { key, found: None, is_stale: false, is_wanted: true });
-            self.queue.push_back((partition, key));
+            self.queue.push(partition, key);
         }
         false
     }
@@ -125,9 +128,9 @@ impl PageReads {
         }
     }
 
-    pub(super) fn poll(&mut self, now: Instant) -> Option<PageRead> {
+    pub(super) fn poll(&mut self, readers: Readers, now: Instant) -> Option<PageRead> {
         let most = if self.held_bytes > MOST_HELD_BYTES { 1 } else { MOST_IN_FLIGHT };
-        let (partition, key) = self.queue.pop_front_if(|_| self.in_flight < most)?;
+        let (partition, key) = (self.in_flight < most).then(|| self.queue.pop(readers))??;
         if self.in_flight == 0 {
             self.moved_at = now;
         }
@@ -154,6 +157,22 @@ impl PageReads {
         }
     }
 
+    pub(super) fn await_save(&mut self, partition: PartitionId) {
+        self.awaiting_save.insert(partition);
+    }
+
+    pub(super) fn on_saved(&mut self) {
+        std::mem::take(&mut self.awaiting_save).into_iter().for_each(|it| self.wake_later(it));
+    }
+
+    pub(crate) fn is_save_awaited(&self) -> bool {
+        !self.awaiting_save.is_empty()
+    }
+
+    pub(super) fn end_turn(&mut self, partition: PartitionId) {
+        self.queue.end_turn(partition);
+    }
+
     /// The next partition that should try again what it waits for, and then call [`Self::rest`].
     pub(crate) fn wake(&mut self) -> Option<PartitionId> {
         let partition = self.woken.pop_front()?;
@@ -170,6 +189,7 @@ impl PageReads {
         self.held_bytes -= wait.retain(|it| !is_over && (it.is_wanted || it.found.is_none()));
         if is_over {
             self.waits.remove(&partition);
+            self.end_turn(partition);
         }
         if self.waits.is_empty() {
             self.waits.shrink_to(MOST_AWAITED);
@@ -178,7 +198,7 @@ impl PageReads {
     }
 
     pub(crate) fn is_waiting(&self, partition: PartitionId) -> bool {
-        self.waits.contains_key(&partition)
+        self.waits.contains_key(&partition) || self.awaiting_save.contains(&partition)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -248,7 +268,7 @@ mod tests {
         let (mut page_reads, id, now) = (PageReads::default(), PartitionId(1, 1), Instant(0));
         let [row, head] = [Key::Row(id), Key::Head(id)];
         assert_eq!([row, head, row].map(|key| page_reads.ask(id, key)), [false; 3]);
-        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(now)).collect();
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(Readers::All, now)).collect();
         assert_eq!(reads.len(), 2, "a key that is asked for twice is read once");
 
         finish(&mut page_reads, &reads[0], now);
@@ -268,16 +288,16 @@ mod tests {
         let (mut page_reads, now) = (PageReads::default(), Instant(0));
         let ids = [0, 1, 2, 3].map(|number| PartitionId(number, 0));
         page_reads.ask(ids[0], Key::Head(ids[0]));
-        let PageRead { partition, key } = page_reads.poll(now).unwrap();
+        let PageRead { partition, key } = page_reads.poll(Readers::All, now).unwrap();
         let found = Ok(Some(vec![0; MOST_HELD_BYTES + 1].into()));
         page_reads.handle_page_read(PageReadResult { partition, key, found }, now);
         ids[1..].iter().for_each(|id| _ = page_reads.ask(*id, Key::Head(*id)));
-        assert_eq!(std::iter::from_fn(|| page_reads.poll(now)).count(), 1);
+        assert_eq!(std::iter::from_fn(|| page_reads.poll(Readers::All, now)).count(), 1);
 
         assert_eq!(page_reads.wake(), Some(partition));
         page_reads.rest(partition);
         page_reads.check_invariants();
-        assert_eq!(std::iter::from_fn(|| page_reads.poll(now)).count(), 2);
+        assert_eq!(std::iter::from_fn(|| page_reads.poll(Readers::All, now)).count(), 2);
     }
 
     #[test]
@@ -287,7 +307,7 @@ mod tests {
             page_reads.ask(id, Key::Head(id));
         }
         let value = Bytes::from(vec![0; edgeward_store::limits::MAX_VALUE_BYTES]);
-        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(now)).collect();
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(Readers::All, now)).collect();
         for PageRead { partition, key } in reads {
             let found = Ok(Some(value.clone()));
             page_reads.handle_page_read(PageReadResult { partition, key, found }, now);
@@ -301,13 +321,13 @@ mod tests {
         for id in (0..=MOST_IN_FLIGHT as u64).map(|number| PartitionId(number, 0)) {
             page_reads.ask(id, Key::Head(id));
         }
-        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(start)).collect();
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(Readers::All, start)).collect();
         assert_eq!(
             (reads.len(), page_reads.waiting_for(start + ms(900))),
             (MOST_IN_FLIGHT, ms(900))
         );
         finish(&mut page_reads, &reads[0], start + ms(900));
-        assert!(page_reads.poll(start + ms(950)).is_some());
+        assert!(page_reads.poll(Readers::All, start + ms(950)).is_some());
         assert_eq!(page_reads.waiting_for(start + ms(1000)), ms(100));
     }
 }

@@ -6,7 +6,7 @@
 
 use edgeward_cluster::MemoryBudget;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, Readers};
 
 /// Work that adds to the write backlog, in the order in which it is put off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +46,24 @@ impl WriteBacklog {
 
     pub(crate) fn bytes(self) -> usize {
         self.queued + self.cache_excess
+    }
+
+    /// Whether the cache is further over its size than eviction, while it keeps up, would let it be.
+    #[inline]
+    pub(super) fn is_cache_crowded(self, budget: MemoryBudget) -> bool {
+        self.cache_excess > budget.write_backlog() / 4
+    }
+
+    /// A committed slot cannot be refused, so its pages are what must wait. They stop only for
+    /// saves, which end with no page's help.
+    pub(crate) fn readers(self, budget: MemoryBudget) -> Readers {
+        if !self.is_cache_crowded(budget) {
+            Readers::All
+        } else if self.has_room_for(Work::Save, budget) {
+            Readers::InTurn
+        } else {
+            Readers::Nobody
+        }
     }
 
     #[inline]

@@ -61,6 +61,11 @@ impl ShardView for Surroundings<'_> {
         self.backlog.has_room_for(Work::Load, self.view.settings().memory)
     }
 
+    #[inline]
+    fn is_cache_crowded(&self) -> bool {
+        self.backlog.is_cache_crowded(self.view.settings().memory)
+    }
+
     fn has_room_to_reload(&self) -> bool {
         !self.usage.must_offload(self.view)
             && self.backlog.has_room_for(Work::Reload, self.view.settings().memory)

@@ -2,6 +2,7 @@
 
 use edgeward_node::{Address, Failure, MemoryBudget};
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_store::{Action, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance};
 
 const PARTITIONS: usize = 16;
@@ -166,5 +167,41 @@ fn it_never_refuses_the_directory() -> Result<(), Violation> {
         cluster.heal();
         cluster.finish()?;
     }
+    Ok(())
+}
+
+/// Each transaction is about 1 KB, and changes every leaf of a partition of 1 MB.
+#[test]
+fn small_writes_all_over_cold_partitions_keep_to_the_budget() -> Result<(), Violation> {
+    const COLD: usize = 2 * PARTITIONS;
+    let write = |actions| Write::Transaction(Transaction { conditions: vec![], actions });
+    let put = |key: String, bytes| Action::Put {
+        key: key.into(),
+        value: vec![1; bytes].into(),
+        ttl_ms: None,
+    };
+    let mut cluster = three_nodes_with(1, 0, 128 << 20)?;
+    let keyspace = cluster.address(0).keyspace().clone();
+    let name = |number| Address::new(keyspace.clone(), format!("cold{number}").into());
+    for (partition, part) in (0..COLD).flat_map(|it| (0..4).map(move |part| (it, part))) {
+        let filling = write((0..250).map(|it| put(format!("{it:03}/{part}"), 1000)).collect());
+        let filling = cluster.identify(&filling);
+        cluster.ask_as(None, NodeId(0), &name(partition), filling)?.expect("it is calm");
+    }
+    cluster.wait(10_000)?;
+    let calls = Vec::from_iter((0..2 * COLD).map(|number| {
+        let spread = write((0..125).map(|it| put(format!("{:03}", 2 * it), 1)).collect());
+        let spread = cluster.identify(&spread);
+        cluster.begin_asking(None, NodeId(0), &name(number % COLD), spread)
+    }));
+    let most = std::cell::Cell::new(0);
+    cluster.wait_until(|cluster| {
+        let held =
+            |it| cluster.node(it).expect("it runs").status().stats.memory.write_backlog_bytes;
+        most.set(cluster.all().iter().map(held).fold(most.get(), u64::max));
+        calls.iter().all(|call| cluster.answer_to(*call).is_some())
+    })?;
+    assert!(most.get() < 3 * SLACK as u64, "a node held {} bytes", most.get());
+    assert!(calls.iter().all(|call| matches!(cluster.answer_to(*call), Some(Ok(_)))));
     Ok(())
 }
