@@ -274,6 +274,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A keyspace's admin held off its own revocation](a-revocation-held-off.md)
 - [`disk prune` deleted the only copies of a partition](remains-that-held-a-moved-partition.md)
 - [Small writes loaded whole partitions](small-writes-that-load-everything.md)
+- [A lookup showed the values of another keyspace](outcomes-across-keyspaces.md)
+- [Six gaps in the guards](gaps-in-the-guards.md)
 - [Trades gathered results without a limit](results-that-trades-gather.md)
 - [Two ways in which one SDK differed from the others](sdks-that-differed.md)
 - [A write was stamped with a time from before it was sent](stamped-before-it-was-sent.md)

@@ -20,7 +20,7 @@ use prost_reflect::{
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::{Map, Value as Json, json};
 
-pub use crate::json_text::parse;
+pub use crate::json_text::{parse, unambiguous};
 use crate::{DESCRIPTORS, Error, Reason};
 
 /// JavaScript and `jq` read every number as a double, which rounds larger integers without an error.
@@ -53,10 +53,10 @@ pub fn write_bytes(bytes: &[u8]) -> Json {
     json!(Text(bytes))
 }
 
-/// Writes a message whose type is known only at run time. It builds no tree, since a node's
+/// The JSON form of a message whose type is known only at run time. It builds no tree, since a node's
 /// other requests wait meanwhile.
-pub fn write_message(message: &DynamicMessage) -> String {
-    serde_json::to_string(&Object(message)).expect("every map's key is a string or an integer")
+pub fn form_of(message: &DynamicMessage) -> impl Serialize {
+    Object(message)
 }
 
 /// Reads a message whose type is known only at run time.
@@ -244,7 +244,8 @@ mod tests {
 
     fn text<M: Message + Name>(message: &M) -> String {
         let bytes = message.encode_to_vec();
-        write_message(&DynamicMessage::decode(descriptor::<M>(), &*bytes).unwrap())
+        let message = DynamicMessage::decode(descriptor::<M>(), &*bytes).unwrap();
+        serde_json::to_string(&form_of(&message)).unwrap()
     }
 
     #[test]

@@ -10,11 +10,16 @@ pub fn parse(text: &[u8]) -> serde_json::Result<Value> {
     serde_json::from_slice(text).map(|Unambiguous(value)| value)
 }
 
+/// Likewise for one field of a larger value, as its `deserialize_with`.
+pub fn unambiguous<'de, D: Deserializer<'de>>(from: D) -> Result<Value, D::Error> {
+    from.deserialize_any(Builder)
+}
+
 struct Unambiguous(Value);
 
 impl<'de> Deserialize<'de> for Unambiguous {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(Builder).map(Self)
+        unambiguous(from).map(Self)
     }
 }
 

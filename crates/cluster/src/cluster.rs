@@ -29,7 +29,7 @@ use crate::settings::Settings;
 use crate::strain::Strain;
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::NOTABLE_DISK_WAIT;
-use crate::view::{Knowledge, View};
+use crate::view::{Knowledge, View, is_shut_out};
 
 /// How many nodes of its zone monitor each node closely, besides those that share partitions with it.
 const OBSERVERS: usize = 8;
@@ -146,6 +146,13 @@ impl Cluster {
     /// wait for its sender's watermark.
     pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> bool {
         let (from, clock) = (header.from.node, self.clock);
+        if is_shut_out(from, self.view()) {
+            // Left in the dark, a zone of removed nodes would go on serving replaced partitions.
+            if header.catalog_version < self.view().catalog().version {
+                self.outputs.push(Output::TellRemoved(from));
+            }
+            return false;
+        }
         let (news, must_tell) =
             self.known.peers_mut().compare_incarnations(header, messages, clock);
         if must_tell {
@@ -173,10 +180,6 @@ impl Cluster {
         }
         let view = self.known.view(clock.instant);
         let (theirs, own) = (header.catalog_version, view.catalog().version);
-        // Left in the dark, a zone of removed nodes would go on serving replaced partitions.
-        if theirs < own && view.topology().is_removed(from) {
-            self.outputs.push(Output::TellRemoved(from));
-        }
         if theirs > own && view.topology().node(from).is_none() {
             self.on_stranger(header, messages);
             return false;

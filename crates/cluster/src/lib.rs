@@ -74,4 +74,4 @@ pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
 pub use strain::Strain;
 pub use time::{Instant, Now, TICK, ms};
-pub use view::{View, facts, is_crowding_repairs, puts_repairs_first};
+pub use view::{View, facts, is_crowding_repairs, is_shut_out, puts_repairs_first};

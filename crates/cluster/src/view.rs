@@ -454,3 +454,10 @@ impl Knowledge {
         &mut self.watermarks
     }
 }
+
+/// Whether it is another node that has been removed. Its certificate stays valid, so nothing that it
+/// says may have any effect.
+#[inline]
+pub fn is_shut_out(node: NodeId, view: View) -> bool {
+    node != view.me().node && view.topology().is_removed(node)
+}

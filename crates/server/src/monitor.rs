@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
+use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use bytes::Bytes;
@@ -19,9 +20,9 @@ use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::NodeHandle;
 use crate::listener::accept;
 use crate::unauthenticated::Pool;
+use crate::{NodeHandle, rebinding};
 
 pub(crate) const METRICS_PATH: &str = "/metrics";
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -74,7 +75,10 @@ pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener, pool: Pool
 pub fn routes(handle: NodeHandle) -> Router {
     let pages = Arc::new(Pages::default());
     Router::new()
-        .route(METRICS_PATH, get(move |handle| metrics(handle, pages.clone())))
+        .route(
+            METRICS_PATH,
+            get(move |handle| metrics(handle, pages.clone())).layer(from_fn(rebinding::refuse)),
+        )
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(readiness))
         .with_state(handle)

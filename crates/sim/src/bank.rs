@@ -180,7 +180,9 @@ impl Deal {
                 vec![number(it.as_ref())]
             }
             Some(Ok(Answer::Written(it))) if it.failed_condition.is_none() => {
-                let parts = it.results.chunks(it.results.len() / self.accounts.len());
+                // The frontend takes that mark out.
+                let ([results @ .., ActionResult::Keyspaces(_)] | results) = &it.results[..];
+                let parts = results.chunks(results.len() / self.accounts.len());
                 if self.accounts.len() == ACCOUNTS {
                     check_total(parts.clone().map(|it| value(&it[1])).sum())?;
                 }

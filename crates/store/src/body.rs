@@ -64,11 +64,9 @@ impl Body {
                 | TradeStep::Decide(Decision { verdict: Verdict::Stopped(_), .. }),
             ) => Level::THIRD,
             Some(TradeStep::Decide(Decision { verdict: Verdict::Prepared(it), .. }))
-                if it
-                    .results_before
-                    .iter()
-                    .chain(&it.results_after)
-                    .any(|it| it.awaits_commit()) =>
+                if it.results_before.iter().chain(&it.results_after).any(|it| {
+                    it.awaits_commit() || matches!(it, crate::ActionResult::Keyspaces(_))
+                }) =>
             {
                 Level::THIRD
             }

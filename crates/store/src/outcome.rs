@@ -132,6 +132,9 @@ pub enum ActionResult {
     Recorded(CommitRecord),
     /// A holder's answer to a commit that came after a poll, and did nothing. No client sees it.
     Polled,
+    /// Follows a trade's results, and names the keyspaces of which they tell something, other than the
+    /// decider's. A lookup needs access to those too. No client sees it.
+    Keyspaces(Vec<String>),
 }
 
 /// The answer to a [`crate::Read`].

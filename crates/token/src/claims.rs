@@ -31,6 +31,7 @@ struct Payload {
     exp: f64,
     #[serde(default)]
     nbf: f64,
+    #[serde(deserialize_with = "json::unambiguous")]
     edgeward: serde_json::Value,
 }
 
@@ -222,5 +223,15 @@ mod tests {
             prop_assert_eq!(Claims::verify(&altered, &key, "c").is_ok(), altered == token);
             prop_assert!(Claims::verify(&token, &Signer::generate().public_key(), "c").is_err());
         }
+    }
+
+    #[test]
+    fn a_grant_with_a_field_twice_is_refused() {
+        let read = |grant| {
+            let text = format!(r#"{{ "sub": "ada", "exp": 1, "edgeward": {grant} }}"#);
+            serde_json::from_str::<Payload>(&text).is_ok()
+        };
+        assert!(read(r#"{ "rules": [{ "key_prefixes": ["ada/"] }] }"#));
+        assert!(!read(r#"{ "rules": [{ "key_prefixes": ["ada/"], "key_prefixes": [""] }] }"#));
     }
 }

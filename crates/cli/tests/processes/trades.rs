@@ -79,3 +79,30 @@ fn a_players_trade_is_not_refused_for_the_debt_of_its_own_first_part() {
         format!("EDGEWARD_TOKEN=$(edgeward token create ada {rules}) edgeward trade {parts}");
     assert!(run(&cluster, 0, &line).contains('7'));
 }
+
+#[test]
+fn an_outcome_shows_nothing_of_a_keyspace_that_its_token_may_not_read() {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, "edgeward keyspace create vault && edgeward put vault/ada card 4711-0815");
+    let node = &cluster.topology().nodes().next().unwrap().client_address;
+    let id = edgeward_client::RequestId::generate().to_string();
+    let call = |rules: &str, method: &str, body: &serde_json::Value| {
+        let token = format!("Authorization: Bearer $(edgeward token create shop {rules})");
+        let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H "{token}""#);
+        let reply = run(&cluster, 0, &format!("{curl} https://{node}/v1/{method} -d '{body}'"));
+        let reply = reply.lines().find(|line| line.starts_with('{')).unwrap();
+        serde_json::from_str::<serde_json::Value>(reply).unwrap()
+    };
+    let trade = serde_json::json!({ "request_id": id, "parts": [
+        { "keyspace": "local", "partition": "shop", "actions": [{ "put": { "key": "sold" } }] },
+        { "keyspace": "vault", "partition": "ada", "actions": [{ "get": { "key": "card" } }] },
+    ] });
+    let both = "--access write --keyspace local --keyspace vault";
+    let results = call(both, "trade", &trade)["results"].take();
+    assert_eq!(results.as_array().unwrap().len(), 2);
+    assert_eq!(results[1]["got"]["item"]["value"], "4711-0815");
+    let lookup = serde_json::json!({ "keyspace": "local", "partition": "shop", "request_id": id });
+    assert_eq!(call(both, "outcome", &lookup)["written"]["results"], results);
+    let narrow = call("--access read --keyspace local", "outcome", &lookup);
+    assert_eq!(narrow["error"]["reason"], "forbidden", "{narrow}");
+}

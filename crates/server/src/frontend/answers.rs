@@ -55,6 +55,17 @@ pub(super) fn shows_values(response: &Response) -> bool {
     matches!(&response.result, Ok(Answer::Written(written)) if written.results.iter().any(shows))
 }
 
+/// The keyspaces of which a lookup's response tells something, besides the one that it named.
+pub(super) fn other_keyspaces(response: &Response) -> &[String] {
+    if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(Ok(written))), .. })) =
+        &response.result
+        && let Some(ActionResult::Keyspaces(names)) = written.results.last()
+    {
+        return names;
+    }
+    &[]
+}
+
 /// What is said in place of an answer that the caller may no longer see. With a good token, a retry
 /// of a write finds its result.
 pub(super) fn withheld(asked: Asked, mut why: Error) -> Error {
@@ -167,7 +178,8 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
             ActionResult::Put
             | ActionResult::Committed
             | ActionResult::Recorded(_)
-            | ActionResult::Polled => None,
+            | ActionResult::Polled
+            | ActionResult::Keyspaces(_) => None,
             ActionResult::Deleted { existed } => Some(Kind::Existed(existed)),
             ActionResult::Added { sum } => Some(Kind::Sum(sum)),
             ActionResult::Got(got) => Some(Kind::Got(Got { item: got.map(item) })),
@@ -178,7 +190,8 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
         },
     };
     let store::Written { version, failed_condition, results } = written;
-    let results = results.into_iter().map(result).collect();
+    let is_clients = |it: &ActionResult| !matches!(it, ActionResult::Keyspaces(_));
+    let results = results.into_iter().filter(is_clients).map(result).collect();
     let applied = failed_condition.is_none();
     api::WriteResponse { version: version.0, leader, applied, failed_condition, results }
 }

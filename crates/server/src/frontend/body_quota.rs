@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::response::Response;
 use bytes::Bytes;
 use edgeward_api::Error;
 use hyper::body::Frame;
@@ -17,20 +18,46 @@ use super::quota::{LARGE_REPLY_BYTES, Pool};
 /// What HTTP/2 and we keep for each part of a response that waits, besides its bytes.
 const PART_OVERHEAD_BYTES: usize = 512;
 
+/// Marks a response whose parts were made by [`in_room`].
+#[derive(Clone)]
+pub(super) struct HasRoom;
+
 /// Counts the parts of a response, each until it has been written to the socket.
-pub(super) fn response(body: Body, connection: Arc<Connection>, player: Option<Allowance>) -> Body {
-    let mut is_first = true;
-    meter(body, move |data| {
+pub(super) fn response(
+    response: Response,
+    connection: Arc<Connection>,
+    player: Option<Allowance>,
+) -> Response {
+    let (mut is_first, has_room) = (true, response.extensions().get::<HasRoom>().is_some());
+    let pass = move |mut data: Bytes| {
         let is_first = std::mem::take(&mut is_first);
         if data.len() < LARGE_REPLY_BYTES {
             // One is no more than its request held. Only a watch goes on to send more.
             return Ok(if is_first { data } else { in_backlog(data, &connection) });
         }
-        let buffered = player.as_ref().map(|player| player.buffer(data.len())).transpose()?;
-        let (room, owner) = (connection.quota.take(Pool::Replies, data.len())?, connection.clone());
-        let room = scopeguard::guard(room, move |room| owner.quota.give_back(room));
-        Ok(in_backlog(holding(data, (room, buffered)), &connection))
-    })
+        if !has_room {
+            data = in_room(data.len(), || data, &connection, player.as_ref())?;
+        }
+        Ok(in_backlog(data, &connection))
+    };
+    response.map(|body| meter(body, pass))
+}
+
+/// Makes a part of a response of this size, if there is room for it, which it then holds.
+pub(super) fn in_room(
+    size: usize,
+    make: impl FnOnce() -> Bytes,
+    connection: &Arc<Connection>,
+    player: Option<&Allowance>,
+) -> Result<Bytes, Error> {
+    if size < LARGE_REPLY_BYTES {
+        return Ok(make());
+    }
+    connection.quota.check_fits(size)?;
+    let buffered = player.map(|player| player.buffer(size)).transpose()?;
+    let (room, owner) = (connection.quota.take(Pool::Replies, size)?, connection.clone());
+    let room = scopeguard::guard(room, move |room| owner.quota.give_back(room));
+    Ok(holding(make(), (room, buffered)))
 }
 
 /// Likewise for the batched stream, which has refused what it must before it encodes a batch.

@@ -40,6 +40,8 @@ pub(super) struct Caller {
     is_observer: bool,
     /// Where the time went of the first request that was served by itself.
     spans: OnceLock<Vec<Span>>,
+    /// What that request was.
+    asked: OnceLock<Asked>,
 }
 
 pub(super) enum Identity {
@@ -75,8 +77,15 @@ impl Caller {
         is_observer: bool,
     ) -> Result<Self, Error> {
         let (catalog, origin) = (handle.catalog(), handle.me());
-        let mut caller =
-            Self { handle, connection, identity, origin, is_observer, spans: OnceLock::new() };
+        let mut caller = Self {
+            handle,
+            connection,
+            identity,
+            origin,
+            is_observer,
+            spans: OnceLock::new(),
+            asked: OnceLock::new(),
+        };
         if let Some(name) = site {
             let site = catalog.topology.site_named(name).ok_or_else(|| {
                 Error::new(Reason::NoSuchSite, format!("there is no site named {name:.64}"))
@@ -325,6 +334,11 @@ impl Caller {
         {
             return reply::Response::Error(answers::withheld(admitted.asked, error));
         }
+        let is_hidden = |name: &String| self.check_keyspace(Access::Read, Some(name)).is_err();
+        if answers::other_keyspaces(&response).iter().any(is_hidden) {
+            let message = "this trade has results from a keyspace that the token may not read";
+            return reply::Response::Error(Error::new(Reason::Forbidden, message));
+        }
         if matches!(admitted.asked, Asked::Write(_))
             && response.result == Err(Failure::NoSuchPartition)
         {
@@ -344,6 +358,17 @@ impl Caller {
 
     pub(super) fn forget(&self, admitted: &Admitted) {
         self.connection.quota.give_back(admitted.room);
+    }
+
+    /// What is said in place of an answer for which there is no room. The request may have changed things.
+    pub(super) fn withheld(&self, mut why: Error) -> Error {
+        match self.asked.get() {
+            Some(asked @ (Asked::Question | Asked::Write(_))) => answers::withheld(*asked, why),
+            Some(Asked::Placement) | None => {
+                why.set_fate(edgeward_api::Fate::Unknown);
+                why
+            }
+        }
     }
 
     /// Empty unless [`Self::call`] has had an answer from the node.
@@ -367,6 +392,7 @@ impl Caller {
         let guard = scopeguard::guard(admitted, |admitted| self.forget(&admitted));
         let (response, trace) = self.send(&guard, request).await;
         self.spans.get_or_init(|| trace.spans(arrived_us, now_us()));
+        self.asked.get_or_init(|| guard.asked);
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
         self.finish(&admitted, response, &self.handle.catalog()).try_into()
     }

@@ -208,6 +208,7 @@ impl Connection {
     /// stays unauthenticated, and its deadline still applies. If that token is a player's, the
     /// connection counts against the player's allowance too.
     pub(super) fn authenticate(&self, limit: &ConnectionLimit, shown: Shown) -> Result<(), Error> {
+        let is_player = matches!(shown, Shown::PlayerToken(..));
         let mut state = self.state.lock().expect("no holder panics");
         match &mut *state {
             State::Unauthenticated(permit) => {
@@ -218,17 +219,16 @@ impl Connection {
                 holder.pass_to(shown)?;
                 let _place = limit.take(self.remote)?;
                 permit.release();
-                let is_player = matches!(shown, Shown::PlayerToken(..));
                 self.intake.authenticate(!is_player);
-                if is_player {
-                    self.quota.mark_as_players();
-                }
                 *state = State::Authenticated { _place, holder };
-                Ok(())
             }
-            State::Authenticated { holder, .. } => holder.pass_to(shown),
-            State::Closed => Ok(()),
+            State::Authenticated { holder, .. } => holder.pass_to(shown)?,
+            State::Closed => {}
         }
+        // Its shares are those of its newest token, which is the one that keeps it open.
+        self.quota.set_players(is_player);
+        self.intake.set_trusted(!is_player);
+        Ok(())
     }
 
     /// Runs the handler of one request. Anybody can send a thousand requests at once that each cost

@@ -7,13 +7,13 @@ use std::convert::Infallible;
 use std::error::Error as _;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use edgeward_api::{
     Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, WriteResponse, json,
@@ -23,12 +23,15 @@ use heck::ToKebabCase;
 use percent_encoding::percent_decode_str;
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
+use serde::Serialize;
 use serde_json::{Map, Value as Json, json};
 use tonic::Status;
 
+use super::body_quota::{self, HasRoom};
 use super::caller::Caller;
 use super::framing::{Messages, frame};
 use super::http_headers::{self, Preconditions};
+use super::json_line::JsonLine;
 use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
 /// The methods that change nothing, and so take GET as well as POST, begin with one of these.
@@ -85,13 +88,13 @@ async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
         Preconditions::read(&call.headers, !is_question(&method))?.require_none()?;
         call.add(parse(&body)?)?;
         drop(body);
-        let mut messages = call.make(grpc, &method).await?;
+        let (caller, mut messages) = (call.caller.clone(), call.make(grpc, &method).await?);
         // An error that comes before the first message can still have its status code.
-        let first = json::write_message(&first(&mut messages).await?);
+        let first = line(json::form_of(&first(&mut messages).await?), &caller)?;
         Ok(if method.is_server_streaming() {
-            lines(first, messages)
+            lines(first, messages, caller)
         } else {
-            json_response(StatusCode::OK, &first)
+            reply(StatusCode::OK, first)
         })
     };
     serve.await.unwrap_or_else(|error| failure(&error))
@@ -132,23 +135,24 @@ async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
 async fn scan_keys(call: Call, grpc: Router) -> Result<Response, Error> {
     Preconditions::read(&call.headers, false)?.require_none()?;
     let method = method_named("scan").expect("the API has that method");
-    let page = first(&mut call.make(grpc, &method).await?).await?;
-    Ok(json_response(StatusCode::OK, &json::write_message(&page)))
+    let (caller, page) = (call.caller.clone(), first(&mut call.make(grpc, &method).await?).await?);
+    Ok(reply(StatusCode::OK, line(json::form_of(&page), &caller)?))
 }
 
 async fn get_key(mut call: Call, grpc: Router) -> Result<Response, Error> {
     let preconditions = Preconditions::read(&call.headers, false)?;
     let is_raw = call.fields.remove("raw").is_some();
+    let caller = call.caller.clone();
     let got: GetResponse = call.make_unary(grpc, "get").await?;
     let Some(item) = &got.item else {
         return Ok(json_response(StatusCode::NOT_FOUND, &json::to_json(&got)));
     };
     let response = if !preconditions.allow_reading(item.version) {
-        json_response(StatusCode::PRECONDITION_FAILED, &json::to_json(&got))
+        reply(StatusCode::PRECONDITION_FAILED, line(json::to_json(&got), &caller)?)
     } else if is_raw {
         item.value.clone().into_response()
     } else {
-        json_response(StatusCode::OK, &json::to_json(&got))
+        reply(StatusCode::OK, line(json::to_json(&got), &caller)?)
     };
     Ok((http_headers::etag(item.version), response).into_response())
 }
@@ -303,22 +307,35 @@ async fn first(answers: &mut Answers) -> Result<DynamicMessage, Error> {
     answers.next().await?.ok_or_else(|| Error::new(Reason::Unspecified, "there was no answer"))
 }
 
+/// Writes an answer, once there is room for it.
+fn line(answer: impl Serialize, caller: &Caller) -> Result<Bytes, Error> {
+    let line = JsonLine::measure(answer);
+    let write = || (line.write() + "\n").into();
+    let written = body_quota::in_room(line.size(), write, &caller.connection, caller.allowance());
+    written.map_err(|error| caller.withheld(error))
+}
+
+fn reply(status: StatusCode, line: Bytes) -> Response {
+    (status, [(header::CONTENT_TYPE, "application/json")], Extension(HasRoom), line).into_response()
+}
+
 /// One line for each message, and a last one for the error that ends them.
-fn lines(first: String, rest: Answers) -> Response {
-    let rest = stream::unfold(Some(rest), async |rest| {
-        let mut rest = rest?;
-        Some(match rest.next().await.transpose()? {
-            Ok(message) => (json::write_message(&message), Some(rest)),
-            Err(error) => (error_json(&error).to_string(), None),
+fn lines(first: Bytes, rest: Answers, caller: Arc<Caller>) -> Response {
+    let rest = stream::unfold(Some((rest, caller)), async |rest| {
+        let (mut rest, caller) = rest?;
+        let message = rest.next().await.transpose()?;
+        Some(match message.and_then(|it| line(json::form_of(&it), &caller)) {
+            Ok(line) => (line, Some((rest, caller))),
+            Err(error) => (format!("{}\n", error_json(&error)).into(), None),
         })
     });
     let lines = stream::iter([first]).chain(rest.fuse());
-    let lines = lines.map(|json| Ok::<_, Infallible>(format!("{json}\n")));
+    let lines = lines.map(Ok::<_, Infallible>);
     // Proxies would otherwise hold the lines back, to buffer or to compress them.
     let headers = [
         ("content-type", "application/x-ndjson"),
         ("x-accel-buffering", "no"),
         ("cache-control", "no-store, no-transform"),
     ];
-    (headers, Body::from_stream(lines)).into_response()
+    (headers, Extension(HasRoom), Body::from_stream(lines)).into_response()
 }

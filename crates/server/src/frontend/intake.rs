@@ -7,8 +7,8 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
@@ -74,7 +74,7 @@ pub(super) struct Intake {
     /// For the input of those that have.
     pub(super) arriving: Arc<Backlog>,
     /// Once the connection has authenticated, whether it is a server's or a node's.
-    is_trusted: OnceLock<bool>,
+    is_trusted: OnceLock<AtomicBool>,
     authenticated: Notify,
     /// Of the requests that have begun since the socket was last read.
     new_headers: AtomicUsize,
@@ -131,7 +131,7 @@ impl Intake {
     }
 
     pub(super) fn authenticate(&self, is_trusted: bool) {
-        self.is_trusted.get_or_init(|| is_trusted);
+        self.is_trusted.get_or_init(|| is_trusted.into());
         self.authenticated.notify_one();
         // What it holds so far must no longer expose it to a flood of strangers.
         let unread = &mut *self.unread();
@@ -145,7 +145,16 @@ impl Intake {
     }
 
     pub(super) fn is_trusted(&self) -> bool {
-        self.is_trusted.get() == Some(&true)
+        self.trust() == Some(true)
+    }
+
+    /// For a connection that has authenticated, and passes to another kind of token.
+    pub(super) fn set_trusted(&self, is_trusted: bool) {
+        self.is_trusted.get().inspect(|it| it.store(is_trusted, Relaxed));
+    }
+
+    fn trust(&self) -> Option<bool> {
+        self.is_trusted.get().map(|it| it.load(Relaxed))
     }
 
     pub(super) fn on_request(&self, headers: usize) {
@@ -218,7 +227,7 @@ impl Intake {
                 || self.is_crowded() && self.tokenless.bytes() > FEW_TOKENLESS_BYTES;
             return (self.is_evicted() || is_overfull).then(|| sleep(PAUSE).boxed());
         }
-        let (this, is_trusted) = (self.clone(), self.is_trusted.get().copied());
+        let (this, is_trusted) = (self.clone(), self.trust());
         let pause = async move {
             let Lines { strangers, players, servers } = &*this.lines;
             let line = is_trusted.map_or(strangers, |it| if it { servers } else { players });
@@ -289,7 +298,7 @@ impl<S> Socket<S> {
             let Some(pause) = self.intake.take_pause() else { break };
             self.pause = Some(pause);
         }
-        let most = match self.intake.is_trusted.get() {
+        let most = match self.intake.trust() {
             Some(true) => BYTES_PER_TURN,
             Some(false) => PLAYERS_BYTES_PER_TURN,
             None => STRANGERS_BYTES_PER_TURN,

@@ -28,6 +28,7 @@ mod http_headers;
 mod inflow;
 mod intake;
 mod issuing;
+mod json_line;
 mod keyring;
 mod openapi;
 mod other_nodes;

@@ -98,8 +98,19 @@ impl Quota {
         Self { all, own: Default::default(), is_player: false.into() }
     }
 
-    pub(super) fn mark_as_players(&self) {
-        self.is_player.store(true, Relaxed);
+    pub(super) fn set_players(&self, is_player: bool) {
+        self.is_player.store(is_player, Relaxed);
+    }
+
+    /// Refuses a reply that would cost its connection, even if no other were unread.
+    pub(super) fn check_fits(&self, bytes: usize) -> Result<(), Error> {
+        if bytes + UNIT_BYTES <= self.all.memory.unread_replies() {
+            return Ok(());
+        }
+        let message = format!(
+            "this node has too little memory for a reply of {bytes} bytes: read less at once, or use gRPC"
+        );
+        Err(Error::new(Reason::Overloaded, message))
     }
 
     pub(super) fn take(&self, pool: Pool, bytes: usize) -> Result<Room, Error> {

@@ -74,3 +74,22 @@ async fn the_openapi_document_has_every_route_and_needs_no_token() {
     let applied = &document["components"]["schemas"]["WriteResponse"]["properties"]["applied"];
     assert!(applied["description"].as_str().unwrap().starts_with("False if a condition"));
 }
+
+#[tokio::test]
+async fn a_page_whose_name_has_come_to_mean_the_node_is_not_shown_its_metrics() {
+    let (server, page) = (Server::start().await, ("accept-language", "en"));
+    for (host, headers, status) in [
+        ("evil.test:7400", &[page][..], 403),
+        ("127.0.0.1.evil.test", &[page], 403),
+        ("127.0.0.1:7400", &[page], 200),
+        ("[::1]:7400", &[page], 200),
+        ("localhost", &[page], 200),
+        ("tls-proxy.test", &[page, ("sec-fetch-mode", "navigate")], 200),
+        ("scraped.test", &[], 200),
+    ] {
+        let request = hyper::Request::get(format!("http://{host}/metrics"));
+        let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        let response = server.connect().await.send_request(request.body(Full::default()).unwrap());
+        assert_eq!(response.await.unwrap().status(), status, "{host}");
+    }
+}

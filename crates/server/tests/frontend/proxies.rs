@@ -173,3 +173,28 @@ async fn calls_that_time_out_together_do_not_close_their_connection() {
         assert_ne!(head[3], GO_AWAY, "{}", payload.escape_ascii());
     }
 }
+
+#[tokio::test]
+async fn a_json_reply_that_has_no_room_is_refused_and_a_players_has_less_on_a_servers_connection() {
+    let mut counts = Vec::new();
+    for is_players in [false, true] {
+        let server = Server::start().await;
+        // JSON makes it six times as long.
+        server.client().await.partition("local", "p").put("k", vec![1; 1_000_000]).await.unwrap();
+        let (mut shared, mut unread) = (slow_reader(&server).await, Vec::new());
+        let refused = loop {
+            let is_players = is_players && !unread.is_empty();
+            let token =
+                if is_players { player(&unread.len().to_string()) } else { server.token.clone() };
+            let response = shared.send_request(request("GET", "/v1/kv/local/p/k", &token)).await;
+            match response.unwrap() {
+                response if response.status() == 200 => unread.push(response),
+                response => break response,
+            }
+            assert!(unread.len() < 40, "none is refused");
+        };
+        assert_eq!(error_of(refused).await.map(|it| it.reason()), Some(Reason::Overloaded));
+        counts.push(unread.len());
+    }
+    assert!(counts[1] <= counts[0] * 4 / 5, "{counts:?} replies were waiting");
+}

@@ -191,14 +191,28 @@ impl Attempt {
             let too_large = Rejection::TransactionTooLarge { size, limit };
             return drop(self.on_rejected(self.results.len() - 1, too_large, errand));
         }
+        let keyspaces =
+            self.keyspaces_shown().filter(|_| errand.view().catalog().level >= Level::THIRD);
         let mut results = std::mem::take(&mut self.results).into_iter().flatten();
         let prepared = Prepared {
             conditions_before: self.trade.steps_before(self.decider).0,
             results_before: results.by_ref().take(self.decider).flatten().collect(),
-            results_after: results.flatten().collect(),
+            results_after: results.flatten().chain(keyspaces).collect(),
             ends_ms: self.trade.parts.iter().filter_map(ends_ms).min(),
         };
         self.ask_decider(Verdict::Prepared(prepared), errand);
+    }
+
+    fn keyspaces_shown(&self) -> Option<ActionResult> {
+        let deciders = self.trade.parts[self.decider].address.keyspace();
+        let parts = self.trade.parts.iter().zip(&self.results).filter(|(part, results)| {
+            part.address.keyspace() != deciders
+                && results.iter().flatten().any(|it| *it != ActionResult::Put)
+        });
+        let mut names = Vec::from_iter(parts.map(|(part, _)| part.address.keyspace().to_string()));
+        names.sort_unstable();
+        names.dedup();
+        (!names.is_empty()).then_some(ActionResult::Keyspaces(names))
     }
 
     fn ask_decider(&mut self, verdict: Verdict, errand: &mut Errand) {

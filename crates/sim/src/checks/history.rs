@@ -249,7 +249,10 @@ fn action(action: &Action) -> history::Action {
 
 fn written(written: &Written) -> history::Written {
     let effect = |result: &ActionResult| match result {
-        ActionResult::Committed | ActionResult::Recorded(_) | ActionResult::Polled => {
+        ActionResult::Committed
+        | ActionResult::Recorded(_)
+        | ActionResult::Polled
+        | ActionResult::Keyspaces(_) => {
             unreachable!("no client sees it")
         }
         ActionResult::Put => history::Effect::Put,
@@ -261,7 +264,12 @@ fn written(written: &Written) -> history::Written {
             history::Effect::DeletedRange { count, more }
         }
     };
-    let effects = written.results.iter().map(effect).collect();
+    let effects = written
+        .results
+        .iter()
+        .filter(|it| !matches!(it, ActionResult::Keyspaces(_)))
+        .map(effect)
+        .collect();
     history::Written {
         version: written.version.0,
         failed_condition: written.failed_condition,

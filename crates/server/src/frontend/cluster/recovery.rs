@@ -338,8 +338,8 @@ impl Recovery {
         request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
         let action = request.stop_retrying.then_some("give up damaged replicas for good");
-        let action = request.release_forks.then_some("drop forked replicas").or(action);
         let action = request.ends.first().map(|_| "record that partitions have ended").or(action);
+        let action = request.release_forks.then_some("drop forked replicas").or(action);
         self.admit_or_system(&request.keyspace, action).await?;
         let most = if request.with_hashes { 1 } else { MAX_INSPECTED };
         if request.partitions.len() > most {

@@ -22,6 +22,7 @@ use crate::frontend::backlog::Backlog;
 use crate::frontend::head::holding;
 use crate::frontend::http::parse;
 use crate::frontend::intake::Intake;
+use crate::frontend::json_line::JsonLine;
 
 /// A browser hears the node once for each part, which a link of 0.8 Mbit/s carries in 40 ms.
 const PART_BYTES: usize = 4000;
@@ -159,10 +160,13 @@ impl Writer {
         if self.in_parts && batch.len() > PART_BYTES {
             return self.send_parts(batch).await;
         }
-        let message = self.encode(batch);
         // Protobuf is the stream's own bytes, which the backlog counts already.
-        let _charge = message.is_text().then(|| backlog.charge(message.as_payload().len()));
-        self.write(message).await
+        let mut charge = None;
+        let message = self.encode(batch, |size| {
+            charge = Some(backlog.charge(size));
+            !backlog.is_evicted()
+        });
+        self.write(message?).await
     }
 
     pub(super) async fn pong(&mut self, payload: Bytes) -> Result<(), Ending> {
@@ -185,7 +189,7 @@ impl Writer {
             Ending::Failed(error) => {
                 let (code, name) = (error.reason().code(), error.reason().as_str_name());
                 let last = ReplyBatch { error: Some(error), ..ReplyBatch::default() };
-                self.write(self.encode(last.encode_to_vec().into())).await?;
+                self.write(self.encode(last.encode_to_vec().into(), |_| true)?).await?;
                 let code = CloseCode::try_from(FIRST_FAILURE_CODE + code as u16);
                 (code.expect("gRPC has 17 codes"), name)
             }
@@ -194,13 +198,19 @@ impl Writer {
         self.frames.get_mut().shutdown().await.map_err(|_| Ending::ClientLeft)
     }
 
-    fn encode(&self, batch: Bytes) -> Message {
+    /// JSON is written only if `take_room` allows its size.
+    fn encode(
+        &self,
+        batch: Bytes,
+        take_room: impl FnOnce(usize) -> bool,
+    ) -> Result<Message, Ending> {
         if self.encoding == Encoding::Protobuf {
-            return Message::binary(batch);
+            return Ok(Message::binary(batch));
         }
         let batch = DynamicMessage::decode(json::descriptor::<ReplyBatch>(), batch);
         let batch = batch.expect("this process has just encoded it");
-        Message::text(json::write_message(&batch))
+        let line = JsonLine::measure(json::form_of(&batch));
+        take_room(line.size()).then(|| Message::text(line.write())).ok_or(Ending::ClientLeft)
     }
 
     async fn write(&mut self, message: Message) -> Result<(), Ending> {

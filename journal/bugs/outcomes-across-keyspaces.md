@@ -1,0 +1,17 @@
+# A lookup showed the values of another keyspace
+
+**Found by** a model that tested trades from outside.
+
+**How it showed.** A trade got a key of `vault`. A token that could read only the decider's keyspace asked for its `Outcome`, and was given the value.
+
+**Cause.** The decider remembers all parts' results, and the lookup was checked against its keyspace alone.
+
+**Fix.** At level 3 the result names the other keyspaces of which it tells something, and the frontend checks those.
+Showing values only to the trade's own subject would need no level. But servers share their IDs, and any writer can copy a result to its own subject by using the ID again.
+
+**Test.** `an_outcome_shows_nothing_of_a_keyspace_that_its_token_may_not_read`.
+
+**Cost.** Those names, in each such result.
+
+**What remains.** Results from before `finalize` are shown until they are forgotten. The number of a condition that failed is always shown.
+The values are stored in the decider's zones, even if their keyspace is confined to others.
