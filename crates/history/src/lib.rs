@@ -21,6 +21,7 @@ mod watch;
 
 pub use archive::{Archive, Recorder};
 pub use checker::{Rules, Sampling, check};
+pub use model::Items;
 pub use record::{
     Action, Change, Compare, Condition, Delivery, Effect, Item, Key, Operation, Outcome, Record,
     Scan, Test, Value, Write, Written,

@@ -6,10 +6,11 @@ use std::ops::Range;
 use crate::{Action, Compare, Condition, Effect, Item, Key, Test, Value};
 
 /// A partition's keys.
-pub(crate) type Items = BTreeMap<Key, Item>;
+pub type Items = BTreeMap<Key, Item>;
 
 impl Condition {
-    pub(crate) fn holds(self, items: &Items) -> bool {
+    /// Whether it holds in a partition that has these keys.
+    pub fn holds(self, items: &Items) -> bool {
         let item = items.get(&self.key);
         match self.test {
             Test::Exists => item.is_some(),
@@ -40,7 +41,7 @@ impl Compare {
 
 impl Action {
     /// Does the action as part of `version`. `None` if the store must refuse it.
-    pub(crate) fn apply(self, items: &mut Items, version: u64) -> Option<Effect> {
+    pub fn apply(self, items: &mut Items, version: u64) -> Option<Effect> {
         Some(match self {
             Self::Put(key, value) => {
                 items.insert(key, Item { value, version });

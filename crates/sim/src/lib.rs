@@ -34,6 +34,7 @@ mod machine;
 mod matches;
 mod network;
 mod nodes;
+mod operator;
 mod overload;
 mod plan;
 mod rare;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edgeward_node::{
-    Client, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase,
-    Request, Room, SATURATED_US, Settings, Ticket, Trace,
+    Client, Descriptor, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult,
+    Phase, Request, Room, SATURATED_US, Settings, Ticket, Trace,
 };
-use edgeward_paxos::Record;
+use edgeward_paxos::{PartitionId, Record};
 use edgeward_storage::simulated::Drive;
 use edgeward_storage::{Batch, Disk, Error, LastSeal, Log, Lsn, Reader, Save, Saver, Seal};
 use edgeward_topology::{NodeId, Topology};
@@ -163,7 +163,11 @@ impl Cluster {
 
     /// Says that the disk of a running node is the latest, as `edgeward cluster vouch` does.
     pub fn vouch(&mut self, nodes: impl Into<crate::Nodes>) -> Result<(), Violation> {
-        nodes.into().iter().try_for_each(|id| self.input(id, Input::Vouch))
+        nodes.into().iter().try_for_each(|id| {
+            say!(self, "VOUCHED for the disk of {id}");
+            self.tally.note(Rare::Vouched);
+            self.input(id, Input::Vouch)
+        })
     }
 
     /// Gives the process one input, if there is a process.
@@ -402,6 +406,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// Gives the check of trades the state with which a log of the clients' has begun on this node.
+    fn begin_shadow(&mut self, node: NodeId, id: PartitionId) {
+        let Some(partition) = self.addresses.iter().position(|it| it.id() == id) else { return };
+        let replica = self.replica(node, partition).expect("it has just applied a slot");
+        let descriptor = Descriptor::of(replica.acceptor().intents().floor());
+        let (state, ends_ms) =
+            (descriptor.first_state(), descriptor.issued_name().map(|it| it.ends_ms()));
+        self.checks.trades.begin(id, state, ends_ms);
+    }
+
     fn drain_reports(&mut self, id: NodeId) -> Result<(), Violation> {
         let member = self.machines[id.index()].member;
         while let Some(trace) = self.running(id).node.poll_trace() {
@@ -416,6 +430,9 @@ impl Cluster {
                 Trace::Committed { .. } if self.checks.may_fork => {}
                 Trace::Committed { partition, generation, slot, value, digest } => {
                     let (log, now) = ((partition, generation), self.agenda.now());
+                    if self.plan.has_trades && !self.checks.agreement.has_begun(log) {
+                        self.begin_shadow(id, partition);
+                    }
                     if self.checks.committed(member, log, slot, &value, now, &mut self.tally)? {
                         say!(self, "{id} commits {partition} slot {}", slot.0);
                     }

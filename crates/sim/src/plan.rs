@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use edgeward_node::{Address, Keyspace, Limits, MemoryBudget, Settings};
 use edgeward_paxos::PartitionId;
+use edgeward_store::Level;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
 use crate::agenda::{MS, Micros};
@@ -11,6 +12,8 @@ use crate::dice::Dice;
 use crate::stopwatch::USUAL_STEP;
 
 const USUAL_FULL_RATE: u64 = 100_000;
+/// See [`Plan::drops_keyspace`].
+pub(crate) const DROPPED_KEYSPACE: &str = "event";
 
 /// Everything about a cluster that is fixed before it starts.
 #[derive(Clone, Debug)]
@@ -42,6 +45,12 @@ pub struct Plan {
     pub(crate) link_bytes_per_second: Option<u64>,
     /// Whether the load also issues names, and plays in those partitions.
     pub(crate) has_matches: bool,
+    /// Whether the load also has trades, views, and equal calls at the same time.
+    pub(crate) has_trades: bool,
+    /// Whether the first partition has a keyspace of its own, which is dropped amid the faults.
+    pub(crate) drops_keyspace: bool,
+    /// Whether the nodes are upgraded before the faults, and the level is raised amid them.
+    pub(crate) raises_level: bool,
     /// How many partitions the directory has.
     pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
@@ -91,6 +100,9 @@ impl Plan {
     /// From this seed on, some run [several nodes on each host](Self::nodes_per_host).
     pub const FIRST_SEED_WITH_HOSTS: u64 = 3_000_000;
 
+    /// From this seed on the load has trades, and some drop a keyspace or raise the level.
+    pub const FIRST_SEED_WITH_TRADES: u64 = 200_000_000;
+
     /// The share of the seeds that make limits smaller.
     pub(crate) const SHRUNK_PERCENT: u64 = 67;
 
@@ -110,6 +122,9 @@ impl Plan {
             full_rate: USUAL_FULL_RATE,
             link_bytes_per_second: None,
             has_matches: false,
+            has_trades: false,
+            drops_keyspace: false,
+            raises_level: false,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -164,7 +179,30 @@ impl Plan {
         let plan = Self { has_worn_disks: wears(), has_starved_nodes: wears(), ..plan };
         let is_small = shape.iter().product::<usize>() <= 16;
         let has_hosts = seed >= Self::FIRST_SEED_WITH_HOSTS && seed.is_multiple_of(4) && is_small;
-        if has_hosts { plan.with_two_nodes_per_host(dice) } else { plan }
+        let plan = if has_hosts { plan.with_two_nodes_per_host(dice) } else { plan };
+        if seed >= Self::FIRST_SEED_WITH_TRADES { plan.with_trades(dice) } else { plan }
+    }
+
+    fn with_trades(mut self, dice: &mut Dice) -> Self {
+        self.partitions.iter_mut().for_each(|it| it.expires |= dice.percent(40));
+        let (drops_keyspace, raises_level) = (dice.percent(20), dice.percent(20));
+        if raises_level {
+            self.settings.limits.level = Level::TRADES;
+        }
+        Self { has_trades: true, drops_keyspace, raises_level, ..self }
+    }
+
+    /// The lowest level at which its clients trade.
+    pub(crate) fn first_level(&self) -> Level {
+        if self.raises_level { Level::TRADES } else { self.settings.limits.level }
+    }
+
+    /// The name of the keyspace of the partition at this place.
+    pub(crate) fn keyspace_of(&self, partition: usize) -> String {
+        match partition {
+            0 if self.drops_keyspace => DROPPED_KEYSPACE.into(),
+            _ => keyspace(self.partitions[partition].tolerance),
+        }
     }
 
     /// Makes a host of each node. The topology may leave them out if its sites keep them apart.
@@ -242,10 +280,9 @@ impl Plan {
     }
 
     pub(crate) fn addresses(&self) -> Vec<Address> {
-        let address = |(at, partition): (usize, &PartitionPlan)| {
-            Address::new(keyspace(partition.tolerance).into(), format!("{}-{at}", self.seed).into())
-        };
-        self.partitions.iter().enumerate().map(address).collect()
+        let address =
+            |at| Address::new(self.keyspace_of(at).into(), format!("{}-{at}", self.seed).into());
+        (0..self.partitions.len()).map(address).collect()
     }
 }
 

@@ -53,6 +53,7 @@ rare! {
     DamageWhileServing: "a damaged page was found while serving",
     RollbackCaught: "a rolled-back disk was found to be old",
     RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
+    Vouched: "an operator vouched for a disk",
     RestartedBesideDeadMate: "processes restarted beside a node that stayed dead",
     ZoneRolledBack: "most disks of a zone were rolled back while another zone was silent",
     AskedOtherZone: "a node that had restarted asked another zone for reports",
@@ -74,6 +75,10 @@ rare! {
     UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",
     WatchChangedLeader: "a watch went on under another leader",
     WatchedExpiry: "a watcher saw an expiry",
+    Traded: "a trade applied",
+    DueBesideHold: "something fell due in a partition where a trade held keys",
+    LevelRose: "the level rose amid faults",
+    KeyspaceClosed: "the drop of a keyspace began amid faults",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",
 }

@@ -54,6 +54,9 @@ impl Cluster {
             say!(self, "{} is {partition:?}", address.id());
         }
         self.create_keyspaces()?;
+        if self.plan.raises_level {
+            self.upgrade_nodes()?;
+        }
         if self.dice.percent(12) {
             self.disturb_a_creation()?;
         } else {
@@ -61,6 +64,7 @@ impl Cluster {
         }
         if self.dice.percent(5) {
             self.nemesis.is_reckless = true;
+            self.begin_changes();
             self.run_with_faults()?;
             self.wait(3000)?;
             return self.judge(false);
@@ -71,7 +75,9 @@ impl Cluster {
             self.recover_from_losses()?;
             self.nemesis.lost = Nodes::default();
         }
+        let changes = self.begin_changes();
         self.run_with_faults()?;
+        self.finish_changes(changes)?;
         let used_up = match self.dice.index(4) {
             0 => self.inflict_lasting_faults(true)?,
             1 => self.inflict_lasting_faults(false)?,
@@ -94,6 +100,7 @@ impl Cluster {
             self.check_a_bad_link()?;
             self.recover()?;
         }
+        self.await_trades_and_expiry()?;
         self.read_back()?;
         self.await_forgetting()?;
         if self.dice.percent(5) {

@@ -407,9 +407,10 @@ impl Cluster {
 
     pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        for partition in &self.plan.partitions {
+        for (at, partition) in self.plan.partitions.iter().enumerate() {
             let result_ttl_ms = self.plan.result_ttl_ms;
             let settings = Keyspace { result_ttl_ms, ..Keyspace::new(partition.tolerance) };
+            catalog.keyspaces.insert(self.plan.keyspace_of(at), settings.clone());
             catalog.keyspaces.insert(keyspace(partition.tolerance), settings);
         }
         if catalog == self.catalog {
@@ -457,10 +458,27 @@ impl Cluster {
         Ok(())
     }
 
+    /// Unasked, every hold must end before long. So must what is due, if no fault keeps the time from being agreed.
+    pub(crate) fn await_trades_and_expiry(&mut self) -> Result<(), Violation> {
+        self.advance(SETTLE_WITHIN, |it| it.checks.trades.unsettled().is_none())?;
+        if let Some(id) = self.checks.trades.unsettled() {
+            return Err(Violation::Stuck(format!("{id} never settled a trade")));
+        }
+        let (now_ms, chosen) = (self.unix_ms(), self.plan.partitions.len());
+        let has_expired = |it: &Self| {
+            it.well() != it.all()
+                || !it.addresses[..chosen]
+                    .iter()
+                    .any(|at| it.checks.trades.is_overdue(at.id(), now_ms))
+        };
+        self.demand(COMMIT_WITHIN, has_expired, "something that was due never expired")
+    }
+
     /// Returns the number of operations that the history has.
     pub(crate) fn judge(&mut self, was_read_back: bool) -> Result<u64, Violation> {
         self.checks.answers.finish(self.agenda.now())?;
         self.abandon_all_attempts();
+        self.checks.record_trades(&self.addresses, self.plan.partitions.len());
         Ok(self.checks.history.finish(was_read_back)? + self.checks.matches.finish()?)
     }
 

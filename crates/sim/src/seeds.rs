@@ -19,6 +19,8 @@ pub struct Summary {
     pub violations: BTreeMap<u64, Violation>,
     /// The rare states that they reached.
     pub tally: Tally,
+    /// The seeds in which an operator vouched for disks, and for how many.
+    pub vouches: BTreeMap<u64, u64>,
     milliseconds: u64,
     operations: u64,
     slots: u64,
@@ -53,6 +55,7 @@ impl Summary {
         self.operations += report.operations;
         self.slots += report.slots;
         self.tally.add(&report.tally);
+        self.vouches.extend(Some((seed, report.tally.get(Rare::Vouched))).filter(|it| it.1 > 0));
         self.violations.extend(report.violation.map(|violation| (seed, violation)));
     }
 }
@@ -61,6 +64,9 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for rare in Rare::ALL {
             writeln!(f, "{:>10}  {}", self.tally.get(*rare), rare.text())?;
+        }
+        for (seed, disks) in &self.vouches {
+            writeln!(f, "{disks:>10}  vouched for in seed {seed}")?;
         }
         for (seed, violation) in &self.violations {
             writeln!(f, "seed {seed}: {:.400}", violation.to_string())?;

@@ -1,7 +1,7 @@
 //! Writes that several parts of the simulator make.
 
 use edgeward_node::{CATALOG_KEY, Catalog};
-use edgeward_store::{Action, Transaction, Write};
+use edgeward_store::{Action, Compare, Condition, Test, Transaction, Write};
 
 pub(crate) fn unconditional(actions: Vec<Action>) -> Write {
     Write::Transaction(Transaction { conditions: Vec::new(), actions })
@@ -11,4 +11,12 @@ pub(crate) fn unconditional(actions: Vec<Action>) -> Write {
 pub(crate) fn put_catalog(catalog: &Catalog) -> Write {
     let (key, value) = (CATALOG_KEY.into(), catalog.encode());
     unconditional(vec![Action::Put { key, value, ttl_ms: None }])
+}
+
+/// The same, but a copy that comes late does nothing.
+pub(crate) fn replace_catalog(old: &Catalog, new: &Catalog) -> Write {
+    let is_old =
+        Condition { key: CATALOG_KEY.into(), test: Test::Value(Compare::Equal, old.encode()) };
+    let put = Action::Put { key: CATALOG_KEY.into(), value: new.encode(), ttl_ms: None };
+    Write::Transaction(Transaction { conditions: vec![is_old], actions: vec![put] })
 }

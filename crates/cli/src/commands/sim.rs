@@ -17,9 +17,9 @@ pub(crate) struct Args {
     /// Run this many seeds, and print a summary
     #[arg(long, group = "which", value_name = "N")]
     seeds: Option<u64>,
-    /// The first of those seeds
-    #[arg(long, default_value_t = 0, conflicts_with = "seed", value_name = "M")]
-    from: u64,
+    /// The first of those seeds [default: 200000000, from which they draw every kind of call]
+    #[arg(long, conflicts_with = "seed", value_name = "M")]
+    from: Option<u64>,
     /// How many run at once [default: one for each core]
     #[arg(long, conflicts_with = "seed")]
     threads: Option<NonZero<usize>>,
@@ -62,8 +62,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if let Some(zones) = args.zones {
         return run_fleet(zones, args, threads.get());
     }
-    let end = args.from.saturating_add(args.seeds.unwrap_or_default());
-    let summary = run_seeds(args.from..end, threads.get());
+    let first = args.from.unwrap_or(Plan::FIRST_SEED_WITH_TRADES);
+    let end = first.saturating_add(args.seeds.unwrap_or_default());
+    let summary = run_seeds(first..end, threads.get());
     println!("{summary}");
     if let Some(seed) = summary.violations.keys().next() {
         bail!("promises were broken: see how with `edgeward sim --seed {seed}`");
@@ -83,7 +84,7 @@ fn run_fleet(zones: u16, args: &Args, threads: usize) -> anyhow::Result<()> {
         is_aged: aged,
         seconds: seconds.get(),
         mesh_limit: if no_gateways { usize::MAX } else { Settings::new(NodeId(0)).mesh_limit },
-        seed: args.from,
+        seed: args.from.unwrap_or_default(),
     };
     let mut figures = fleet.run(threads)?;
     figures.extend(peak_memory_mb().map(|all| ("memory_mb_per_node", all / nodes as f64)));

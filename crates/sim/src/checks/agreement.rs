@@ -49,6 +49,10 @@ impl Agreement {
         Err(Violation::Diverged(format!("{by} has another digest at slot {} of {}", slot.0, log.0)))
     }
 
+    pub(crate) fn has_begun(&self, log: LogId) -> bool {
+        self.logs.contains_key(&log)
+    }
+
     /// Whether an earlier generation of the partition committed anything.
     pub(super) fn has_earlier(&self, log: LogId) -> bool {
         self.logs.range((log.0, 0)..log).next().is_some()

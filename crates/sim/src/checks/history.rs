@@ -7,6 +7,7 @@ use std::ops::Range;
 use edgeward_history as history;
 use edgeward_history::{Key, Outcome, Record, Rules, Value};
 use edgeward_node::{Answer, Failure, Fate, Operation};
+use edgeward_paxos::PartitionId;
 use edgeward_store::{
     Action, ActionResult, Body, Change, Compare, Condition, Edit, Finding, Found, Item, Read,
     Rejection, RequestId, Test, Write, Written,
@@ -33,6 +34,15 @@ struct Known {
     acknowledged_at: Option<Micros>,
 }
 
+/// A part that has made a version, as a write of its own.
+pub(super) struct Made<'a> {
+    pub(super) partition: PartitionId,
+    pub(super) id: RequestId,
+    pub(super) body: &'a Body,
+    pub(super) span: Range<Micros>,
+    pub(super) written: history::Written,
+}
+
 impl History {
     /// Takes one attempt at an operation, with its answer if there was one.
     pub(crate) fn note(
@@ -47,21 +57,12 @@ impl History {
         }
         let seen = match (operation, result) {
             (Operation::Write { id, body }, _) => {
-                self.introduce(partition, *id, body);
                 let outcome = match result {
                     Ok(Answer::Written(result)) => Outcome::Written(written(result)),
                     Err(failure) if failure.fate() != Fate::Unknown => Outcome::Refused,
                     _ => Outcome::Unknown,
                 };
-                // With each attempt, since the first to be answered need not be the first sent.
-                if let Some(write) = self.writes[id].expiry.clone()
-                    && outcome != Outcome::Refused
-                {
-                    let (id, outcome) = (!(id.0 as u64), Outcome::Unknown);
-                    let expiry = history::Operation::Write { id, write, outcome };
-                    self.records.push(record(partition, span.start..span.start, expiry));
-                }
-                self.attempt(*id, outcome, span.end)
+                self.write(partition, &span, (*id, body), outcome)
             }
             (Operation::Read(read), Ok(Answer::Found(found))) => self.read(read, found, &span)?,
             (Operation::Changes { after, prefix }, Ok(Answer::Changes(told))) => {
@@ -83,6 +84,32 @@ impl History {
         };
         self.records.extend(seen.map(|seen| record(partition, span, seen)));
         Ok(())
+    }
+
+    /// Takes a part of a trade, as a write that was answered at the moment when it made its version.
+    pub(super) fn note_part(&mut self, partition: usize, part: Made) {
+        let Made { id, body, span, written, .. } = part;
+        let seen = self.write(partition, &span, (id, body), Outcome::Written(written));
+        self.records.extend(seen.map(|seen| record(partition, span, seen)));
+    }
+
+    fn write(
+        &mut self,
+        partition: usize,
+        span: &Range<Micros>,
+        (id, body): (RequestId, &Body),
+        outcome: Outcome,
+    ) -> Option<history::Operation> {
+        self.introduce(partition, id, body);
+        // With each attempt, since the first to be answered need not be the first sent.
+        if let Some(write) = self.writes[&id].expiry.clone()
+            && outcome != Outcome::Refused
+        {
+            let (id, outcome) = (!(id.0 as u64), Outcome::Unknown);
+            let expiry = history::Operation::Write { id, write, outcome };
+            self.records.push(record(partition, span.start..span.start, expiry));
+        }
+        self.attempt(id, outcome, span.end)
     }
 
     /// Judges a partition's history so far, and starts another: the operator has given it up.
@@ -208,11 +235,11 @@ fn bound(end: &Option<bytes::Bytes>) -> Key {
     end.as_ref().map_or(Key::MAX, number)
 }
 
-fn item(item: &Item) -> history::Item {
+pub(super) fn item(item: &Item) -> history::Item {
     history::Item { value: Value::of(&item.value), version: item.version.0 }
 }
 
-fn condition(condition: &Condition) -> history::Condition {
+pub(super) fn condition(condition: &Condition) -> history::Condition {
     let compare = |compare: &Compare| match compare {
         Compare::Equal => history::Compare::Equal,
         Compare::NotEqual => history::Compare::NotEqual,
@@ -234,7 +261,7 @@ fn condition(condition: &Condition) -> history::Condition {
     history::Condition { key: number(&condition.key), test }
 }
 
-fn action(action: &Action) -> history::Action {
+pub(super) fn action(action: &Action) -> history::Action {
     match action {
         Action::Put { key, value, .. } => history::Action::Put(number(key), Value::of(value)),
         Action::Delete { key } => history::Action::Delete(number(key)),
@@ -247,7 +274,7 @@ fn action(action: &Action) -> history::Action {
     }
 }
 
-fn written(written: &Written) -> history::Written {
+pub(super) fn written(written: &Written) -> history::Written {
     let effect = |result: &ActionResult| match result {
         ActionResult::Committed
         | ActionResult::Recorded(_)

@@ -21,7 +21,7 @@ pub(crate) struct Matches {
     /// The members of the first floor that a registry was given for each key.
     first_members: BTreeMap<Bytes, Vec<Member>>,
     /// Apart from the others', since a match cannot be read back at the end.
-    history: History,
+    pub(super) history: History,
 }
 
 #[derive(Default)]

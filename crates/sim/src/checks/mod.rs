@@ -5,6 +5,7 @@ mod answers;
 mod commits;
 mod disks;
 mod durability;
+mod expiry;
 mod floods;
 mod history;
 mod hosts;
@@ -13,9 +14,12 @@ mod names;
 mod recovery;
 mod remains;
 mod replaced;
+mod shadow;
+mod steps;
+mod trades;
 
 use bytes::Bytes;
-use edgeward_node::Entry;
+use edgeward_node::{Address, Entry};
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::{Action, Command, Write};
 use edgeward_topology::Topology;
@@ -73,6 +77,7 @@ pub(crate) struct Checks {
     pub(crate) matches: matches::Matches,
     pub(crate) names: names::Names,
     pub(crate) replaced: replaced::Replaced,
+    pub(crate) trades: trades::Trades,
     /// Whether a story has gone beyond the tolerance on purpose, so that a log may have two histories.
     pub(crate) may_fork: bool,
 }
@@ -90,7 +95,18 @@ impl Checks {
             matches: matches::Matches::default(),
             names: names::Names::default(),
             replaced: replaced::Replaced::default(),
+            trades: trades::Trades::default(),
             may_fork: false,
+        }
+    }
+
+    /// Puts the parts of trades in the histories. The addresses after the first `chosen` are those of matches.
+    pub(crate) fn record_trades(&mut self, addresses: &[Address], chosen: usize) {
+        for part in self.trades.made() {
+            let at =
+                addresses.iter().position(|it| it.id() == part.partition).expect("clients use it");
+            let history = if at < chosen { &mut self.history } else { &mut self.matches.history };
+            history.note_part(at, part);
         }
     }
 
@@ -112,7 +128,10 @@ impl Checks {
             tally.note(Rare::UsedAgain);
         }
         let command = Command::decode(value);
-        command.iter().for_each(|command| self.matches.committed(log.0, command, now));
+        if let Some(command) = &command {
+            self.matches.committed(log.0, command, now);
+            self.trades.committed(log.0, command, (now, tally))?;
+        }
         if command.as_ref().is_some_and(is_epitaph) {
             tally.note(Rare::LeftEpitaph);
         }

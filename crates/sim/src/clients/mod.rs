@@ -3,6 +3,7 @@
 //! Requests and answers take no time on their way. That gives the history the tightest bounds
 //! there can be; `Harm::Pause` holds them up instead.
 
+mod trading;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -146,7 +147,15 @@ impl Cluster {
         self.checks.replaced.asked(ticket, partition, &request.operation, &catalog);
         self.clients.attempts.insert(ticket, (number, now));
         self.checks.answers.asked(node, ticket, &request, now);
-        self.input(node, Input::Request(ticket, request))
+        if let (Operation::Trade(trade), true) = (&request.operation, self.plan.has_trades) {
+            self.checks.trades.asked(ticket, trade, now);
+        }
+        let is_view = matches!(&request.operation, Operation::Trade(it) if it.only_reads());
+        self.input(node, Input::Request(ticket, request))?;
+        if let Some(partition) = partition.filter(|_| is_view) {
+            self.maybe_pause_after_view(node, partition);
+        }
+        Ok(())
     }
 
     pub(crate) fn handle_response(
@@ -204,6 +213,9 @@ impl Cluster {
         let call = &self.clients.calls[number];
         let (span, operation) = (began..self.agenda.now(), &call.operation);
         match call.partition {
+            _ if let (Operation::Trade(trade), true) = (operation, self.plan.has_trades) => {
+                self.checks.trades.answered((ticket, trade), &result, self.plan.first_level())?;
+            }
             Some(it) if it < self.plan.partitions.len() => {
                 self.checks.history.note(it, span, operation, &result)?;
             }
@@ -284,6 +296,9 @@ impl Cluster {
                 }
             }
             (_, Answer::Changes(told)) => {
+                if let Some(change) = told.changes.iter().find(|it| expires_twice(&it.edits)) {
+                    return Err(Violation::WrongAnswer(format!("a key expired twice: {change:?}")));
+                }
                 let mut edits = told.changes.iter().flat_map(|change| &change.edits);
                 if edits.any(|edit| matches!(edit, Edit::Deleted { expired: true, .. })) {
                     self.tally.note(Rare::WatchedExpiry);
@@ -324,4 +339,12 @@ impl Cluster {
         }
         self.watch(partition, site, after, prefix);
     }
+}
+
+/// The history is in doubt about most changes that expiry makes, and would let this pass.
+fn expires_twice(edits: &[Edit]) -> bool {
+    let is_repeat = |(at, edit): (usize, &Edit)| {
+        matches!(edit, Edit::Deleted { expired: true, .. }) && edits[..at].contains(edit)
+    };
+    edits.iter().enumerate().any(is_repeat)
 }

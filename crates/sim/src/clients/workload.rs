@@ -17,11 +17,11 @@ use crate::keys::{key, key_prefix};
 use crate::{Cluster, Harm, Plan, writes};
 
 /// Keys below this hold text, and the few after it hold counters.
-const TEXT_KEYS: u64 = 14;
-const COUNTERS: u64 = 3;
+pub(super) const TEXT_KEYS: u64 = 14;
+pub(super) const COUNTERS: u64 = 3;
 const LONGEST_REST_MS: u64 = 3000;
 /// Most calls to matches go to one of this many, the latest.
-const LIVELY_MATCHES: usize = 5;
+pub(super) const LIVELY_MATCHES: usize = 5;
 const LARGE_VALUE_BYTES: u64 = 60_000;
 
 #[derive(Clone, Copy)]
@@ -77,7 +77,7 @@ pub(super) struct Workload {
     mix: Vec<(Kind, u64)>,
     gap: Micros,
     /// Where each partition's players are.
-    homes: Vec<SiteId>,
+    pub(super) homes: Vec<SiteId>,
     /// Until when each partition is only read, so that it can retire.
     rests: Vec<Micros>,
     /// For each match, the write that asks for its name.
@@ -142,6 +142,9 @@ impl Cluster {
             return;
         }
         self.agenda.after(self.dice.within(0..=2 * self.clients.workload.gap), Event::NextCall);
+        if self.plan.has_trades && self.dice.percent(30) {
+            self.next_trading_call();
+        }
         if self.plan.has_matches && self.dice.percent(70) {
             return self.next_call_to_a_match();
         }
@@ -212,6 +215,10 @@ impl Cluster {
             let call = Call::new(partition, Operation::Read(Read::Get { key }), site);
             // A moment later, or the history would take it to overlap the write.
             self.begin_call(Call { via: Some(node), ..call }, 1);
+            if self.plan.has_trades {
+                let view = Call::new(partition, self.view_from(site, partition.as_slice()), site);
+                self.begin_call(Call { via: Some(node), ..view }, 1);
+            }
         }
     }
 
@@ -228,10 +235,13 @@ impl Cluster {
 
     /// Gives a write a new request ID, from a client whose clock is right.
     pub fn identify(&mut self, write: &Write) -> Operation {
-        self.clients.workload.serial += 1;
-        let (now_ms, serial) = (self.unix_ms(), self.clients.workload.serial);
         let body = Body::encode(write).expect("the write is within the limits");
-        Operation::Write { id: RequestId::new(now_ms, serial.into()), body }
+        Operation::Write { id: self.draw_id(), body }
+    }
+
+    pub(super) fn draw_id(&mut self) -> RequestId {
+        self.clients.workload.serial += 1;
+        RequestId::new(self.unix_ms(), self.clients.workload.serial.into())
     }
 
     fn draw_call(&mut self, partition: usize, kind: Kind) {
@@ -240,7 +250,7 @@ impl Cluster {
         }
     }
 
-    fn send_call(&mut self, partition: usize, operation: Operation) {
+    pub(super) fn send_call(&mut self, partition: usize, operation: Operation) {
         let site = match self.dice.percent(85) {
             true => self.clients.workload.homes[partition],
             false => draw_site(&self.topology, &mut self.dice),
@@ -252,6 +262,9 @@ impl Cluster {
         // An impatient client asks a second node while the first is still at work.
         if self.dice.percent(10) {
             self.agenda.after(self.dice.scale(100..=200 * MS), Event::Attempt(number));
+        }
+        if self.plan.has_trades {
+            self.maybe_send_twin(number);
         }
     }
 
@@ -331,7 +344,7 @@ impl Cluster {
         Write::Transaction(Transaction { conditions, actions })
     }
 
-    fn draw_put_action(&mut self, partition: usize, ttl_ms: Option<u64>) -> Action {
+    pub(super) fn draw_put_action(&mut self, partition: usize, ttl_ms: Option<u64>) -> Action {
         let mut value = format!("v{}", self.clients.workload.serial).into_bytes();
         if self.plan.partitions.get(partition).is_some_and(|it| it.is_large) {
             value.resize(self.dice.within(100..=LARGE_VALUE_BYTES) as usize, b'.');

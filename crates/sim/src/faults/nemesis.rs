@@ -147,6 +147,14 @@ impl Cluster {
         self.lay_in_place_of_oldest(Ambush { step: question, blow });
     }
 
+    /// Now and then does that to a leader which has just proposed a view, so that an equal view finds it waiting.
+    pub(crate) fn maybe_pause_after_view(&mut self, node: NodeId, partition: usize) {
+        if self.nemesis.is_active && self.leader(partition) == Some(node) && self.dice.percent(5) {
+            let milliseconds = self.dice.within(300..=1500);
+            self.inflict_if_fair(Harm::Pause.on(node), milliseconds);
+        }
+    }
+
     /// Strikes for good as many hosts and zones as the partitions must survive, or fewer. Returns
     /// the tolerance that is used up to the last node.
     pub(crate) fn inflict_lasting_faults(

@@ -8,12 +8,23 @@ use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
 const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
+const OF_SEEDS_WITH_TRADES: [Rare; 4] =
+    [Rare::Traded, Rare::DueBesideHold, Rare::LevelRose, Rare::KeyspaceClosed];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
-    assert!(summary.unreached().iter().all(|it| OF_LATER_SEEDS.contains(it)), "{summary}");
+    let comes_later = |it: &Rare| OF_LATER_SEEDS.contains(it) || OF_SEEDS_WITH_TRADES.contains(it);
+    assert!(summary.unreached().iter().all(comes_later), "{summary}");
+}
+
+#[test]
+fn seeds_that_trade_drop_keyspaces_and_raise_the_level_keep_every_promise() {
+    let seeds = Plan::FIRST_SEED_WITH_TRADES..Plan::FIRST_SEED_WITH_TRADES + 400;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert!(OF_SEEDS_WITH_TRADES.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! One more replica of each partition, which takes every slot as soon as any node has applied it.
+//!
+//! It runs the store's own code, so it judges nothing. It shows `trades` and `expiry` what each slot did.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use edgeward_history::{Items, Key};
+use edgeward_store::{Command, MemoryPages, Rejection, RequestId, State, Unsettled, Written};
+
+use super::history::item;
+use crate::keys::number;
+
+pub(super) struct Shadow {
+    state: State,
+    pages: MemoryPages,
+    /// When the lifetime of an issued name is over.
+    ends_ms: Option<u64>,
+    pub(super) sight: Sight,
+}
+
+/// All that a partition holds between two commands, whatever is held.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sight {
+    pub(super) version: u64,
+    pub(super) items: Items,
+    pub(super) expiries_ms: Vec<(Key, u64)>,
+    /// When the whole partition expires.
+    pub(super) end_ms: Option<u64>,
+    /// The attempts that hold keys here.
+    pub(super) holds: BTreeSet<RequestId>,
+    /// Those that have committed here, and are yet to be settled.
+    pub(super) decisions: BTreeSet<RequestId>,
+}
+
+impl Shadow {
+    pub(super) fn new(state: State, ends_ms: Option<u64>) -> Self {
+        let mut this =
+            Self { state, pages: MemoryPages::default(), ends_ms, sight: Sight::default() };
+        this.sight = this.look();
+        this
+    }
+
+    pub(super) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Returns what it held before, and the result of a write.
+    pub(super) fn apply(&mut self, it: &Command) -> (Sight, Option<Result<Written, Rejection>>) {
+        let result = self.state.apply(&it.encode(), &mut self.pages).expect("no page is read");
+        let sight = self.look();
+        (std::mem::replace(&mut self.sight, sight), result)
+    }
+
+    fn look(&mut self) -> Sight {
+        let (version, is_deleted) = (self.state.version().0, self.state.is_deleted());
+        let mut sight = Sight { version, ..Sight::default() };
+        let mut unread = Some(Bytes::new());
+        while let Some(start) = unread {
+            let page = self.state.export(&start, &mut self.pages).expect("no page is read");
+            let page = page.expect("nothing is restored where there are trades");
+            for it in &page.items {
+                sight.items.insert(number(&it.key), item(it));
+                sight.expiries_ms.extend(it.expires_at_ms.map(|at| (number(&it.key), at)));
+            }
+            let ends = [page.summary.expires_at_ms, self.ends_ms.filter(|_| !is_deleted)];
+            (sight.end_ms, unread) = (ends.into_iter().flatten().min(), page.next);
+        }
+        for (attempt, unsettled) in self.state.unsettled() {
+            match unsettled {
+                Unsettled::Hold(_) | Unsettled::Polled(_) => _ = sight.holds.insert(attempt),
+                Unsettled::Decision(_) => _ = sight.decisions.insert(attempt),
+                Unsettled::Commit(_) => {}
+            }
+        }
+        sight
+    }
+}
