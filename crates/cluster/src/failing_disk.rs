@@ -76,14 +76,18 @@ impl FailingDisk {
     }
 }
 
-/// Whether the node's disk is failing, and its zone has three other nodes to take its replicas.
-/// One of them must be up with a sound disk, or the zone would have no node left to lead new partitions.
+/// Whether the node's disk is failing, and a node that is up with a sound disk could take its place in a group of three.
 pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
     let has_spare = |zone| {
         let nodes = view.topology().zone(zone).nodes.iter().copied();
-        let mut others = nodes.filter(|it| *it != node && view.topology().is_active(*it));
+        let others = nodes.filter(|it| *it != node && view.topology().is_active(*it));
         let is_sound = |it| view.peers().is_node_up(it) && !view.load(it).has_failing_disk;
-        others.clone().count() >= 3 && others.any(is_sound)
+        let has_two_mates = |spare| {
+            let hosts = [node, spare].map(|it| view.topology().host_of(it));
+            let mates = others.clone().filter(|it| !hosts.contains(&view.topology().host_of(*it)));
+            view.topology().first_apart(mates, 3).len() >= 2
+        };
+        others.clone().any(|it| is_sound(it) && has_two_mates(it))
     };
     view.load(node).has_failing_disk && view.zone_of(node).is_some_and(has_spare)
 }

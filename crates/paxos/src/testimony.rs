@@ -28,6 +28,24 @@ pub struct Testimony {
     pub current: Gaps,
     /// The asker's, when it put the earliest of the questions that they answer.
     pub era: Era,
+    /// Where its seal shows that it has forgotten nothing.
+    pub sealed: Sealed,
+}
+
+/// The claim of a reporter's sealed run. It is true in any group that has at most f_d failed disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sealed {
+    pub(crate) claim: Gaps,
+    /// The neighbours that have not attested it.
+    pub(crate) unattested: Gaps,
+}
+
+impl Sealed {
+    /// Whether it holds in `of`, where the reporter is in `group`. All but one of its mates must attest it.
+    pub(crate) fn holds(&self, group: &[Member], of: &Configuration) -> bool {
+        self.claim.spare(of)
+            && group.iter().filter(|it| self.unattested.contains(it.node)).count() <= 1
+    }
 }
 
 impl Gaps {

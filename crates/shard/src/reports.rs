@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, losses, puts_repairs_first, timeouts};
 use edgeward_paxos::{
-    Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sighting, Standing, Testimony,
+    Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sealed, Sighting, Standing, Testimony,
 };
 use edgeward_schema::{
     Bookmark, Descriptor, Header, NodeMask, PeerMessage, ReportPage, ReportQuestion,
 };
+use edgeward_store::Level;
 use edgeward_topology::{NodeId, NodeState};
 
 use crate::heirs::is_heir;
@@ -68,6 +69,8 @@ struct Routine {
 
 #[derive(Default)]
 struct Progress {
+    /// What a seal shows, and the disk and run that said so.
+    sealed: Option<((Member, u32), Sealed)>,
     /// The disk that has reported.
     reported: Option<Member>,
     /// Whether that has replaced one which had reported, and has yet to say that it is sound.
@@ -301,11 +304,20 @@ impl Reports {
             .neighbours_mut()
             .succession_mut()
             .on_sightings(from.node, &page.sightings);
-        partitions.outbox_mut().neighbours_mut().on_reported(from, progress.finish(earliest));
+        let sealed = progress.sealed.take().filter(|(by, _)| *by == (from, header.run_id));
+        let sealed = sealed.map(|(_, it)| it).unwrap_or_default();
+        let testimony = Testimony { sealed, ..progress.finish(earliest) };
+        partitions.outbox_mut().neighbours_mut().on_reported(from, testimony);
         self.reporters_catalog = self.reporters_catalog.max(header.catalog_version);
         self.has_news = true;
         self.remind(partitions, traffic, view);
         true
+    }
+
+    pub(crate) fn on_sealed(&mut self, header: &Header, sealed: Sealed) {
+        if let Some(progress) = self.neighbours.get_mut(&header.from.node) {
+            progress.sealed = Some(((header.from, header.run_id), sealed));
+        }
     }
 
     /// Works out where this node is sound, and asks the other zones if its own is not enough.
@@ -409,7 +421,8 @@ impl Progress {
         self.taken = Some(made_at);
         let is_behind = groups.values().any(|is_proven| !is_proven);
         let proven = groups.into_iter().filter(|(_, it)| *it).map(|(it, _)| it).collect();
-        Testimony { proven, is_behind, gaps, current: std::mem::take(&mut self.current), era }
+        let current = std::mem::take(&mut self.current);
+        Testimony { proven, is_behind, gaps, current, era, sealed: Sealed::default() }
     }
 
     /// The last page has come. A disk that may say more later is asked again in about `wait`.
@@ -525,6 +538,13 @@ pub(crate) fn send_page(
         forgotten,
         sightings,
     };
+    if next.is_none()
+        && !is_neighbour
+        && view.catalog().level >= Level::THIRD
+        && let Some(sealed) = neighbours.sealed_for(to).filter(|_| !page.gaps.is_empty())
+    {
+        traffic.send(to.node, PeerMessage::Sealed(Box::new(sealed)), view);
+    }
     traffic.send(to.node, PeerMessage::Reports(Box::new(page)), view);
 }
 

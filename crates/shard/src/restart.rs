@@ -1,7 +1,7 @@
 //! What a node tells its shard of its own start, and of its peers'.
 
 use edgeward_cluster::{Instant, View};
-use edgeward_paxos::{Gaps, Moment, Neighbours, Standing, Succession};
+use edgeward_paxos::{Gaps, Moment, Neighbours, Sealed, Standing, Succession};
 use edgeward_schema::{Header, ReportPage, ReportQuestion};
 use edgeward_topology::NodeId;
 
@@ -47,6 +47,11 @@ impl<'a> Restart<'a> {
         {
             self.background.census().on_reported(header.from.node);
         }
+    }
+
+    /// Takes what a node's seal shows, to count with the report that follows.
+    pub fn on_sealed(self, header: &Header, sealed: Sealed) {
+        self.reports.on_sealed(header, sealed);
     }
 
     /// A node that has reported was still alive at `moment` of the run `run_id`.

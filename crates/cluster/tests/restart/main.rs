@@ -2,6 +2,7 @@
 //!
 //! [`marks`] shows what a node's keepers prove of its disk, and [`groups`] what follows for its partitions.
 //! [`handing_on`] replaces the keepers of a node that is down.
+//! [`sealed_zones`] has seals stand in for silent members of other groups.
 //! `EDGEWARD_MODELS=whole` allows one more fault.
 
 #![allow(clippy::unwrap_used, reason = "the helpers of a test may panic as the test does")]
@@ -10,4 +11,5 @@ mod group;
 mod groups;
 mod handing_on;
 mod marks;
+mod sealed_zones;
 mod search;

@@ -27,7 +27,7 @@ pub(crate) use self::superseded::Source;
 use self::zone::Zone;
 use crate::eras::Eras;
 use crate::{
-    Configuration, Era, Gaps, Intents, Member, Mistake, PartitionId, Testimony, is_majority,
+    Configuration, Era, Gaps, Intents, Member, Mistake, PartitionId, Sealed, Testimony, is_majority,
 };
 
 /// For each disk. One is asked again only while something waits, so it seldom has more than one.
@@ -224,7 +224,7 @@ impl Neighbours {
     /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
     /// heard of this run, and no later run of it is known.
     pub fn on_reported(&mut self, from: Member, testimony: Testimony) {
-        let Testimony { mut proven, is_behind, gaps, current, era } = testimony;
+        let Testimony { mut proven, is_behind, gaps, current, era, sealed } = testimony;
         let run = self.runs.get(&from.node).copied();
         if let Some(run) = run.filter(|_| self.near.contains(&from.node)) {
             self.succession.on_alive(from.node, run);
@@ -244,6 +244,7 @@ impl Neighbours {
         statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
         statement.testimony.current.keep_better(current, |node| node == self.me.node);
         statement.testimony.is_behind = is_behind && !was_sound;
+        statement.testimony.sealed = sealed;
         statement.testimony.era = statement.testimony.era.max(era);
         self.asked.insert(from.node, Heard::Enough);
         self.asked_again.remove(&from.node);
@@ -306,6 +307,11 @@ impl Neighbours {
     /// What it may tell `asker` of that. It has left out a disk that it takes for lost, and may share a vote with it.
     pub fn gaps_for(&self, asker: Member) -> &Gaps {
         if self.lost.contains(&asker) && !self.is_trusted { &self.gaps_by_all } else { &self.gaps }
+    }
+
+    /// What it may tell `asker` of its seal. As with its gaps, the claim may have left out a disk that it takes for lost.
+    pub fn sealed_for(&self, asker: Member) -> Option<Sealed> {
+        self.succession.sealed(&self.near).filter(|_| !self.lost.contains(&asker))
     }
 
     /// Whether another report from this disk might let it do without the silent. If it is not `held_up`
@@ -681,8 +687,11 @@ impl Neighbours {
                 None => self.reporters.keys().any(|old| old.node == it.node && self.is_lost(*old)),
             },
         };
+        // A whole group may have stale seals. But every group is asked, and one of them is within f_d.
+        let remembers =
+            |it: &Statement| it.testimony.gaps.spare(of) || it.testimony.sealed.holds(group, of);
         group.iter().all(|it| is_lost(*it) || has_reported(it))
-            || is_majority(group, |it| report(it).is_some_and(|it| it.testimony.gaps.spare(of)))
+            || is_majority(group, |it| report(it).is_some_and(remembers))
     }
 
     fn is_sound(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Gaps, Member};
+use crate::{Configuration, Gaps, Member, Sealed};
 
 /// Of its own line, and of each neighbour.
 const RUNS_KEPT: usize = 16;
@@ -173,6 +173,16 @@ impl Succession {
                 |node: &&NodeId| self.attestations.get(node).is_some_and(|it| it.since <= at);
             let count = neighbours.iter().filter(attests).count();
             (count > 0 && count + 1 >= neighbours.len()).then_some(claim)
+        })
+    }
+
+    /// Its best earlier claim, and which of its `neighbours` have not attested that.
+    pub(super) fn sealed(&self, neighbours: &BTreeSet<NodeId>) -> Option<Sealed> {
+        let best = self.earlier_claims().min_by_key(|(_, claim)| claim.count());
+        best.map(|(at, claim)| {
+            let attests = |node| self.attestations.get(&node).is_some_and(|it| it.since <= at);
+            let unattested = Gaps::of(neighbours.iter().copied().filter(|it| !attests(*it)));
+            Sealed { claim: claim.clone(), unattested }
         })
     }
 

@@ -100,6 +100,7 @@ impl Freshness<'_> {
                 || statement(*mate).is_some_and(shows)
                 || self.was_away(*mate, (at, era))
                 || self.is_late_and_sound(*mate, own, of, at)
+                || statement(*mate).is_none() && self.heard.clearance().is_sealed(own, of, at)
         };
         let is_sound = |mate| {
             !self.was_lost(mate, era) && statement(mate).is_some_and(|it| was_sound(it, own, of))

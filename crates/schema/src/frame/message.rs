@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Batch, BatchVote, Bulk, Floor, Intents, Member, Message, Moment, PartitionId, Report,
+    Batch, BatchVote, Bulk, Floor, Intents, Member, Message, Moment, PartitionId, Report, Sealed,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,8 @@ pub enum PeerMessage {
     BatchVote(BatchVote),
     /// A `Register` between the zones of a large cluster. It rides from node to node in frames that leave anyway.
     Announce(Box<Announcement>),
+    /// What the sender's seal shows. From level 3 it comes before the last page of a report to another zone.
+    Sealed(Box<Sealed>),
 }
 
 /// A point in the snapshots that one node sends to another.
@@ -147,6 +149,7 @@ impl PeerMessage {
                 | Self::Watermark { .. }
                 | Self::ReportWanted(..)
                 | Self::Reports(_)
+                | Self::Sealed(_)
                 | Self::AliveWanted(_)
                 | Self::Alive { .. }
                 | Self::Runs { .. }

@@ -144,9 +144,7 @@ impl Story {
         self.cluster.wait(8000)?;
         for (partition, members) in members.into_iter().enumerate() {
             let via = self.cluster.leader(partition).unwrap_or(self.any(members - dead - spoiled));
-            // A seal stands for no report from another group.
-            let Tolerance { f_d, f_z } = self.tolerances[partition];
-            if (has_seals && (f_d == 0 || f_z == 0) || !members.contains(dead))
+            if (has_seals || !members.contains(dead))
                 && let Err(failure) = self.cluster.try_put(via, partition)?
             {
                 let id = self.cluster.address(partition).id();
@@ -156,6 +154,51 @@ impl Story {
             }
         }
         Ok(())
+    }
+
+    /// A whole zone, and up to one node in each of the others, come back to stale seals. That is within the tolerance.
+    fn return_to_stale_seals(mut self) -> Result<(), Violation> {
+        let all = self.cluster.all();
+        (0..self.versions.len()).try_for_each(|it| self.cluster.put(it))?;
+        self.cluster.settle()?;
+        self.cluster.wait(LISTED_WITHIN_MS)?;
+        let zones = [0, 1, 2].map(|it| self.cluster.zone(ZoneId(it)));
+        let one_of_each = |it: &mut Self| Nodes::from_iter(zones.map(|zone| it.any(zone)));
+        let others = one_of_each(&mut self);
+        self.doomed = zones[self.dice.random_range(0..3)] | self.some(others, &[0.5]);
+        let gap_ms = *[0, 0, 0, 300, 2000].choose(&mut self.dice).expect("there are gaps");
+        for node in self.doomed.iter() {
+            let host = self.cluster.change_host(node, Vec::new());
+            self.snapshots.insert(node, vec![(self.cluster.take_backup(node), Some(host))]);
+            self.cluster.wait(self.dice.random_range(0..=gap_ms))?;
+        }
+        self.cluster.wait(4000)?;
+        let absent = one_of_each(&mut self);
+        self.cluster.isolate(absent);
+        self.cluster.wait(1000)?;
+        self.ask_all(all - absent, true)?;
+        // An election would copy the writes to the witnesses.
+        self.cluster.inflict(Harm::Cut(all, Way::Both).on(all));
+        self.cluster.inflict(Harm::Kill.on(self.doomed));
+        self.cluster.wait(300)?;
+        self.doomed.iter().for_each(|node| self.put_back(node));
+        self.cluster.heal();
+        for node in self.some(all - self.doomed, &[0.0, 0.5, 1.0]).iter() {
+            let harm = if self.dice.random_bool(0.8) { Harm::Kill } else { Harm::PowerCut };
+            self.cluster.inflict_for(harm.on(node), self.dice.random_range(1..500));
+        }
+        // Only these still have the writes.
+        let holders = all - self.doomed - absent;
+        let silent =
+            holders & zones[self.dice.random_range(0..3)] | self.some(all, &[0.0, 0.0, 0.2]);
+        self.cluster.isolate(silent);
+        self.cluster.inflict(Harm::Pause.on(silent));
+        self.cluster.wait(8000)?;
+        self.ask_all(all - silent, false)?;
+        self.ask_all(all - silent, true)?;
+        self.cluster.heal();
+        self.cluster.wait(4000)?;
+        self.ask_all(all, false)
     }
 
     fn draw_stop(&mut self) -> Harm {
@@ -304,6 +347,11 @@ fn no_partition_waits_for_a_stranger_nor_after_mere_crashes_for_a_mate() {
 #[test]
 fn one_old_disk_loses_no_write_whatever_its_seal() {
     draw(&SHAPES, Story::go_back_alone);
+}
+
+#[test]
+fn a_zone_of_stale_seals_loses_no_write() {
+    draw(&[(3, 3, [REGIONAL; 3]), (3, 4, [REGIONAL; 3])], Story::return_to_stale_seals);
 }
 
 fn draw(shapes: &[Shape], plot: fn(Story) -> Result<(), Violation>) {

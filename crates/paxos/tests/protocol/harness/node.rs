@@ -125,7 +125,7 @@ impl Node {
         Page {
             runs: self.runs.among(&self.passed_on),
             report: acceptor.filter(|it| it.must_report_to(to, neighbours)).map(Acceptor::report),
-            testimony: Testimony { proven, is_behind, gaps, current, era },
+            testimony: Testimony { proven, is_behind, gaps, current, era, ..Testimony::default() },
         }
     }
 
