@@ -142,3 +142,19 @@ fn a_zone_that_lacks_hosts_stops_no_repair_or_move_in_the_others() -> Result<(),
     assert_eq!(ballot(&cluster), settled, "it goes on changing its members");
     Ok(())
 }
+
+#[test]
+fn failing_disks_wait_for_no_spare_if_every_other_host_has_a_member() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 2], &[Tolerance::LOCAL; 12]);
+    (plan.nodes_per_host, plan.names_hosts) = (2, true);
+    let mut cluster = Cluster::start(plan)?;
+    (0..12).try_for_each(|it| cluster.put(it))?;
+    cluster.settle()?;
+    let host = cluster.host(NodeId(0));
+    let disk = |it: &Cluster| it.node(NodeId(0)).expect("it runs").status().member;
+    let failing = disk(&cluster);
+    host.iter().for_each(|node| cluster.condemn(node));
+    cluster.wait(20_000)?;
+    assert_ne!(disk(&cluster), failing);
+    cluster.finish()
+}
