@@ -329,6 +329,5 @@ fn is_needed(snapshot: &Snapshot, replica: &Replica) -> bool {
     let is_news = snapshot.chosen.through > acceptor.log().commit() || !is_same_generation;
     // The floor that a snapshot brings may drop the slots that made it look like old news.
     let brings_floor = snapshot.intents.floor().ballot > acceptor.intents().floor().ballot;
-    let is_kept = acceptor.is_forked() && is_same_generation;
-    snapshot.ballot >= acceptor.promised() && (is_news || brings_floor) && !is_kept
+    snapshot.ballot >= acceptor.promised() && (is_news || brings_floor) && !acceptor.is_forked()
 }

@@ -89,7 +89,7 @@ fn names(like: &Address, start: u32, only_forked: bool, partitions: &Partitions)
         let born_in = descriptor.issued_name().map(|name| name.zone);
         let is_wanted =
             *descriptor.keyspace == **like.keyspace() && (zone.is_none() || zone == born_in);
-        (is_wanted && !is_spent(floor)).then(|| descriptor.name.to_vec().into())
+        (is_wanted && (only_forked || !is_spent(floor))).then(|| descriptor.name.to_vec().into())
     };
     let indexes = (start..end).map(Index).filter(|index| !table.is_vacant(*index));
     Answer::Records(

@@ -1,6 +1,6 @@
 //! An operator has vouched for a zone of old disks, and the replicas that know better are forked.
 
-use edgeward_node::Operation;
+use edgeward_node::{Answer, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
@@ -61,6 +61,33 @@ fn a_partition_moves_off_a_forked_zone_which_keeps_its_copies() -> Result<(), Vi
     cluster.wait(30_000)?;
     cluster.put(0)?;
     assert_eq!((forked(&cluster), cluster.holders(0)), (Nodes::default(), old | second));
+    Ok(())
+}
+
+#[test]
+fn a_forked_copy_outlasts_the_end_of_the_other_history() -> Result<(), Violation> {
+    let found = (0..300).step_by(10).find_map(|after_ms| fork_a_zone(after_ms).transpose());
+    let (mut cluster, second) = found.expect("some timing forks the zone")?;
+    cluster.wait(2000)?;
+    cluster.delete(0)?;
+    cluster.wait(300_000)?;
+    assert!(cluster.try_put(NodeId(0), 0).is_ok(), "using the name again breaks no promise");
+    cluster.inflict_for(Harm::PowerCut.on(second), 100);
+    cluster.wait(30_000)?;
+    assert_eq!(forked(&cluster), second);
+
+    let address = cluster.address(0).clone();
+    for node in second.iter() {
+        let floor = cluster.replica(node, 0).expect("it is kept").acceptor().intents().floor();
+        assert!(floor.ballot.generation > 0);
+        let seen = cluster.ask_as(None, node, &address, Operation::Inspect)?;
+        let Ok(Answer::Inspected(Some(seen))) = seen else { panic!("{seen:?}") };
+        assert!(seen.remnant.is_some_and(|it| it.version.0 >= 6), "{seen:?}");
+        assert!(cluster.ask_as(None, node, &address, Operation::ReleaseFork)?.is_ok());
+    }
+    cluster.wait(30_000)?;
+    cluster.put(0)?;
+    assert_eq!(forked(&cluster), Nodes::default());
     Ok(())
 }
 

@@ -114,7 +114,7 @@ fn a_floor_that_comes_after_its_own_ballots_commits_forks_nobody() {
 }
 
 #[test]
-fn only_an_operator_or_a_later_generation_ends_a_fork() {
+fn only_an_operator_ends_a_fork() {
     let holds = |ending: &str| {
         let forked = format!("{REVIVED} \n campaign n1 n1 \n propose n1 a \n ask n2 n1");
         let script = format!("{forked} \n {ending} \n catch-up n1 n2 \n run \n sync n2 \n run");
@@ -123,10 +123,9 @@ fn only_an_operator_or_a_later_generation_ends_a_fork() {
         assert!(node.leader().is_none());
         (node.acceptor().unwrap().is_forked(), node.state().to_vec())
     };
-    for ending in ["discard n2", "campaign n2 n2", "checkpoint n2 \n crash n2"] {
+    for ending in ["discard n2", "campaign n2 n2", "checkpoint n2 \n crash n2", "recreate n2 n3"] {
         assert_eq!(holds(ending), (true, vec!["x".into(), "y".into()]), "{ending}");
     }
-    assert_eq!(holds("recreate n2 n3"), (false, vec![]));
     assert_eq!(
         holds("hold-true-copy n1 \n release-fork n2"),
         (false, vec!["x".into(), "a".into()])
