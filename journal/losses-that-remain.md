@@ -1,0 +1,63 @@
+# The losses that remain when disks go back
+
+Each section gives two histories that look the same to every node that runs. A rule must then serve in both, or in neither.
+Where refusing in both is possible, the loss is a choice and not an impossibility, and the section says so. Nobody else has checked these arguments.
+
+## Most disks go back, their hosts reboot, and the rest are silent
+
+1. The cluster loses power at time T. One node stays dead.
+2. All disks but that node's are copied at T. The cluster takes a write and loses power. The copies are put back, and that node stays dead.
+
+The running nodes have the same bytes and no seals. The same holds in a large cluster whose disks go back to before their first run.
+
+**This can be mended in part.** The silent node has a record of the nodes whose keeper it is, so those could wait for it.
+
+| rule for a start with no seal | what it gives |
+|---|---|
+| Count only keepers that are current, or else hear all | Little. A node whose six keepers all went back hears them all, becomes current, and then counts for others. And a keeper's marks are not listed, so one that has lost them can be current |
+| Hear one keeper whose present run had a mark from this disk, or else all | The write is safe if a silent node is a keeper of enough of its group. But after a power cut of everything, one dead host stops every node that it keeps, which is two zones of three |
+| Hear every node, and distrust all disks if one is shown old | The write is safe while any one disk is the latest. Any dead node then stops the whole cluster after a power cut |
+
+The last two refuse in the first history, where P34 and `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` demand service. Neither is in the product. If no disk is the latest, no rule helps.
+
+## A group goes back to just before a write, and its hosts reboot
+
+1. A zone is cut off, and loses power at T.
+2. It is cut off, is copied at T, takes a write, loses power, and is put back.
+
+No byte differs on any node, silent or not, so waiting cannot help. The mends are to refuse after every power cut, against P2, or to confirm no write until another zone has a record of it, against P37.
+A keyspace with f_z = 1 does the latter.
+
+## Drives ignore a sync
+
+This is the last pair again, with the drives doing the putting back as the power fails. Keepers notice once the write has been listed. A seal notices a lost end of the log if the host stayed up.
+The argument does not cover an engine that loses its newest checkpoint while the log survives. That has not been tried.
+
+## A run that was vouched for is heard by no live node
+
+1. B stops. A dies. B starts again.
+2. B stops, and a copy of its volume is vouched for on another host. It takes a write with A, while C and the keepers are cut off. Both die, and B starts on its first host.
+
+B's disk and seal, and all that C has seen, are the same. `one_that_no_live_node_heard_cannot_be_told_from_a_stop` runs both. P123 demands service in the first.
+Refusing is possible: either seals count for nothing, or a word counts only once the silent mate or the keepers have heard of it. Each takes away one half of P123.
+
+## A machine is resumed from a snapshot of its memory
+
+1. B is frozen at T, and thawed. Meanwhile A has died.
+2. B is saved at T, and takes a write with A while C is cut off. A dies, and B is resumed.
+
+Unless its host tells it, B has the same memory and disk, and sees the same jump of the clock, or none. C has seen nothing. P34 demands service in the first.
+A node could restart with no seal after each jump. That would refuse in the first history, and would miss a clock that is resumed too.
+
+## An operator vouches for an old disk
+
+The word exists for the cases in which the nodes cannot tell, so they cannot check it. They keep [the copies of a fork](bugs/a-fork-that-went-with-its-name.md) that they notice.
+A fork that is older than a floor's ancestors goes unnoticed. That is not impossible to mend: a floor could carry more of them. Keeping every copy in doubt would not do, since each node that was away for four elections has one.
+
+## A second disk is lost before a starved repair ends
+
+1. A and B confirm a write that C has yet to get. A's disk is lost, and then B's.
+2. There was no such write.
+
+C is the same in both, unless B reported to it between the losses. If B did, and C has no debt, C has every confirmed write, and a salvage could say that it loses nothing.
+That would change what the operator is told, and not what survives. It has not been built.
