@@ -14,7 +14,7 @@ const GROUPS: [u16; 3] = [0o007, 0o070, 0o700];
 enum Mistake {
     TrustingOwnSeal,
     TrustingOneMember,
-    TrustingOneGroup,
+    HearingOneGroup,
 }
 
 struct Rules(Option<Mistake>);
@@ -40,7 +40,7 @@ impl Rules {
         });
         own && match self.0 {
             Some(Mistake::TrustingOwnSeal) => true,
-            Some(Mistake::TrustingOneGroup) => second || third,
+            Some(Mistake::HearingOneGroup) => second || third,
             _ => second && third,
         }
     }
@@ -85,7 +85,7 @@ impl Model for Rules {
 #[test]
 fn sealed_majorities_of_all_groups_show_every_decision() {
     explore(Rules(None));
-    for mistake in [Mistake::TrustingOwnSeal, Mistake::TrustingOneMember, Mistake::TrustingOneGroup]
+    for mistake in [Mistake::TrustingOwnSeal, Mistake::TrustingOneMember, Mistake::HearingOneGroup]
     {
         catch(Rules(Some(mistake)), mistake, IS_TOLD);
     }
