@@ -538,8 +538,19 @@ pub(crate) fn send_page(
         forgotten,
         sightings,
     };
-    if next.is_none()
-        && !is_neighbour
+    send_with_seal(to, page, neighbours, traffic, view);
+}
+
+/// A sound node's seal would add nothing.
+fn send_with_seal(
+    to: Member,
+    page: ReportPage,
+    neighbours: &Neighbours,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    if page.next.is_none()
+        && !view.is_neighbour(to.node)
         && view.catalog().level >= Level::THIRD
         && let Some(sealed) = neighbours.sealed_for(to).filter(|_| !page.gaps.is_empty())
     {
