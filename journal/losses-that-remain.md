@@ -20,6 +20,10 @@ The running nodes have the same bytes and no seals. The same holds in a large cl
 
 The last two refuse in the first history, where P34 and `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` demand service. Neither is in the product. If no disk is the latest, no rule helps.
 
+A probe of the second rule made the expected failure in `former_groups` pass. Of 100 other stories of restarts, three then failed: that one,
+`after_a_power_cut_a_regional_partition_waits_for_no_zone_outside_it` and `no_partition_waits_for_a_stranger_nor_after_mere_crashes_for_a_mate`.
+The probe had no model and no level. It also took any matching seal as a witness, though the sealed run may itself have started on the old disk.
+
 ## A group goes back to just before a write, and its hosts reboot
 
 1. A zone is cut off, and loses power at T.
