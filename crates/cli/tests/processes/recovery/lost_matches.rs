@@ -230,9 +230,7 @@ async fn one_unretired(cluster: &TestCluster) -> ([Partition; 2], String) {
 async fn a_match_that_has_yet_to_retire_stays_finished_without_its_disks_and_its_birth_zone() {
     let cluster = TestCluster::running(3, &[]);
     let (matches, backup) = one_unretired(&cluster).await;
-    until_whole(&cluster, &matches.each_ref()).await;
     wipe(&cluster, &cluster.zone("z1"));
-    until_directory_is_whole(&cluster).await;
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
     check_only_live_is_restored(&cluster, &matches, &restore).await;
