@@ -3,6 +3,7 @@ package edgeward
 import (
 	"context"
 	"iter"
+	"math"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -154,5 +155,5 @@ func expiry(unixMs *uint64) time.Time {
 	if unixMs == nil {
 		return time.Time{}
 	}
-	return time.UnixMilli(int64(*unixMs))
+	return time.UnixMilli(int64(min(*unixMs, math.MaxInt64)))
 }

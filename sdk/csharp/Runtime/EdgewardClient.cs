@@ -104,6 +104,13 @@ namespace Edgeward
             {
                 throw new ArgumentException("A trade needs parts, each with a partition and a transaction.", nameof(parts));
             }
+            long steps = 0;
+            foreach (TradePart part in parts) steps += 1 + part.Transaction.StepCount;
+            if (steps > Transaction.MaxSteps)
+            {
+                string message = $"{steps} parts, conditions and actions are too many";
+                return Task.FromException<WriteResult>(new EdgewardException(ErrorReason.TooManySteps, Fate.Refused, message, default(WriteId), 0));
+            }
             WriteId id = Identify(requestId);
             ProtoWriter request = TradeRequestMessage.Encode(Session.BeginRequest(), (Bytes)id.Text);
             foreach (TradePart part in parts)

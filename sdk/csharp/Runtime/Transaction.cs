@@ -32,7 +32,7 @@ namespace Edgeward
     public sealed class Transaction
     {
         /// <summary>Nodes refuse far fewer, but would end the whole stream for a message with many more.</summary>
-        private const int MaxSteps = 60000;
+        internal const int MaxSteps = 60000;
 
         /// <summary>The conditions and actions, as the fields of a <c>TransactRequest</c>.</summary>
         private readonly ProtoWriter _steps = new ProtoWriter();
@@ -87,6 +87,8 @@ namespace Edgeward
             if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
             return End(BeginAction(ActionMessage.KindCase.DeleteRange), ActionDeleteRangeMessage.Encode(_steps, range.Start, range.End, range.KeyPrefix, limit));
         }
+
+        internal int StepCount => _count;
 
         internal ProtoWriter WriteTo(ProtoWriter request) => request.Raw(_steps.Buffer, 0, _steps.Length);
 

@@ -34,6 +34,17 @@ namespace Edgeward.Tests
                 }
             });
 
+            suite.Test("client: a trade with too many steps for a message is refused unsent", () =>
+            {
+                var world = new World();
+                var full = new Transaction();
+                for (int key = 0; key < 256; key++) full.Delete(key.ToString());
+                TradePart[] parts = Enumerable.Range(0, 300).Select(i => new TradePart(world.Client.GetPartition("local", "p" + i), full)).ToArray();
+                Task trade = world.Client.TradeAsync(parts);
+                Assert.True(trade.IsCompleted, "the trade is under way");
+                Assert.Fails(ErrorReason.TooManySteps, Fate.Refused, trade);
+            });
+
             suite.Test("client: disposing fails each call with its own fate, and closes the streams", () =>
             {
                 var world = new World();
