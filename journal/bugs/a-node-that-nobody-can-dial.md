@@ -7,8 +7,8 @@
 **Cause.** Catalogs go on the bulk lane, which only a sender dials. And only a node that was starting turned clients away for an old catalog.
 
 **Fix.** While a bulk link's dials fail, its frames go with the commit lane's. That also lets partitions move against such a firewall.
-A node that has asked in vain for a newer catalog for 10 s turns clients away until it has it.
+At first a node that had asked in vain for a newer catalog for 10 s also turned clients away. A model that tried to break this fix showed that a zone which can hear but not send then stops serving, against P37. That rule is gone, and `bad_links::a_zone_that_hears_of_a_catalog…` keeps it out.
 
-**Tests.** `bulk_frames_reach_a_peer_that_can_only_dial`, and `a_node_that_cannot_get_a_newer_catalog_turns_clients_away_until_it_has`.
+**Tests.** `bulk_frames_reach_a_peer_that_can_only_dial`.
 
 **Cost.** Behind such a firewall, votes may wait behind a snapshot's pages.

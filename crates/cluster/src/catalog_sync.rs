@@ -17,12 +17,9 @@ pub(crate) struct CatalogSync {
     newer_heard_at: Instant,
     heard_at: Instant,
     ask_at: Instant,
-    /// When a peer first showed a newer catalog, since the node last got one.
-    behind_since: Option<Instant>,
     /// The same for nodes that the catalog lacks, which may be out of reach and must not hold up the others.
     ask_stranger_at: Instant,
-    /// Whether, since it began to serve or was last stuck with an old catalog, the node has had one
-    /// as new as any that it knew of.
+    /// Whether, since it began to serve, the node has had a catalog as new as any that it knew of.
     has_caught_up: bool,
     /// Whether the catalog has changed since the node last acted on that.
     is_new: bool,
@@ -37,7 +34,6 @@ impl CatalogSync {
             newer_heard_at: now,
             heard_at: now,
             ask_at: now,
-            behind_since: None,
             ask_stranger_at: now,
             has_caught_up: false,
             is_new: true,
@@ -57,7 +53,6 @@ impl CatalogSync {
             return false;
         }
         self.newer_heard_at = now;
-        self.has_caught_up &= now - *self.behind_since.get_or_insert(now) < timeouts::OLD_CATALOG;
         let is_due = now >= self.ask_at;
         if is_due {
             self.ask_at = now + timeouts::answer(round_trip, Duration::ZERO);
@@ -80,7 +75,7 @@ impl CatalogSync {
     }
 
     pub(crate) fn on_adopted(&mut self) {
-        (self.is_new, self.behind_since) = (true, None);
+        self.is_new = true;
     }
 
     pub(crate) fn take_new(&mut self) -> bool {
@@ -127,22 +122,6 @@ mod tests {
         assert!(!sync.has_caught_up() && !sync.is_worth_waiting_for(4), "it may vote");
         sync.on_witness();
         sync.on_serving(4);
-        assert!(sync.has_caught_up());
-    }
-
-    #[test]
-    fn a_node_that_cannot_get_a_newer_catalog_turns_clients_away_until_it_has() {
-        let (start, round_trip) = (Instant(0), ms(2));
-        let mut sync = CatalogSync::new(false, start);
-        sync.on_serving(4);
-        sync.on_header(5, 4, round_trip, start);
-        sync.on_adopted();
-        sync.on_header(6, 5, round_trip, start + timeouts::OLD_CATALOG);
-        assert!(sync.has_caught_up(), "it keeps up with a catalog that keeps changing");
-        sync.on_header(6, 5, round_trip, start + 2 * timeouts::OLD_CATALOG);
-        sync.on_serving(5);
-        assert!(!sync.has_caught_up());
-        sync.on_serving(6);
         assert!(sync.has_caught_up());
     }
 

@@ -35,8 +35,6 @@ pub(crate) const STALLS_RECUR: Duration = STALL.saturating_mul(30);
 pub const START: Duration = ms(1500);
 /// How long a node that starts waits for a newer catalog, once the peers that have it are silent.
 pub(crate) const NEWER_CATALOG: Duration = ms(3500);
-/// How long a node serves clients while it asks in vain for a newer catalog.
-pub(crate) const OLD_CATALOG: Duration = ms(10_000);
 
 /// The least time for which an idle partition waits for a silent leader. With a random quarter on top,
 /// and a second successor's election timeout, the wait stays under 10 s.

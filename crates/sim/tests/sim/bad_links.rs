@@ -60,6 +60,20 @@ fn a_bad_link_between_zones_costs_a_detour_when_strangers_use_gateways() -> Resu
     survive(0, zones)
 }
 
+#[test]
+fn a_zone_that_hears_of_a_catalog_and_cannot_ask_for_it_admits_clients() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let mute = cluster.zone(ZoneId(2));
+    cluster.inflict(Harm::Cut(cluster.all() - mute, Way::Out).on(mute));
+    cluster.wait(3000)?;
+    cluster.add_keyspace(Tolerance::LOCAL)?;
+    cluster.wait(30_000)?;
+    assert!(mute.iter().all(|it| !cluster.node(it).expect("it runs").status().lacks_catalog));
+    Ok(())
+}
+
 /// No sentry guards the way between distant zones, and its heartbeats are seconds apart.
 #[test]
 fn a_visitors_write_finds_out_that_a_resting_exit_or_gateway_has_died() -> Result<(), Violation> {
