@@ -79,13 +79,8 @@ struct Progress {
     run_id: u32,
     /// The place from which the next page is wanted, if one is.
     wanted: Option<u32>,
-    /// The larger groups that its pages have named, and whether it had caught up in each.
-    groups: BTreeMap<Vec<Member>, bool>,
-    /// What its pages have said of where it is sound.
-    gaps: Gaps,
-    /// And of where it is current.
-    current: Gaps,
-    /// The earliest era in which one of them was asked for, and the earliest time at which one was made.
+    said: Said,
+    /// The earliest era in which one of its pages was asked for, and the earliest time at which one was made.
     earliest: Option<(Era, Bookmark)>,
     /// That time, for the last whole report.
     taken: Option<Bookmark>,
@@ -93,6 +88,17 @@ struct Progress {
     patience: Duration,
     /// When it may next be asked whether it is alive, and how long the last wait for that was.
     confirm_at: (Instant, Duration),
+}
+
+/// What the pages of one report add up to.
+#[derive(Default)]
+struct Said {
+    /// The larger groups that its pages have named, and whether it had caught up in each.
+    groups: BTreeMap<Vec<Member>, bool>,
+    /// What its pages have said of where it is sound.
+    gaps: Gaps,
+    /// And of where it is current.
+    current: Gaps,
 }
 
 impl Reports {
@@ -276,10 +282,10 @@ impl Reports {
             take_report(partitions, id, from, report, traffic, view);
         }
         for (group, is_proven) in page.groups {
-            *progress.groups.entry(group).or_insert(true) &= is_proven;
+            *progress.said.groups.entry(group).or_insert(true) &= is_proven;
         }
-        progress.gaps.add(&page.gaps);
-        progress.current.add(&page.current);
+        progress.said.gaps.add(&page.gaps);
+        progress.said.current.add(&page.current);
         let (asked_in, made_at) = progress.earliest.unwrap_or((page.era, page.made_at));
         let earliest =
             *progress.earliest.insert((asked_in.min(page.era), made_at.min(page.made_at)));
@@ -412,16 +418,17 @@ impl Reports {
 
 impl Progress {
     fn begin(&mut self) {
-        (self.wanted, self.groups, self.gaps) = (Some(0), BTreeMap::new(), Gaps::none());
-        (self.current, self.earliest) = (Gaps::none(), None);
+        (self.wanted, self.said.groups, self.said.gaps) = (Some(0), BTreeMap::new(), Gaps::none());
+        (self.said.current, self.earliest) = (Gaps::none(), None);
     }
 
     fn finish(&mut self, (era, made_at): (Era, Bookmark)) -> Testimony {
-        let (groups, gaps) = (std::mem::take(&mut self.groups), std::mem::take(&mut self.gaps));
+        let (groups, gaps) =
+            (std::mem::take(&mut self.said.groups), std::mem::take(&mut self.said.gaps));
         self.taken = Some(made_at);
         let is_behind = groups.values().any(|is_proven| !is_proven);
         let proven = groups.into_iter().filter(|(_, it)| *it).map(|(it, _)| it).collect();
-        let current = std::mem::take(&mut self.current);
+        let current = std::mem::take(&mut self.said.current);
         Testimony { proven, is_behind, gaps, current, era, sealed: Sealed::default() }
     }
 
@@ -431,7 +438,7 @@ impl Progress {
         let mut zone = view.topology().zone(view.zone()).nodes.iter();
         self.is_unsound_successor = (is_successor || self.is_unsound_successor)
             && view.is_near(from.node)
-            && zone.any(|it| self.gaps.contains(*it) && view.peers().is_node_up(*it));
+            && zone.any(|it| self.said.gaps.contains(*it) && view.peers().is_node_up(*it));
         // Repairs wait for a successor, and an old disk must heal before the next one fails.
         let is_pressing = self.is_unsound_successor || view.standing() == Standing::Old;
         let longest = if is_pressing && view.is_near(from.node) { SLOWEST } else { SLOWEST_REPEAT };
