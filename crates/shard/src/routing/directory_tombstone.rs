@@ -207,7 +207,8 @@ pub(super) fn answer(
         }
         _ if drops::is_step(request) => return Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
-            let obstacle = obstacle(&part, &descriptor?.restore_marks)?;
+            let marks = descriptor.as_ref().map_or(&[][..], |it| &it.restore_marks[..]);
+            let obstacle = obstacle(&part, marks)?;
             return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
         }
         _ if let Some(zone) =
@@ -272,10 +273,12 @@ fn ended(operation: &Operation) -> Failure {
     }
 }
 
-/// What keeps a restore from a name that has been deleted, after the restores with these `marks`.
+/// What keeps a restore from a name that has no partition, after the restores with these `marks`.
 fn obstacle(part: &Restore, marks: &[u64]) -> Option<Obstacle> {
     match part.replaces {
         _ if marks.contains(&part.mark) => Some(Obstacle::Done),
+        // Only a first part creates a generation. A later one may only be asking whether its restore is done.
+        _ if part.number > 0 => Some(Obstacle::Overtaken),
         Replaces::Empty if part.has_passed_over(marks) => Some(Obstacle::Occupied),
         Replaces::Unfinished if !marks.is_empty() => Some(Obstacle::Occupied),
         _ => None,

@@ -163,3 +163,27 @@ async fn a_restore_that_an_earlier_release_began_is_finished_whole() {
     assert_eq!(cluster.run(&restore)["done_before"], 2);
     assert_eq!(bob.count("").await.unwrap().count, 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_run_revives_no_partition_that_had_a_ticket() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    let [ada, guest] = ["ada", "guest"].map(|it| client.partition("game", it));
+    let game = issue(&client, "game", HOUR).await;
+    for to in [&game, &guest] {
+        ada.put("sword", "rare").await.unwrap();
+        let sword = ada.get("sword").await.unwrap().item.unwrap();
+        ada.begin_transfer(sword, to, "sword").await.unwrap();
+    }
+    let restore = format!("restore {} --overwrite", cluster.back_up("game", ""));
+    assert_eq!(cluster.run(&restore)["loaded"], 3);
+    for partition in [&game, &guest] {
+        partition.delete_partition().await.unwrap();
+    }
+    let have_retired = || super::names(&cluster.run("ls game")["entries"]) == ["ada"];
+    until("they retire", have_retired);
+    assert_eq!(cluster.run(&restore)["done_before"], 3);
+    assert!(have_retired());
+    assert_eq!(game.get("sword").await.unwrap_err().reason(), Reason::Finished);
+}
