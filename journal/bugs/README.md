@@ -251,6 +251,10 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A restore lost keys if the next release resumed it](a-restore-resumed-by-the-next-release.md)
 - [A salvage that replaced live partitions left trades half applied](a-salvage-over-live-partitions.md)
 - [An import made expired partitions live for ever, and stopped half way at a limit](an-import-revived-expired-partitions.md)
+- [A repeated restore revived a finished match](a-probe-revived-a-match.md)
+- [An import undid a client's change of expiry](an-import-reset-an-expiry.md)
+- [A copy redirected a parcel that had no ticket](a-copied-parcel-without-its-ticket.md)
+- [A restore dropped a pin and told nobody](a-pin-dropped-in-silence.md)
 - [One dead site or cut-off node stopped backups, restores and imports](recovery-beside-an-outage.md)
 - [One odd key in a bucket, or a passing error, stopped backups](odd-answers-from-s3.md)
 - [An attempt to break the fixes of recovery](breaking-the-recovery-fixes.md)

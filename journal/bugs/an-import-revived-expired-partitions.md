@@ -9,6 +9,8 @@
 **Fix.** A partition has at least a minute while its keys are written, and then gets its true expiry. If it had keys already, a write near the deadline depends on one of those.
 Setting the expiry only afterwards was rejected, since a kill in between would leave none. Parsing checks the sizes of names, keys and values.
 
+That [undid clients' changes](an-import-reset-an-expiry.md), and was replaced.
+
 **Tests.** `recovery::imports`.
 
 **Cost.** One more call for a partition with under a minute left. A killed import leaves such a partition up to a minute more.

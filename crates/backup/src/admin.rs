@@ -61,6 +61,7 @@ pub struct Admin {
     /// The number of pages so far and their bytes, beginning with one of the largest size.
     fetched: Cell<(usize, usize)>,
     progress: Box<dyn Fn(u64, u64)>,
+    pub(crate) on_unpinned: fn(&str, &str),
     time_checked: OnceCell<u64>,
 }
 
@@ -86,7 +87,23 @@ impl Admin {
         let room = (Mutex::default(), Semaphore::new(FETCHED_BYTES));
         let fetched = Cell::new((1, MAX_PAGE_BYTES));
         let (progress, time_checked) = (Box::new(progress), OnceCell::new());
-        Self { client, pace, connections, node, next_turn, room, fetched, progress, time_checked }
+        Self {
+            client,
+            pace,
+            connections,
+            node,
+            next_turn,
+            room,
+            fetched,
+            progress,
+            on_unpinned: |_, _| {},
+            time_checked,
+        }
+    }
+
+    /// Has it tell a partition's name and its site before it loads that without its pin, since no later run can know.
+    pub fn telling_of_pins(self, on_unpinned: fn(&str, &str)) -> Self {
+        Self { on_unpinned, ..self }
     }
 
     /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.

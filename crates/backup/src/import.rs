@@ -5,7 +5,9 @@
 //! before them, where a second run will find it done.
 //!
 //! **The rule: no write revives a partition that has expired,** since it would then live for ever.
+//! So near its end, each write but the first depends on a key that is there.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::time::Duration;
@@ -32,8 +34,12 @@ use crate::{Admin, Copied, transfers};
 const WINDOW_BYTES: usize = 1 << 20;
 /// The most actions that a transaction may have.
 const KEYS_PER_WRITE: usize = 256;
-/// A partition is given at least this long while its keys are written.
-const GRACE: Duration = Duration::from_secs(60);
+/// A partition with less time than this may expire while a window is written.
+const NEAR: Duration = Duration::from_secs(60);
+/// An empty partition is given at least this long for its first write.
+const GRACE: Duration = Duration::from_secs(5);
+/// How many keys are read to find one that lasts.
+const WITNESSES: u32 = 16;
 
 /// What one window has of one partition.
 #[derive(Default)]
@@ -59,7 +65,8 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
     let (mut lives, mut left_out) = (BTreeMap::new(), BTreeSet::new());
     // Only the end of the input shows which transfers have both their records in it.
     let (mut records, sites) = (Records::new(), Sites::default());
-    while lines.peek().is_some() {
+    let mut parcels = Records::new();
+    while lines.peek().is_some() || !parcels.is_empty() {
         let (mut window, mut bytes) = (BTreeMap::<Bytes, Batch>::new(), 0);
         while let Some(parsed) = lines.next_if(|_| bytes < WINDOW_BYTES) {
             let (line, size) = parsed?;
@@ -67,11 +74,15 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
             window.entry(line.partition.0.clone()).or_default().add(line);
         }
         window.iter_mut().for_each(|(name, batch)| batch.hold_back((keyspace, name), &mut records));
-        if lines.peek().is_none() {
-            copied.stray_transfers = transfers::redirect(&mut records, keyspace, |_| true);
-            for (name, keys) in std::mem::take(&mut records) {
-                window.entry(name).or_default().keys.extend(keys);
-            }
+        // A parcel that is found before its ticket counts as delivered, so parcels have a last window to themselves.
+        let mut due = std::mem::take(&mut parcels);
+        if lines.peek().is_none() && !records.is_empty() {
+            copied.stray_transfers = transfers::redirect(&mut records, keyspace, |_, _| true);
+            parcels = transfers::take_parcels(&mut records);
+            due = std::mem::take(&mut records);
+        }
+        for (name, keys) in due {
+            window.entry(name).or_default().keys.extend(keys);
         }
         let now_ms = unix_ms();
         let is_live = |expiry: Option<Expiry>| expiry.is_none_or(|it| it.left_ms(now_ms) > 0);
@@ -140,40 +151,61 @@ impl Batch {
             let is_applied = set_up(admin, sites, partition, line).await?;
             self.life = self.life.map(|it| Life { is_applied, ..it });
         }
-        let is_near = |it: &Life| time_left(it.expiry) < GRACE;
-        let expire = async |life: Life, least| {
-            let expire = async || partition.expire(Some(time_left(life.expiry).max(least))).await;
-            with_fresh_ids(admin, expire).await
-        };
-        let (applied, mut witness) = (self.life.filter(|it| it.is_applied), None);
-        if let Some(life) = applied.filter(|it| self.line.is_some() || is_near(it)) {
-            expire(life, GRACE).await?;
-        } else if let Some(life) = self.life.filter(is_near) {
-            // Its own expiry may be the same one, from an earlier run.
-            witness = partition.scan("").limit(1).await?.items.pop().map(|it| it.key);
-            if time_left(life.expiry).is_zero() {
-                return Ok(0);
-            }
-        }
         let life = self.life;
+        let is_near = life.is_some_and(|it| time_left(it.expiry) < NEAR);
+        let is_live = || life.is_none_or(|it| !time_left(it.expiry).is_zero());
+        let mut witness = None;
+        if is_near {
+            let items = partition.scan("").limit(WITNESSES).await?.items.into_iter();
+            witness = items.max_by_key(|it| it.expires_at_ms.unwrap_or(u64::MAX)).map(|it| it.key);
+        }
+        let mut keys = Vec::from_iter(std::mem::take(&mut self.keys));
+        keys.sort_by_key(|(_, held)| held.expiry.map(|it| Reverse(it.at_ms)));
+        let lasting = keys.first().map(|(key, _)| key.clone());
+        let (mut all, mut first) = (transactions(keys).into_iter(), 0);
+        let is_first = witness.is_none() && (self.line.is_some() || is_near);
+        if let Some(life) = life.filter(|it| it.is_applied && is_first) {
+            first = begin_life(admin, partition, life.expiry, all.next()).await?;
+            witness = lasting;
+        } else if !is_live() {
+            return Ok(0);
+        }
         let transact = async |it: &Transaction| {
             with_fresh_ids(admin, async || partition.transact(it.clone()).await).await
         };
         let write = async |(puts, bytes): (Transaction, usize)| -> Result<u64, Error> {
             admin.pay(bytes).await;
             let guarded = witness.iter().cloned().fold(puts.clone(), Transaction::if_exists);
-            let is_live = || life.is_none_or(|it| !time_left(it.expiry).is_zero());
             let is_written =
                 transact(&guarded).await?.applied || is_live() && transact(&puts).await?.applied;
             Ok(if is_written { puts.actions.len() as u64 } else { 0 })
         };
-        let all = transactions(std::mem::take(&mut self.keys));
-        let written = try_join_all(all.into_iter().map(write)).await?;
-        if let Some(life) = applied.filter(is_near) {
-            expire(life, Duration::ZERO).await?;
-        }
-        Ok(written.into_iter().sum())
+        Ok(first + try_join_all(all.map(write)).await?.into_iter().sum::<u64>())
     }
+}
+
+/// Gives an empty partition its expiry and then its first keys, which it counts. From then on the expiry is
+/// the clients' to change.
+async fn begin_life(
+    admin: &Admin,
+    partition: &Partition,
+    expiry: Expiry,
+    first: Option<(Transaction, usize)>,
+) -> Result<u64, Error> {
+    let expire = async |least| {
+        with_fresh_ids(admin, async || partition.expire(Some(time_left(expiry).max(least))).await)
+            .await
+    };
+    let Some((puts, bytes)) = first else { return expire(Duration::ZERO).await.map(|_| 0) };
+    admin.pay(bytes).await;
+    let (end, count) = (Instant::now() + GRACE, puts.actions.len() as u64);
+    expire(GRACE).await?;
+    let written = with_fresh_ids(admin, async || partition.transact(puts.clone()).await).await?;
+    let may_have_revived = Instant::now() >= end && time_left(expiry).is_zero();
+    if may_have_revived && partition.count("").await?.version == written.version {
+        expire(Duration::ZERO).await?;
+    }
+    Ok(count)
 }
 
 /// Creates and pins a partition as its own line says. A site that this cluster lacks is ignored.
@@ -202,7 +234,7 @@ async fn set_up(
         Err(error) => return Err(error),
     };
     if let Some(site) = pin.filter(|_| !is_pinned) {
-        sites.pin(partition, &site).await?;
+        sites.pin(admin, partition, &site).await?;
     }
     Ok(true)
 }
@@ -250,7 +282,7 @@ async fn with_fresh_ids<T>(
 }
 
 /// Puts of all the keys, each with the bytes that it carries.
-fn transactions(keys: BTreeMap<Bytes, Held>) -> Vec<(Transaction, usize)> {
+fn transactions(keys: Vec<(Bytes, Held)>) -> Vec<(Transaction, usize)> {
     let mut all = Vec::<(Transaction, usize)>::new();
     for (key, Held { value, expiry }) in keys {
         let has_room = |(it, bytes): &mut (Transaction, usize)| {

@@ -224,16 +224,16 @@ impl<'a> Loader<'a> {
         Ok((!is_done).then_some(RestorePartitionRequest { mark, ..part }))
     }
 
-    /// Sends only the first part of an image that has trades under way, which is empty.
-    pub(crate) async fn close(&self, mended: &Mended) -> Result<(), Error> {
-        let Some(part) = self.begin(mended).await? else { return Ok(()) };
-        self.send(&part).await.map(drop)
+    /// Sends only the first part of an image that has trades or tickets, which is empty.
+    pub(crate) async fn close(&self, mended: &Mended) -> Result<Outcome, Error> {
+        let Some(part) = self.begin(mended).await? else { return Ok(Outcome::Done) };
+        self.send(&part).await
     }
 
     pub(crate) async fn load(&self, mended: &Mended) -> Result<Outcome, Error> {
         let Some(mut part) = self.begin(mended).await? else { return Ok(Outcome::Done) };
         let Mended { image, arrivals, tickets } = mended;
-        let closing = image.has_trades().then_some(&[][..]).into_iter();
+        let closing = (image.has_trades() || !arrivals.is_empty()).then_some(&[][..]).into_iter();
         let chunks = closing.chain(arrivals.iter().map(Vec::as_slice)).chain(divide(&image.keys));
         let (mut chunks, redirected) = (chunks.peekable(), self.redirected.get(&image.name));
         loop {
@@ -261,7 +261,7 @@ impl<'a> Loader<'a> {
             }
             if pin == Some(&part.site) {
                 let partition = self.admin.client.partition(self.keyspace, image.name.clone());
-                self.pins.pin(&partition, &part.site).await?;
+                self.pins.pin(self.admin, &partition, &part.site).await?;
             }
             (part.number, part.items) = (part.number + 1, Vec::new());
             part.provisional_ttls_ms.clear();

@@ -23,6 +23,7 @@ use crate::image::{Expiry, Image};
 use crate::loader::{Loader, hash, usable_sites};
 use crate::own_copy::Source;
 use crate::rejoin::{Extent, Rejoin};
+use crate::sites::Unpinned;
 use crate::survey::{judge, list};
 use crate::{Admin, Cause, Copies, Holdings, LooseEnds, Loss, Remnant, Saved, Survey, ends};
 
@@ -54,7 +55,7 @@ pub async fn replace(
     admin: &Admin,
     recovery: &Recovery<'_>,
     mut survey: Survey,
-) -> Result<(Vec<Replacement>, LooseEnds)> {
+) -> Result<(Vec<Replacement>, LooseEnds, Unpinned)> {
     let check_time = |survey: &Survey| {
         check_time(survey.agreed_ms).map_err(|error| anyhow!("cannot restore: {error}"))
     };
@@ -114,7 +115,7 @@ pub async fn replace(
             recovery.holdings.get(&partition).filter(|_| !recovery.holdings.abandons(&partition));
         Replacement { partition, saved }
     };
-    Ok((names.into_iter().map(replacement).collect(), loose_ends))
+    Ok((names.into_iter().map(replacement).collect(), loose_ends, tally.unpinned))
 }
 
 /// It names what was given up before, lest it read as if nothing ever had been.

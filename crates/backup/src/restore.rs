@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::{Keyspace, TrackRestoreRequest, is_registry};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -17,6 +18,7 @@ use crate::image::Image;
 use crate::loader::{Loader, Tally, hash};
 use crate::parcels::Parcels;
 use crate::rejoin::{Extent, Mended, Rejoin, room_in};
+use crate::source::has_ended;
 use crate::transfers::Records;
 use crate::{Admin, Backup, LooseEnds, Manifest, StrayTransfers, transfers};
 
@@ -97,9 +99,10 @@ struct Contents {
     has_tickets: bool,
     /// The partitions that have trades under way.
     trading: BTreeSet<Bytes>,
-    /// The tickets and parcels as a copy is to have them.
+    /// The tickets and parcels that a copy may have to redirect.
     records: Records,
-    stray_transfers: StrayTransfers,
+    /// The partitions that have no room for that.
+    full: BTreeSet<Bytes>,
 }
 
 impl Contents {
@@ -133,9 +136,7 @@ impl Contents {
         if let Some(name) = absent.first() {
             bail!("{} has no partition named {}", backup.place, name.escape_ascii());
         }
-        let stray_transfers =
-            transfers::redirect(&mut records, &target.keyspace, |it| !full.contains(it));
-        Ok(Self { names, parcels, has_tickets, trading, records, stray_transfers })
+        Ok(Self { names, parcels, has_tickets, trading, records, full })
     }
 }
 
@@ -147,11 +148,10 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         "{} is not of a whole keyspace, so --delete-others would delete partitions that were never saved",
         backup.place
     );
-    let Contents { names, parcels, has_tickets, trading, records, stray_transfers } =
+    let Contents { names, parcels, has_tickets, trading, mut records, full } =
         Contents::read(backup, target).await?;
     let is_copy = target.keyspace != backup.manifest.keyspace;
     let mut loader = target.loader(admin, backup, names.len() as u64).await?;
-    loader.redirected = records;
     // No transfer or trade names a copy.
     let named = if is_copy { &BTreeSet::new() } else { &names };
     let (are_replaced, deletes_others) = (target.overwrite, target.delete_others);
@@ -184,8 +184,14 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         let (listed, _) = admin.partitions(&target.keyspace, Bytes::new()).await?;
         others.extend(listed.into_iter().map(|it| it.partition).filter(|it| !names.contains(it)));
     }
-    let segment = async |number| mend(&mut rejoin, number).await;
-    load(admin, &loader, (backup.manifest.segments.len(), segment), !trading.is_empty()).await?;
+    let (segments, mut segment) =
+        (backup.manifest.segments.len(), async |number| mend(&mut rejoin, number).await);
+    let apart =
+        reserve(admin, &loader, &target.keyspace, (segments, &mut segment), &records).await?;
+    let takes = |name: &Bytes, key: &Bytes| !full.contains(name) && !apart.contains(key);
+    let stray_transfers = transfers::redirect(&mut records, &target.keyspace, takes);
+    loader.redirected = records;
+    load(admin, &loader, (segments, segment), !trading.is_empty()).await?;
     let tally = loader.finish();
     let mut loose_ends = rejoin.finish(&tally.occupied).await;
     loose_ends.dropped_trades =
@@ -193,8 +199,57 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     Ok(Restored { stray_transfers, loose_ends, others, deleted, tally })
 }
 
+/// Closes a copy's partitions that have tickets, since a parcel that is found before its ticket counts as delivered.
+/// Returns the keys of the `records` that cannot be redirected: their partitions are left alone, or an earlier
+/// run has loaded them as they were.
+async fn reserve(
+    admin: &Admin,
+    loader: &Loader<'_>,
+    keyspace: &str,
+    (segments, mut segment): (usize, impl AsyncFnMut(usize) -> Result<Vec<Mended>>),
+    records: &Records,
+) -> Result<BTreeSet<Bytes>> {
+    let keys_apart = async |it: &Mended| {
+        let name = &it.image.name;
+        let is_done = match it.arrivals.is_empty() {
+            true => loader.has_loaded_any(std::slice::from_ref(name)).await?,
+            false => match loader.close(it).await {
+                Ok(Outcome::Occupied) => return Ok(Vec::from_iter(records[name].keys().cloned())),
+                Err(error) if has_ended(&error) => false,
+                outcome => outcome? == Outcome::Done,
+            },
+        };
+        if !is_done {
+            return anyhow::Ok(Vec::new());
+        }
+        let live = match admin.client.partition(keyspace, name.clone()).transfer_records().await {
+            Err(error) if has_ended(&error) => Vec::new(),
+            live => live?,
+        };
+        let strays = live.iter().filter(|(_, record)| record.keyspace != keyspace);
+        Ok(strays.map(|(key, record)| key.item(record).key).collect())
+    };
+    let judge = async |it: Mended| {
+        keys_apart(&it).await.map_err(|error| {
+            let name = it.image.name.escape_ascii();
+            anyhow!(
+                "cannot restore {keyspace}/{name}: {error}. Run the same command again to resume"
+            )
+        })
+    };
+    let mut apart = BTreeSet::new();
+    for number in (0..segments).filter(|_| !records.is_empty()) {
+        let images = segment(number).await?.into_iter();
+        let images = images.filter(|it| records.contains_key(&it.image.name));
+        let answers = stream::iter(images).map(&judge).buffer_unordered(admin.pace.parallel);
+        apart.extend(answers.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    }
+    Ok(apart)
+}
+
 /// Both ends of a trade are closed before either opens, or the first would settle with the other's live state.
-/// One that cannot be closed may hold keys for one that has been, so it comes later.
+/// One that cannot be closed may hold keys for one that has been, so it comes later. A copy's tickets come
+/// last, since a sweep removes one whose parcel is not there.
 async fn load(
     admin: &Admin,
     loader: &Loader<'_>,
@@ -202,17 +257,21 @@ async fn load(
     has_trades: bool,
 ) -> Result<()> {
     let mut closed = BTreeSet::new();
-    let close = async |it: Mended| loader.close(&it).await.ok().map(|()| it.image.name);
+    let close = async |it: Mended| loader.close(&it).await.ok().map(|_| it.image.name);
     for number in (0..segments).filter(|_| has_trades) {
         let images = segment(number).await?.into_iter().filter(|it| it.image.has_trades());
         let closings = stream::iter(images).map(&close).buffer_unordered(admin.pace.parallel);
         closed.extend(closings.collect::<Vec<_>>().await.into_iter().flatten());
     }
-    for is_closed in [true, false].into_iter().skip(closed.is_empty().into()) {
+    let turn = |it: &Mended| match &it.image.name {
+        name if closed.contains(name) => 0,
+        name if !it.arrivals.is_empty() && loader.redirected.contains_key(name) => 2,
+        _ => 1,
+    };
+    for now in u8::from(closed.is_empty())..=1 + u8::from(!loader.redirected.is_empty()) {
         for number in 0..segments {
-            let images = segment(number).await?.into_iter();
             loader
-                .load_all(images.filter(|it| closed.contains(&it.image.name) == is_closed))
+                .load_all(segment(number).await?.into_iter().filter(|it| turn(it) == now))
                 .await?;
         }
     }

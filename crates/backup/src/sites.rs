@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use edgeward_client::{Error, Partition, Reason};
 
+use crate::Admin;
+
 /// For how long a site is tried once it has used up a whole timeout.
 const BRIEFLY: Duration = Duration::from_secs(1);
 
@@ -29,7 +31,12 @@ impl Sites {
     }
 
     /// Creates it first, if need be.
-    pub(crate) async fn pin(&self, partition: &Partition, site: &str) -> Result<(), Error> {
+    pub(crate) async fn pin(
+        &self,
+        admin: &Admin,
+        partition: &Partition,
+        site: &str,
+    ) -> Result<(), Error> {
         let pin = async |time| match partition.pin(site).timeout(time).await {
             Err(error) if error.reason() == Reason::NoSuchPartition => {
                 partition.create(site).timeout(time).await?;
@@ -39,6 +46,7 @@ impl Sites {
         };
         if self.is_down_for(pin, partition, site).await? {
             let name = partition.name().escape_ascii().to_string();
+            (admin.on_unpinned)(&name, site);
             self.unpinned.borrow_mut().insert(name, site.into());
         }
         Ok(())

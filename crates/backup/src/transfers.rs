@@ -25,17 +25,30 @@ pub(crate) fn names_another(keyspace: &str, key: &[u8], held: &Held) -> bool {
     other_end_of_transfer(key, &held.value).is_some_and(|it| it != keyspace)
 }
 
-/// Has each pair among the `records` name `keyspace`, if both its partitions have room for that.
+/// Leaves only the tickets.
+pub(crate) fn take_parcels(records: &mut Records) -> Records {
+    let mut parcels = Records::new();
+    records.retain(|name, keys| {
+        for (key, held) in keys.extract_if(.., |key, _| !is_ticket(key)) {
+            parcels.entry(name.clone()).or_default().insert(key, held);
+        }
+        !keys.is_empty()
+    });
+    parcels
+}
+
+/// Has each pair among the `records` name `keyspace`, if each of its partitions `takes` a new record at its key.
 pub(crate) fn redirect(
     records: &mut Records,
     keyspace: &str,
-    has_room: impl Fn(&Bytes) -> bool,
+    takes: impl Fn(&Bytes, &Bytes) -> bool,
 ) -> StrayTransfers {
     let (before, mut strays) = (records.clone(), StrayTransfers::new());
     let counterpart = |key: &Bytes, record: &TransferRecord| {
         let TransferKey { id, is_parcel } = TransferKey::parse(key)?;
         let key = TransferKey { id, is_parcel: !is_parcel }.item(&TransferRecord::default()).key;
         TransferKey::record(&before.get(&record.partition)?.get(&key)?.value)
+            .filter(|_| takes(&record.partition, &key))
     };
     for (name, keys) in records {
         for (key, held) in keys {
@@ -43,7 +56,7 @@ pub(crate) fn redirect(
             let Some((parsed, record)) = both else { continue };
             let is_pair = counterpart(key, &record)
                 .is_some_and(|it| it.keyspace == record.keyspace && it.partition == *name);
-            if is_pair && has_room(name) && has_room(&record.partition) {
+            if is_pair && takes(name, key) {
                 held.value =
                     parsed.item(&TransferRecord { keyspace: keyspace.into(), ..record }).value;
             } else {

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Tally, Target, Unpinned};
+use edgeward_backup::{Backup, Place, Tally, Target};
 use serde_json::json;
 
 use super::output::{Output, printable, relative_time};
@@ -130,7 +130,6 @@ impl Run for Restore {
             );
         }
         let Tally { loaded, done_before, finished, occupied, unpinned, .. } = restored.tally;
-        warn_of_pins(&unpinned);
         let is_whole = occupied.is_empty() && unpinned.is_empty();
         let occupied: Vec<_> = occupied.iter().map(|name| printable(name)).collect();
         let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
@@ -165,12 +164,6 @@ impl Run for Restore {
             occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
         }
         Ok(is_whole)
-    }
-}
-
-pub(super) fn warn_of_pins(unpinned: &Unpinned) {
-    for (name, site) in unpinned {
-        eprintln!("warning: {name} is loaded without its pin. Pin it to {site} once that is up");
     }
 }
 

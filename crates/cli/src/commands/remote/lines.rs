@@ -11,7 +11,6 @@ use edgeward_client::text;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::backup::warn_of_pins;
 use super::output::{Closed, Output};
 use super::pacing::Pacing;
 use super::transfers::warn_of_transfers;
@@ -132,6 +131,5 @@ fn report(verb: &str, copied: &Copied, output: &mut Output) -> Result<bool> {
              an admin can copy, from an export of another keyspace"
         );
     }
-    warn_of_pins(&copied.unpinned);
     Ok(copied.left_out.is_empty() && copied.unpinned.is_empty())
 }

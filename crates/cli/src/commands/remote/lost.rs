@@ -103,7 +103,7 @@ impl Run for Args {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { holdings, empty_if_missing, sites };
                 let mut before = Before::of(&survey);
-                let (replaced, loose_ends) =
+                let (replaced, loose_ends, unpinned) =
                     edgeward_backup::replace(&admin, &recovery, survey).await?;
                 warn_of_loose_ends(&loose_ends);
                 // The zone's own registries could not be read until its fence was settled.
@@ -113,6 +113,7 @@ impl Run for Args {
                         (is_whole, before.unread) = (now.unread.is_empty(), names(&now.unread));
                     }
                 }
+                is_whole &= unpinned.is_empty();
                 report(subject, &replaced, before, output)?;
                 let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
                 fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));

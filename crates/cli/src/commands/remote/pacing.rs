@@ -29,11 +29,12 @@ impl Pacing {
             bar.set_position(done);
             shown.take_if(|_| done == total);
         };
-        Ok(Admin::new(options.connect().await?, self.pace(), progress))
+        Ok(Admin::new(options.connect().await?, self.pace(), progress).telling_of_pins(warn_of_pin))
     }
 
     pub(super) async fn connect_quietly(&self, options: &Options) -> Result<Admin> {
-        Ok(Admin::new(options.connect().await?, self.pace(), |_, _| {}))
+        Ok(Admin::new(options.connect().await?, self.pace(), |_, _| {})
+            .telling_of_pins(warn_of_pin))
     }
 
     fn pace(&self) -> Pace {
@@ -44,4 +45,8 @@ impl Pacing {
             ..pace
         })
     }
+}
+
+fn warn_of_pin(name: &str, site: &str) {
+    eprintln!("warning: {name} is loaded without its pin. Pin it to {site} once that is up");
 }

@@ -1,5 +1,7 @@
 //! Transfers that are under way when a keyspace is copied under another name.
 
+use std::time::Duration;
+
 use super::text;
 use crate::support::TestCluster;
 
@@ -21,5 +23,66 @@ async fn a_transfer_that_is_copied_with_both_its_ends_delivers_in_the_copy() {
         assert_eq!(text(&bob, "sword").await, None, "{keyspace}");
         ada.unfinished_transfers().await.unwrap()[0].finish().await.unwrap();
         assert_eq!(text(&bob, "sword").await.as_deref(), Some("rare"), "{keyspace}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_parcel_whose_ticket_is_not_loaded_with_it_keeps_its_keyspace_and_is_named() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
+    ada.put("sword", "rare").await.unwrap();
+    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    let restore = format!("restore {} --into", cluster.back_up("local", ""));
+    cluster.run("keyspace create used");
+    client.partition("used", "bob").put("gold", "1").await.unwrap();
+    let both = "halves --partition ada --partition bob --overwrite";
+    for words in ["used", "used", "halves --partition ada", both] {
+        let output = cluster.operator(&format!("{restore} {words}")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("have their other ends in \"local\""), "{words}: {said}");
+    }
+    client.partition("used", "ada").unfinished_transfers().await.unwrap()[0]
+        .finish()
+        .await
+        .unwrap();
+    assert_eq!(text(&bob, "sword").await.as_deref(), Some("rare"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let players = |keyspace, number: u32| {
+        ["ada", "bob"].map(|it| client.partition(keyspace, format!("{it}{number:02}")))
+    };
+    for [ada, bob] in (0..20).map(|it| players("local", it)) {
+        ada.put("sword", "v".repeat(100_000)).await.unwrap();
+        let sword = ada.get("sword").await.unwrap().item.unwrap();
+        ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    }
+    cluster.run("export local --to lines");
+    let restore = format!("restore {} --into restored", cluster.back_up("local", ""));
+    for (keyspace, words) in [("restored", &*restore), ("imported", "import imported lines")] {
+        cluster.run(&format!("keyspace create {keyspace}"));
+        let mut copying =
+            cluster.operator(&format!("{words} --rate 1 --parallel 1")).spawn().unwrap();
+        let finish = async |number| {
+            let [ada, _] = players(keyspace, number);
+            loop {
+                if let Some(it) = ada.unfinished_transfers().await.unwrap_or_default().pop()
+                    && it.finish().await.is_ok()
+                {
+                    break;
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let all = futures_util::future::join_all((0..20).map(finish));
+        tokio::time::timeout(Duration::from_secs(120), all).await.unwrap();
+        assert!(copying.wait().unwrap().success());
+        for [_, bob] in (0..20).map(|it| players(keyspace, it)) {
+            assert!(text(&bob, "sword").await.is_some(), "{bob:?}");
+        }
     }
 }

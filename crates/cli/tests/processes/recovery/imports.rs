@@ -37,3 +37,21 @@ fn a_partition_whose_time_runs_out_during_its_import_expires() {
     cluster.run("import local lines --rate 1");
     until("every session expires", || cluster.run("export local --to left")["keys"] == 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_expiry_that_a_client_cancels_during_an_import_stays_cancelled() {
+    let cluster = TestCluster::running(1, &[]);
+    let ada = cluster.client().await.partition("local", "ada");
+    let end_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 55_000;
+    let own = json!({ "partition": "ada", "expires_at_ms": end_ms });
+    let key =
+        |it| json!({ "partition": "ada", "key": format!("k{it}"), "value": "v".repeat(100_000) });
+    let lines = [own].into_iter().chain((0..40).map(key)).map(|it| format!("{it}\n"));
+    fs::write(cluster.folder().join("lines"), String::from_iter(lines)).unwrap();
+    let mut importing = cluster.operator("import local lines --rate 1").spawn().unwrap();
+    while ada.count("").await.unwrap().count == 0 && importing.try_wait().unwrap().is_none() {}
+    ada.expire(None).await.unwrap();
+    assert!(importing.wait().unwrap().success());
+    assert_eq!(cluster.run("export local --to left")["keys"], 40);
+    assert!(!fs::read_to_string(cluster.folder().join("left")).unwrap().contains("expires_at_ms"));
+}

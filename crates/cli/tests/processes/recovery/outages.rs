@@ -1,11 +1,14 @@
 //! Backups, restores and imports beside a dead site or a node that is cut off.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
 use edgeward_link::{Cut, Rules};
 use edgeward_topology::NodeId;
 use serde_json::json;
 
+use super::backup::make_large;
 use super::{printed, text};
 use crate::support::TestCluster;
 
@@ -48,4 +51,24 @@ async fn a_backup_leaves_a_node_that_is_cut_off() {
     cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
     let mut backup = cluster.operator_for("backup create local --to backups --site z0-s0", TIMEOUT);
     assert_eq!(printed(&backup.output().unwrap(), 0)["manifest"]["keys"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_killed_has_named_the_pins_that_it_dropped() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create copy");
+    let ada = cluster.client().await.partition("local", "ada");
+    make_large(&ada).await;
+    ada.pin("z0-s2").await.unwrap();
+    let restore = format!("restore {} --into copy", cluster.back_up("local", ""));
+    cluster.kill(NodeId(2)).unwrap();
+    let mut slowly = cluster.operator_for(&format!("{restore} --rate 1"), TIMEOUT);
+    let mut restoring = slowly.stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(restoring.stderr.take().unwrap()).lines();
+    let is_named = said.any(|it| it.unwrap().contains("ada is loaded without its pin"));
+    restoring.kill().unwrap();
+    restoring.wait().unwrap();
+    assert!(is_named);
+    let read = ada.client().partition("copy", "ada").get("absent").timeout(TIMEOUT / 6).await;
+    assert!(read.is_err(), "it was named only once it was open");
 }
