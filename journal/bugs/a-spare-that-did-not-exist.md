@@ -11,3 +11,6 @@
 **Test.** `failing_disks_wait_for_no_spare_if_every_other_host_has_a_member` in the simulator's `hosts`.
 
 **Cost.** None.
+
+Seed 877 showed another form. Two disks of a zone of four were failing, so each was the other's only spare, and both waited.
+A disk now waits only for replicas whose group leaves out a node with a disk that is not failing. That seed is among CI's 2,000.

@@ -29,7 +29,7 @@ const EMPTYING_STALLS: Duration = ms(45_000);
 pub(crate) struct FailingDisk {
     /// `None` until the disk is condemned.
     review_at: Option<Instant>,
-    /// The fewest replicas that have still named the disk, and since when.
+    /// The fewest replicas that could still leave the disk, and since when.
     fewest: Option<(usize, Instant)>,
     /// Whether the disk was old at the last review. Its neighbours need notice of that too.
     was_old: bool,
@@ -64,7 +64,7 @@ impl FailingDisk {
         let mut left = 0;
         for replica in replicas {
             let intents = replica.acceptor().intents();
-            left += usize::from(intents.live().any(|live| live.members().contains(&view.me())));
+            left += usize::from(intents.live().any(|live| may_replace_me(live, view)));
             is_needed |= replica.acceptor().is_forked()
                 || intents.live().any(|live| needs_me(live, replica, view));
         }
@@ -90,6 +90,17 @@ pub(crate) fn is_being_emptied(node: NodeId, view: View) -> bool {
         others.clone().any(|it| is_sound(it) && has_two_mates(it))
     };
     view.load(node).has_failing_disk && view.zone_of(node).is_some_and(has_spare)
+}
+
+/// Whether it names this disk in a group that leaves out some node of the zone whose own disk is not failing.
+fn may_replace_me(configuration: &Configuration, view: View) -> bool {
+    let zone = view.topology().zone(view.zone());
+    let is_spare =
+        |node: NodeId| view.topology().is_active(node) && !view.load(node).has_failing_disk;
+    let mut mine = configuration.groups().filter(|group| group.contains(&view.me()));
+    mine.any(|group| {
+        zone.nodes.iter().any(|it| is_spare(*it) && group.iter().all(|member| member.node != *it))
+    })
 }
 
 fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> bool {
