@@ -6,8 +6,7 @@
 
 **Cause.** The drained zone still counted among those whose clocks must agree.
 
-**Fix.** Another zone counts only while it has an active node.
+**It is open.** Counting a zone only while it had an active node mended it, and was undone. A model that tried to break that fix drained two zones
+of five, and two fast zones then deleted a key an hour early. Counting a drained zone while it answers has yet to be tried.
 
-**Test.** `clocks::a_drained_zone_that_is_switched_off_does_not_stop_expiry` in the simulator.
-
-**Cost.** A draining zone's clocks no longer help to outvote wrong ones, as after its removal.
+**Test.** `clocks::open_bug_a_drained_zone_that_is_switched_off_stops_expiry` in the simulator, which is expected to fail.

@@ -27,18 +27,18 @@ impl Word {
     fn check(&self, status: &Status, catalog: &Catalog) -> Result<(), Error> {
         (self.check_token)(catalog)?;
         let me = status.member.node;
+        if status.standing == Standing::Old && !self.accepts_loss {
+            let message = format!(
+                "the disk of {me} has gone back: add --accept-loss to go on without what it has forgotten"
+            );
+            return Err(Error::new(Reason::Malformed, message));
+        }
         if status.may_have_old_catalog {
             let message = format!(
                 "{me} has heard too little from its peers to tell a revoked token: try again, or \
                  stop it and run `edgeward disk adopt` on its host"
             );
             return Err(Error::new(Reason::NotServing, message));
-        }
-        if status.standing == Standing::Old && !self.accepts_loss {
-            let message = format!(
-                "the disk of {me} has gone back: add --accept-loss to go on without what it has forgotten"
-            );
-            return Err(Error::new(Reason::Malformed, message));
         }
         Ok(())
     }

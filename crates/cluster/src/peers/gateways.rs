@@ -87,11 +87,7 @@ impl Gateways {
             true => zone.nodes.clone(),
             false => candidates(zone, place).collect(),
         };
-        // A drained zone may be switched off for good.
-        let speaks = |zone: &&Zone| {
-            zone.id == home.id || zone.nodes.iter().any(|it| topology.is_active(*it))
-        };
-        topology.zones().iter().filter(speaks).map(choose).collect()
+        topology.zones().iter().filter(|zone| !zone.nodes.is_empty()).map(choose).collect()
     }
 
     /// How this node's own frames go to a peer.

@@ -126,7 +126,7 @@ fn check_first_write(operation: &Operation, is_birth: bool, view: View) -> Resul
     let Operation::Write { id, body } = operation else { return Ok(()) };
     if is_birth {
         State::try_on_empty(body.clone(), Version(0)).map_err(Failure::Rejected)?;
-    } else if body.is_transaction()
+    } else if !body.is_trade()
         && view.is_time_agreed()
         && id.issued_ms() > view.agreed_ms() + MAX_ID_LEAD_MS
     {
