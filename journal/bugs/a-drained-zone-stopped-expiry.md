@@ -9,4 +9,4 @@
 **It is open.** Counting a zone only while it had an active node mended it, and was undone. A model that tried to break that fix drained two zones
 of five, and two fast zones then deleted a key an hour early. Counting a drained zone while it answers has yet to be tried.
 
-**Test.** `clocks::open_bug_a_drained_zone_that_is_switched_off_stops_expiry` in the simulator, which is expected to fail.
+**Test.** The case `drained-zone` of `scripts/test-known-issues`. A story in the simulator passed with and without the fix, and was dropped.

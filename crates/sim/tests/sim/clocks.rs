@@ -435,27 +435,3 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
         cluster.await_leader(LOCAL, HOME.into()).map(drop)
     })
 }
-
-#[test]
-#[should_panic(expected = "the key has outlived its time")]
-fn open_bug_a_drained_zone_that_is_switched_off_stops_expiry() {
-    expire_beside_a_drained_zone().unwrap();
-}
-
-fn expire_beside_a_drained_zone() -> Result<(), Violation> {
-    let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
-    cluster.put(LOCAL)?;
-    let (home, drained) = (cluster.zone(ZoneId(0)), cluster.zone(ZoneId(1)));
-    drained.iter().try_for_each(|node| cluster.drain(node))?;
-    cluster.wait(60_000)?;
-    cluster.inflict(Harm::Kill.on(drained));
-    for node in home.iter() {
-        cluster.inflict_for(Harm::Kill.on(node), 100);
-        cluster.wait(10_000)?;
-    }
-    let write = put_expiring(&mut cluster, "k01");
-    cluster.ask(HOME, LOCAL, write)?.expect("its zone is whole");
-    cluster.wait(TTL_MS + 10_000)?;
-    assert!(!has(&mut cluster, "k01")?, "the key has outlived its time");
-    Ok(())
-}
