@@ -11,3 +11,5 @@
 **Test.** `a_write_that_cannot_be_honoured_in_full_changes_nothing`, in `crates/server/tests/frontend/http.rs`.
 
 **Cost.** A client whose serialiser writes nulls must leave them out.
+
+A model that tried to break this fix stored compressed bytes with `Transfer-Encoding: gzip, chunked`. That is refused too: `http::a_body_in_another_transfer_coding_is_refused`.

@@ -32,10 +32,13 @@ pub(super) fn apply_idempotency_key(
 /// Refuses a body that is a fragment or is compressed, which would be stored as the whole value.
 pub(super) fn require_plain_body(headers: &HeaderMap) -> Result<(), Error> {
     let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter();
+    let mut codings = headers.get_all(header::TRANSFER_ENCODING).iter();
     let message = if headers.contains_key(header::CONTENT_RANGE) {
         "Content-Range: a value can only be written whole"
     } else if encodings.any(|it| !it.as_bytes().eq_ignore_ascii_case(b"identity")) {
         "Content-Encoding: a body is taken as it is, so leave this header out"
+    } else if codings.any(|it| !it.as_bytes().eq_ignore_ascii_case(b"chunked")) {
+        "Transfer-Encoding: only chunked is understood"
     } else {
         return Ok(());
     };

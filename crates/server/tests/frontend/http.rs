@@ -200,6 +200,24 @@ async fn a_watch_that_its_node_cannot_serve_ends_with_a_retryable_error() {
 }
 
 #[tokio::test]
+async fn a_body_in_another_transfer_coding_is_refused() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let server = Server::start().await;
+    for (coding, status) in [("chunked", b"HTTP/1.1 200"), ("gzip, chunked", b"HTTP/1.1 400")] {
+        let headers = format!(
+            "host: node\r\nauthorization: Bearer {}\r\ntransfer-encoding: {coding}",
+            server.token
+        );
+        let request = format!("PUT {KEY} HTTP/1.1\r\n{headers}\r\n\r\n1\r\n7\r\n0\r\n\r\n");
+        let (mut pipe, mut answer) = (server.pipe(), [0; 12]);
+        pipe.write_all(request.as_bytes()).await.unwrap();
+        pipe.read_exact(&mut answer).await.unwrap();
+        assert_eq!(&answer, status, "{coding}");
+    }
+}
+
+#[tokio::test]
 async fn a_write_that_cannot_be_honoured_in_full_changes_nothing() {
     let server = Server::start().await;
     assert_eq!(server.http("PUT", KEY, "10").await.0, 200);
