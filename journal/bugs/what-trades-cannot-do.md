@@ -27,3 +27,10 @@ So this order and those promises cannot all hold. The story is `open_bug_a_write
 | `Outcome` at the decider shows what other parts read, to a token that covers only the decider. Those values are also stored in the decider's zones. | A result must name its partitions, or each holder keep its own share of it. |
 
 The first two have `open_bug_` stories.
+
+## A second reading
+
+A model that wrote none of this checked both arguments, and accepted each only in part.
+
+- The first holds for a holder that is cut off from the decision. A well-connected holder need not block when one zone dies, if decisions were stored across zones.
+- The second holds during a cut. While the decider is reachable, the write could wait.
