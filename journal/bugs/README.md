@@ -304,3 +304,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [What is still open in trades](what-trades-cannot-do.md)
 - [Go put a very far expiry in the past](go-far-expiry.md).
 - [C# kept sending a trade that no node could read](csharp-huge-trade.md).
+- [`can-stop` allowed two stops that took a majority away](stops-that-were-not-safe.md).

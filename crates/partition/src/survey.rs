@@ -116,6 +116,8 @@ impl<'a> Survey<'a> {
                     && (is_sound_here || it != view.me())
             };
             last_members(live, carries, &mut add);
+            // One that cannot carry may still have the vote that makes a majority.
+            last_members(live, view.voters(live), &mut add);
         }
     }
 

@@ -80,6 +80,18 @@ fn the_mates_of_a_member_that_is_low_on_room_are_needed() -> Result<(), Violatio
 }
 
 #[test]
+fn a_member_that_is_low_on_room_is_needed_for_its_vote() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::InReserve.on(NODES[1]));
+    cluster.inflict(Harm::Pause.on(NODES[2]));
+    cluster.wait(3000)?;
+    assert_eq!(needed(&cluster), [NODES[0], NODES[1]].into());
+    Ok(())
+}
+
+#[test]
 fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(), Violation> {
     let tolerances = [Tolerance::LOCAL, Tolerance { f_d: 0, f_z: 0 }];
     let mut plan = Plan::calm([3, 3, 1], &tolerances);

@@ -71,7 +71,9 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
         if hosts > 0 && here().next().is_none() {
             obstacles.push(format!("{}: no node answers for this zone's groups.", zone.name));
         }
-        if leaving.count() > 1 && here().flat_map(|it| &it.stats).any(|it| it.sharing_hosts > 0) {
+        // Only leaders count those, and they may be in any zone.
+        if leaving.count() > 1 && serving().flat_map(|it| &it.stats).any(|it| it.sharing_hosts > 0)
+        {
             obstacles
                 .push(format!("{}: groups share hosts, so stop one node at a time.", zone.name));
         }
@@ -135,7 +137,7 @@ mod tests {
 
     use super::*;
 
-    /// Of two zones of six nodes, where n0 and n1 are on one host.
+    /// Of two zones of six nodes, where n0 and n1 are on one host, and n6 leads.
     fn may_stop(nodes: &[u16], answering: std::ops::Range<u32>, sharing_hosts: u64) -> bool {
         let file = TopologyFile::grid([2, 3, 2], |_, _| 20, loopback_addresses());
         let on_one_host = |it: Topology, node| it.with_host(NodeId(node), "a").unwrap();
@@ -143,7 +145,10 @@ mod tests {
         let statuses = Vec::from_iter(answering.map(|node| NodeStatus {
             node,
             phase: Phase::Serving.into(),
-            stats: Some(Stats { sharing_hosts, ..Stats::default() }),
+            stats: Some(Stats {
+                sharing_hosts: if node == 6 { sharing_hosts } else { 0 },
+                ..Stats::default()
+            }),
             ..NodeStatus::default()
         }));
         obstacles(&Vec::from_iter(nodes.iter().copied().map(NodeId)), &statuses, &topology)
