@@ -8,6 +8,9 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [Zones that restarted beside a dead node refused](restarts-beside-a-dead-node.md)
 - [A forked copy was dropped when the other history ended](a-fork-that-went-with-its-name.md)
 - [A failing disk waited for a spare that did not exist](a-spare-that-did-not-exist.md)
+- [The second snapshot that an operator tried passed the seal](a-second-snapshot.md)
+- [An untied disk of another cluster was taken](an-untied-disk-of-another-cluster.md)
+- [`disk adopt` accepted any loss, and needed a restart](an-adoption-that-accepted-any-loss.md)
 - [A seal showed its disk to be old, and the node voted anyway](a-seal-that-was-only-logged.md)
 - [One disk of an earlier cluster replaced confirmed writes](a-disk-of-an-earlier-founding.md)
 - [An old disk healed, and a partition that it had had alone started empty](a-forgotten-partition-of-one.md)

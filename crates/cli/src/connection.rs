@@ -71,6 +71,11 @@ impl Options {
         Self { token, ..self.clone() }.connect_trusting(ca).await
     }
 
+    /// The authorities by which it knows its cluster, unless it uses no TLS.
+    pub(crate) fn authorities(&self) -> Option<PathBuf> {
+        self.ca.clone().or_else(|| Some(self.demo()?.ca)).filter(|_| !self.plaintext)
+    }
+
     /// The running demo, unless the command was pointed at a cluster.
     pub(crate) fn demo(&self) -> Option<Demo> {
         Demo::find().filter(|_| self.address.is_empty())

@@ -72,7 +72,8 @@ impl Past {
         self.reached_ms
     }
 
-    pub(crate) fn judgement(&self) -> Judgement {
+    /// What it had last logged of its own standing.
+    pub fn judgement(&self) -> Judgement {
         self.judgement
     }
 

@@ -215,17 +215,20 @@ impl Secrets {
 
     /// What tells this cluster from others of the same topology.
     pub fn tie(&self) -> Result<Tie, SecretsError> {
-        let digest = |key: &[u8]| {
-            u64::from_le_bytes(*blake3::hash(key).as_bytes().first_chunk().expect("it is longer"))
-        };
         let mut keys = vec![digest(self.founding_key()?.fingerprint().as_bytes())];
         // A node without TLS needs no authority.
         let authorities = read_if_there(&self.ca_path())?.unwrap_or_default();
-        for der in CertificateDer::pem_slice_iter(authorities.as_bytes()).flatten() {
-            let authority = x509_parser::parse_x509_certificate(&der);
-            keys.extend(authority.map(|(_, it)| digest(it.public_key().raw)));
-        }
+        keys.extend(Self::authority_digests(authorities.as_bytes()));
         Ok(Tie { founding: self.number(FOUNDING)?, keys })
+    }
+
+    /// What a [`Tie`] has of the authorities in the text of a `ca.pem`.
+    pub fn authority_digests(pem: &[u8]) -> Vec<u64> {
+        let of = |der: CertificateDer| {
+            let (_, authority) = x509_parser::parse_x509_certificate(&der).ok()?;
+            Some(digest(authority.public_key().raw))
+        };
+        CertificateDer::pem_slice_iter(pem).flatten().filter_map(of).collect()
     }
 
     /// The topology as it was when this folder's node joined.
@@ -265,6 +268,10 @@ impl Secrets {
     fn ca_key_path(&self) -> PathBuf {
         self.folder.join("ca.key")
     }
+}
+
+fn digest(key: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(key).as_bytes().first_chunk().expect("it is longer"))
 }
 
 /// A node's private key, before it is saved. Only its public half can be read from outside.

@@ -36,7 +36,7 @@ impl Word {
         if status.may_have_old_catalog {
             let message = format!(
                 "{me} has heard too little from its peers to tell a revoked token: try again, or \
-                 stop it and run `edgeward disk adopt` on its host"
+                 run `edgeward disk adopt` on its host, which needs no restart"
             );
             return Err(Error::new(Reason::NotServing, message));
         }

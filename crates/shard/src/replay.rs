@@ -32,6 +32,12 @@ pub struct Replay<'a, S> {
     save: S,
 }
 
+/// What the last checkpoint saved of the node itself.
+pub fn saved_facts(reader: &dyn Reader) -> Result<Facts, Error> {
+    let (table, key) = Key::Facts.encode();
+    Ok(reader.get(table, &key)?.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default())
+}
+
 impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
     /// Loads the saved rows, and what the last checkpoint saved about the node itself.
     pub fn new(
@@ -40,8 +46,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         save: S,
         rng: SmallRng,
     ) -> Result<(Self, Facts), Error> {
-        let (table, key) = Key::Facts.encode();
-        let facts = reader.get(table, &key)?.map(|bytes| decode(&bytes)).transpose()?;
+        let facts = saved_facts(reader)?;
         let (partitions, left_out) = Partitions::load(me, reader)?;
         let traffic = Traffic::new(rng);
         Ok((
@@ -54,7 +59,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
                 reader,
                 save,
             },
-            facts.unwrap_or_default(),
+            facts,
         ))
     }
 

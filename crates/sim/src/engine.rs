@@ -30,6 +30,7 @@ impl Engine {
             mended: Vec::new(),
             is_new: false,
             is_adopted: false,
+            untied: None,
             last_seal: Default::default(),
             reader: Arc::new(self.clone()),
             records: Records::default(),

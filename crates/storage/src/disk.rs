@@ -29,6 +29,8 @@ pub struct Recovered {
     pub is_new: bool,
     /// Whether it is known to be the latest: an operator says so, or the caller has just founded it.
     pub is_adopted: bool,
+    /// Set if nothing on it shows that it is of this founding of its cluster.
+    pub untied: Option<Untied>,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
     /// How much room it has, if the caller has measured that.
@@ -41,6 +43,17 @@ pub struct Recovered {
     pub last: Lsn,
     /// What was wrong or unreadable, and has been made good from a copy or from parity.
     pub mended: Vec<String>,
+}
+
+/// An open disk of which it is not known that it is this cluster's. It keeps the disk locked.
+#[derive(Clone)]
+pub struct Untied(pub(crate) Arc<dyn Fn() -> Result<(), Error> + Send + Sync>);
+
+impl Untied {
+    /// Records that it is.
+    pub fn tie(self) -> Result<(), Error> {
+        (self.0)()
+    }
 }
 
 /// Fills an empty directory and an empty engine. The caller makes this atomic.
@@ -58,7 +71,7 @@ pub(crate) fn create(
 
 /// A disk that has been read and found whole, and not yet changed.
 pub(crate) struct Verified {
-    files: Arc<dyn Files>,
+    pub(crate) files: Arc<dyn Files>,
     layout: Layout,
     pub(crate) label: Label,
     salt: Salt,
@@ -103,6 +116,10 @@ impl Verified {
         })
     }
 
+    pub(crate) fn records(&self) -> Records {
+        Records::after(self.stamp.covers, &self.scan, Arc::clone(&self.files), self.salt)
+    }
+
     /// The parts of the label and the log of which only one copy is sound.
     pub(crate) fn flaws(&self) -> Vec<String> {
         let label = self.bad_label.map(|name| format!("the file {name}"));
@@ -138,6 +155,7 @@ impl Verified {
             label,
             is_new: false,
             is_adopted: false,
+            untied: None,
             last_seal: LastSeal::Missing,
             free_bytes: None,
             reader: Arc::new(tables.clone()),

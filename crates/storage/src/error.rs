@@ -48,6 +48,12 @@ pub enum Error {
     /// The disk is another node's or another cluster's.
     #[error("the disk belongs to {0}; check the data folder's path")]
     Foreign(String),
+    /// Nothing shows that the disk is this cluster's.
+    #[error(
+        "an older release wrote the disk, perhaps for an earlier cluster of this topology; give the node \
+         an empty folder, or run `edgeward disk adopt` if you know that the disk is this cluster's"
+    )]
+    Untied,
     /// A founding disk was asked for where there is or was a disk already.
     #[error(
         "{0} holds or once held a disk, so it cannot found or join a cluster; start its node on it as it is"

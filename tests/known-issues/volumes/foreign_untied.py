@@ -1,6 +1,5 @@
-"""559070fa founded an earlier cluster. The NEW program founds a second from the same file. n2's secrets are the files
-that membership.md lists ("only the secrets folder"). It starts on its volume of the first cluster.
-CONTROL=1 also copies `founding`, which the manual never names. HOW=upgraded: 559070fa founded both, and the second was upgraded."""
+"""559070fa founded two clusters from one file. The second was upgraded, and not finalized. n2 starts on its volume of the first.
+CONTROL=1 has the new program found the second, which is then at level 3."""
 
 import asyncio
 import json
@@ -9,8 +8,6 @@ import shutil
 
 from common import at, sleep
 from rig import BINARY, CONTROL, RELEASED, Rig, main
-
-UP = os.environ.get("HOW") == "upgraded"
 
 
 async def story():
@@ -29,7 +26,7 @@ async def story():
             shutil.rmtree(rig.data(n), ignore_errors=True)
         S = rig.dir + "/secrets"
         shutil.rmtree(S)
-        if not UP:
+        if CONTROL:
             rig.binary = BINARY
         rig.must("init", "--here", rig.dir + "/{node}/data", "--topology", rig.dir + "/topology.toml", "--secrets", S)
         rig.token = rig.make_token("admin", "--access", "admin")
@@ -40,7 +37,7 @@ async def story():
         rig.kill(2)
         rig.secrets[2] = rig.dir + "/s2"
         os.mkdir(rig.secrets[2], 0o700)
-        for f in ["n2.key", "n2.pem", "ca.pem", "signing.pub"] + ["founding"] * CONTROL:
+        for f in ["n2.key", "n2.pem", "ca.pem", "signing.pub"]:
             shutil.copy(f"{S}/{f}", rig.secrets[2])
         shutil.rmtree(rig.data(2))
         os.rename(rig.dir + "/volume", rig.data(2))

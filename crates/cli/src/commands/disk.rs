@@ -3,11 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use edgeward_storage::folder;
+use edgeward_server::Secrets;
+use edgeward_storage::Error;
+use edgeward_storage::folder::{self, Adoptee, Letterbox, Reply};
 use edgeward_topology::{NodeId, Topology};
 
 use super::remote::{Output, reliance, topology_file};
 use crate::connection::Options;
+
+const GONE_BACK: &str =
+    "the disk has gone back: add --accept-loss to go on without what it has forgotten";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -25,15 +30,18 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Declare that a stopped node's disk is the latest that it ever had
+    /// Declare that a node's disk is the latest that it ever had
     ///
-    /// This is `edgeward cluster vouch` for the next start, which must come within an hour, by the same
-    /// user and with the same /dev/shm. It needs no token.
+    /// This is `edgeward cluster vouch` with no token, as the node's user and with its /dev/shm. If the
+    /// node is stopped, it holds for the next start, which must come within an hour.
     /// Use it only if you know that the disk was not put back to an earlier state. On a backup or a
     /// snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Adopt {
         #[command(flatten)]
         data: Data,
+        /// Do so even if the disk is known to have gone back
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Delete the disks that a running node has set aside, if no partition relies on them
     Prune(Prune),
@@ -66,7 +74,7 @@ struct Data {
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Inspect { data, json } => inspect(&data.path, json),
-        Action::Adopt { data } => adopt(&data.path),
+        Action::Adopt { data, accept_loss } => adopt(&data.path, accept_loss),
         Action::Prune(args) => prune(&args),
     }
 }
@@ -79,10 +87,27 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
     })
 }
 
-fn adopt(data: &Path) -> anyhow::Result<()> {
-    let adopt = folder::prepare_adoption(data)?;
-    adopt().context(super::PartlyDone)?;
+fn adopt(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
+    let disk = match Adoptee::open(data) {
+        Err(Error::Locked(_)) => return adopt_running(data, accepts_loss),
+        disk => disk?,
+    };
+    let (saved, records) = disk.contents();
+    let is_old = disk.is_behind_seal() || edgeward_node::was_found_old(saved, &records)?;
+    ensure!(accepts_loss || !is_old, GONE_BACK);
+    disk.adopt(accepts_loss).context(super::PartlyDone)?;
     announce!("The files in {} now count as the latest. Start the node.", data.display());
+    Ok(())
+}
+
+fn adopt_running(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
+    match Letterbox::of(data)?.post(accepts_loss)? {
+        Reply::Taken => announce!("The files in {} now count as the latest.", data.display()),
+        Reply::Refused => bail!(GONE_BACK),
+        Reply::Unread => bail!(
+            "the folder is in use, but no node took the word: run this as its user, and with its /dev/shm"
+        ),
+    }
     Ok(())
 }
 
@@ -102,6 +127,9 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
             let cluster = Topology::parse(&topology_file(&client).await?.toml)?.cluster_id();
             // What is said of another node, or by another cluster, is no reason to delete these.
             label.check_owner(cluster, args.id.unwrap_or(label.node))?;
+            if let Some(path) = args.options.authorities() {
+                folder::check_tie(data, Secrets::authority_digests(&std::fs::read(path)?))?;
+            }
             anyhow::Ok(reliance(&client, &[NodeId(label.node)], true).await?)
         };
         let runtime = crate::commands::runtime()?;

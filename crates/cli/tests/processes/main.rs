@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests are tests too")]
 
+mod adoption;
 mod answers;
 mod certificates;
 mod clients;

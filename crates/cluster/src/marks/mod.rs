@@ -141,6 +141,17 @@ impl Marks {
         self.run.is_first && !self.keepers.is_empty() && self.standing != Standing::Old
     }
 
+    /// Whether `mark` is of a run that the disk has been through.
+    pub fn knows_run_of(&self, mark: Mark) -> bool {
+        self.history.runs().iter().any(|run| run.run_id == mark.run_id)
+    }
+
+    /// Whether every listing has reached one of these nodes.
+    pub fn is_quorum(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        let among = self.keepers.iter().filter(|it| is_among(it.node));
+        among.count() >= claiming_quorum(self.keepers.len())
+    }
+
     /// Has the log listed up to `through` at once.
     pub fn hurry(&mut self, through: Lsn) {
         if through > self.wanted {

@@ -1,6 +1,6 @@
 //! An operator's word that a disk is the latest, which holds for one start.
 //!
-//! Anything in the folder comes back with a snapshot of its volume. So the word itself is an empty file
+//! Anything in the folder comes back with a snapshot of its volume. So the word itself is a file
 //! in the host's memory, and the folder has only a note of its random name. A start uses the word up.
 
 use std::fs;
@@ -9,8 +9,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{failed, sync_path};
-use crate::Error;
+use super::{Folder, Options, failed, host_memory, sync_path, tie};
+use crate::disk::Verified;
+use crate::seal::Note;
+use crate::{Error, LastSeal, Reader, Records};
 
 const NOTE: &str = "adopted";
 /// The operator may be wrong by the time of a start that was not planned.
@@ -21,23 +23,56 @@ const HOLDS_FOR: Duration = Duration::from_secs(3600);
 pub enum Adoption {
     /// None was given.
     None,
-    /// It holds for this start.
+    /// It holds for this start, unless the disk turns out to have gone back.
     Holds,
+    /// It holds for this start, whatever the disk has forgotten.
+    AcceptsLoss,
     /// It is too old, was used by an earlier start, or was given on another host or by another user.
     Void,
 }
 
-pub(super) fn give(folder: &Path) -> Result<(), Error> {
+/// A stopped node's disk whose files are whole.
+pub struct Adoptee<'a> {
+    folder: &'a Path,
+    disk: Verified,
+}
+
+impl<'a> Adoptee<'a> {
+    /// Changes nothing.
+    pub fn open(folder: &'a Path) -> Result<Self, Error> {
+        Ok(Self { folder, disk: Folder::with_disk(folder)?.verify(&Options::default())? })
+    }
+
+    /// Whether this host's seal shows that it has gone back.
+    pub fn is_behind_seal(&self) -> bool {
+        let note = Note::read(&*self.disk.files);
+        host_memory::peek(self.folder, &note, self.disk.scan.last) == Some(LastSeal::Behind)
+    }
+
+    /// The saved state, and the records after it.
+    pub fn contents(&self) -> (&dyn Reader, Records) {
+        (&self.disk.tables, self.disk.records())
+    }
+
+    /// Makes it count as the latest, and as its cluster's, at the next start.
+    pub fn adopt(self, accepts_loss: bool) -> Result<(), Error> {
+        tie::adopt(&*self.disk.files)?;
+        give(self.folder, accepts_loss)
+    }
+}
+
+fn give(folder: &Path, accepts_loss: bool) -> Result<(), Error> {
     take_adoption(folder)?;
     let (note, name) = (folder.join(NOTE), rand::random::<u128>());
     fs::write(&note, name.to_string()).map_err(failed("write", &note))?;
     sync_path(&note)?;
     sync_path(folder)?;
     let word = word_path(name);
-    fs::File::create_new(&word).map(drop).map_err(failed("write", &word))
+    let made = fs::File::create_new(&word).and_then(|it| it.set_len(accepts_loss.into()));
+    made.map_err(failed("write", &word))
 }
 
-/// Whether the open disk has lately been [adopted](super::prepare_adoption). That holds for one start, so
+/// Whether the open disk has lately been [adopted](Adoptee::adopt). That holds for one start, so
 /// it is forgotten before this returns.
 pub fn take_adoption(folder: &Path) -> Result<Adoption, Error> {
     let note = folder.join(NOTE);
@@ -46,16 +81,21 @@ pub fn take_adoption(folder: &Path) -> Result<Adoption, Error> {
         // No run may begin before the word is used up, or a snapshot of that run would have it too.
         read => read.map_err(failed("read", &note))?,
     };
-    let age = String::from_utf8_lossy(&name).parse().ok().map(word_path).and_then(|word| {
+    let word = String::from_utf8_lossy(&name).parse().ok().map(word_path).and_then(|word| {
         // Any user can see the name, and make a file of it again.
         let is_own = |it: &fs::Metadata| it.uid() == rustix::process::geteuid().as_raw();
-        let made = fs::symlink_metadata(&word).ok().filter(is_own)?.modified().ok()?;
+        let file = fs::symlink_metadata(&word).ok().filter(is_own)?;
         fs::remove_file(&word).ok()?;
         // A clock that was put back must not make the word last.
-        Some(made.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+        let age = file.modified().ok()?.elapsed().unwrap_or_else(|ahead| ahead.duration());
+        (age < HOLDS_FOR).then_some(if file.len() == 0 {
+            Adoption::Holds
+        } else {
+            Adoption::AcceptsLoss
+        })
     });
     fs::remove_file(&note).map_err(failed("remove", &note))?;
-    Ok(if age.is_some_and(|it| it < HOLDS_FOR) { Adoption::Holds } else { Adoption::Void })
+    Ok(word.unwrap_or(Adoption::Void))
 }
 
 fn word_path(name: u128) -> PathBuf {
@@ -75,7 +115,7 @@ mod tests {
         let void = Adoption::Void;
         for (made, adoption) in [(now, Adoption::Holds), (now - hours, void), (now + hours, void)] {
             let home = tempfile::tempdir().unwrap();
-            give(home.path()).unwrap();
+            give(home.path(), false).unwrap();
             let name = fs::read_to_string(home.path().join(NOTE)).unwrap().parse().unwrap();
             fs::File::create(word_path(name)).unwrap().set_modified(made).unwrap();
             assert_eq!(take_adoption(home.path()), Ok(adoption));
@@ -87,7 +127,7 @@ mod tests {
     #[test]
     fn the_word_of_another_user_is_void() {
         let home = tempfile::tempdir().unwrap();
-        give(home.path()).unwrap();
+        give(home.path(), false).unwrap();
         let word = word_path(fs::read_to_string(home.path().join(NOTE)).unwrap().parse().unwrap());
         let is_anothers = std::os::unix::fs::chown(&word, Some(54321), None).is_ok();
         let adoption = take_adoption(home.path());
@@ -100,7 +140,7 @@ mod tests {
     fn no_run_begins_while_its_note_cannot_be_read() {
         let home = tempfile::tempdir().unwrap();
         let (folder, note, aside) = (home.path(), home.path().join(NOTE), home.path().join("a"));
-        give(folder).unwrap();
+        give(folder, false).unwrap();
         fs::rename(&note, &aside).unwrap();
         std::os::unix::fs::symlink("/proc/self/mem", &note).unwrap();
         let unread = take_adoption(folder);
@@ -113,9 +153,9 @@ mod tests {
     fn a_note_that_is_put_back_holds_neither_for_its_own_word_nor_for_a_later_one() {
         let home = tempfile::tempdir().unwrap();
         let (folder, note) = (home.path(), home.path().join(NOTE));
-        give(folder).unwrap();
+        give(folder, false).unwrap();
         let first = fs::read(&note).unwrap();
-        give(folder).unwrap();
+        give(folder, false).unwrap();
         let second = fs::read(&note).unwrap();
         for (text, holds) in [(&first, false), (&second, true), (&second, false)] {
             fs::write(&note, text).unwrap();

@@ -4,14 +4,20 @@
 //! under secrets that share a key with those of its last start, and that name no other founding.** Keys are
 //! replaced one kind at a time, so a cluster's own secrets always do.
 //!
-//! A disk from before there were ties gets one when it opens, unless the secrets name a founding: that tied all its disks.
+//! A disk from before there were ties is refused if the secrets name a founding, since that tied all its disks. Otherwise it opens
+//! as [`Untied`], and its run must find out whose it is. An operator's word replaces both.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Error;
+use super::DISK;
 use crate::error::unless_full;
 use crate::files::{Files, publish};
+use crate::{Error, Untied};
 
 const FILES: [&str; 2] = ["tie", "tie.copy"];
 
@@ -40,6 +46,9 @@ pub struct Tie {
 }
 
 impl Tie {
+    /// What an adopted disk has until its next start, if it had no tie. Any secrets follow it.
+    const OPEN: Self = Self { founding: None, keys: Vec::new() };
+
     pub(super) fn write(&self, files: &dyn Files) -> Result<(), Error> {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.founding.unwrap_or(0));
@@ -49,31 +58,54 @@ impl Tie {
     }
 
     /// Fails, and changes nothing, unless the disk may open under these secrets. They are then its last.
-    pub(super) fn renew(&self, files: &dyn Files) -> Result<(), Error> {
-        let names = files.list()?;
-        let present = FILES.iter().filter(|name| names.iter().any(|(it, _)| it == *name));
-        let copies = Vec::from_iter(present.map(|name| decode(&files.read(name)?.whole()?)));
-        let is_own = match copies.iter().flatten().next() {
-            Some(last) => self.follows(last),
-            None => {
-                let errors = copies.iter().filter_map(|it| it.clone().err());
-                errors.reduce(Error::of_both).map_or(Ok(self.founding.is_none()), Err)?
-            }
+    pub(super) fn renew(self, files: Arc<dyn Files>) -> Result<Option<Untied>, Error> {
+        let copies = sound_copies(&*files)?;
+        let last = match copies.first() {
+            Some(last) if self.follows(last) => last,
+            Some(_) => return Err(foreign()),
+            None if self.founding.is_some() => return Err(Error::Untied),
+            None => return Ok(Some(Untied(Arc::new(move || self.write(&*files))))),
         };
-        if !is_own {
-            let whose = "another cluster of this topology, with other secrets than this node has";
-            return Err(Error::Foreign(whose.into()));
+        let next = Self { founding: self.founding.or(last.founding), ..self };
+        if copies.iter().filter(|it| **it == next).count() < FILES.len() {
+            unless_full(next.write(&*files))?;
         }
-        if copies.iter().flatten().filter(|it| *it == self).count() < FILES.len() {
-            unless_full(self.write(files))?;
-        }
-        Ok(())
+        Ok(None)
     }
 
     fn follows(&self, last: &Self) -> bool {
         self.founding.zip(last.founding).is_none_or(|(ours, its)| ours == its)
-            && self.keys.iter().any(|key| last.keys.contains(key))
+            && (*last == Self::OPEN || self.keys.iter().any(|key| last.keys.contains(key)))
     }
+}
+
+/// Fails if the disk in a folder, which may be in use, is tied to none of these keys.
+pub fn check_tie(folder: &Path, keys: Vec<u64>) -> Result<(), Error> {
+    let read = |name| decode(&fs::read(folder.join(DISK).join(name)).ok()?).ok();
+    let given = Tie { founding: None, keys };
+    FILES
+        .into_iter()
+        .find_map(read)
+        .filter(|it| !given.follows(it))
+        .map_or(Ok(()), |_| Err(foreign()))
+}
+
+pub(super) fn adopt(files: &dyn Files) -> Result<(), Error> {
+    if sound_copies(files)?.is_empty() { Tie::OPEN.write(files) } else { Ok(()) }
+}
+
+/// It is empty only if the disk has no tie.
+fn sound_copies(files: &dyn Files) -> Result<Vec<Tie>, Error> {
+    let names = files.list()?;
+    let present = FILES.iter().filter(|name| names.iter().any(|(it, _)| it == *name));
+    let copies = Vec::from_iter(present.map(|name| decode(&files.read(name)?.whole()?)));
+    let sound = Vec::from_iter(copies.iter().flatten().cloned());
+    let error = copies.into_iter().filter_map(Result::err).reduce(Error::of_both);
+    error.filter(|_| sound.is_empty()).map_or(Ok(sound), Err)
+}
+
+fn foreign() -> Error {
+    Error::Foreign("another cluster of this topology, with other secrets".into())
 }
 
 fn decode(bytes: &[u8]) -> Result<Tie, Error> {
@@ -86,11 +118,8 @@ fn decode(bytes: &[u8]) -> Result<Tie, Error> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-    use std::path::Path;
-
     use super::*;
-    use crate::folder::{self, DISK, Options};
+    use crate::folder::{self, Options};
 
     fn owner(founding: Option<u64>, keys: &[u64]) -> Owner {
         Owner { cluster: 1, tie: Some(Tie { founding, keys: keys.into() }) }
@@ -98,8 +127,8 @@ mod tests {
 
     fn opens(path: &Path, founding: Option<u64>, keys: &[u64]) -> bool {
         match folder::open(path, owner(founding, keys), 0, 1, Options::default()) {
-            Ok(_) => true,
-            Err(Error::Foreign(_)) => false,
+            Ok(disk) => disk.recovered.untied.is_none_or(|it| it.tie().is_ok()),
+            Err(Error::Foreign(_) | Error::Untied) => false,
             Err(error) => panic!("{error}"),
         }
     }
@@ -120,6 +149,7 @@ mod tests {
         assert!(!opens(home.path(), Some(8), &[3, 2]));
         assert!(opens(home.path(), Some(7), &[1, 2]));
         assert!(opens(home.path(), None, &[1, 2]), "its secrets were lost, and issued again");
+        assert!(!opens(home.path(), Some(8), &[3, 2]), "it still knows its founding");
     }
 
     #[test]
@@ -129,6 +159,24 @@ mod tests {
         assert!(!opens(home.path(), Some(7), &[8, 9]));
         assert!(opens(home.path(), None, &[1, 2]));
         assert!(!opens(home.path(), None, &[8, 9]));
+    }
+
+    #[test]
+    fn opening_alone_ties_no_disk() {
+        let home = tempfile::tempdir().unwrap();
+        folder::found(home.path(), 1, 0).unwrap();
+        drop(folder::open(home.path(), owner(None, &[8]), 0, 1, Options::default()).unwrap());
+        assert!(opens(home.path(), None, &[1]));
+    }
+
+    #[test]
+    fn an_operators_word_lets_in_an_untied_disk_and_no_other_clusters() {
+        let home = tempfile::tempdir().unwrap();
+        folder::found(home.path(), 1, 0).unwrap();
+        for (key, is_taken) in [(1, true), (2, false)] {
+            folder::Adoptee::open(home.path()).unwrap().adopt(true).unwrap();
+            assert_eq!(opens(home.path(), Some(7), &[key]), is_taken);
+        }
     }
 
     #[test]

@@ -34,7 +34,11 @@ async fn the_true_copy_outlasts_a_revived_group_and_comes_back_as_the_runbook_sa
         for node in &former {
             cluster.kill(*node).unwrap();
             let data = cluster.data_folder(*node);
-            run(&cluster, 0, &format!("edgeward disk adopt --data {}", data.display()));
+            run(
+                &cluster,
+                0,
+                &format!("edgeward disk adopt --accept-loss --data {}", data.display()),
+            );
         }
         former.iter().for_each(|node| cluster.start(*node).unwrap());
         for _ in 0..8 {

@@ -5,29 +5,25 @@
 //! that was synced, and the disk has a note of the same name. The log moves the seal on before it
 //! confirms a batch, so the seal covers every vote that has left.
 //!
-//! **A disk has gone back if its log ends before that record, or its note names an earlier run on this host.**
-//! Wherever else a volume runs, its log only grows, and its note is replaced or deleted.
+//! **A disk has gone back if its log ends before that record, or its note shows that it has not been through that run.**
+//! Wherever else a volume runs, its log only grows, and its note keeps the name of its last run on each host.
 //!
 //! The seal also carries a *legacy*: what the run wants the next to know, if that has its disk.
+
+mod note;
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::{AlignedBuffer, Files};
+pub(crate) use self::note::{NOTE, Note};
+use crate::files::Files;
 use crate::{Error, Lsn};
 
-pub(crate) const NOTE: &str = "sealed";
-/// A whole block, so that it can be overwritten when the disk is full.
-const NOTE_BYTES: usize = 4096;
 /// A seal is the machine, the run and the position, and then the legacy with its size and checksum.
 const SYNCED_AT: u64 = 16;
 const LEGACY_AT: u64 = 24;
-/// The first run on a host has a random name, and each later one adds a random step of up to this much.
-const MAX_STEP: u64 = 1 << 16;
-/// So a name that is less than this below the seal's is that of an earlier run on the host.
-const LINEAGE: u64 = 1 << 32;
 
 /// Bytes that outlast a process, and are no part of its volume.
 pub(crate) trait HostMemory: Send + Sync {
@@ -42,7 +38,7 @@ pub enum LastSeal {
     /// There is none, or it is from before the machine was rebooted or resumed.
     #[default]
     Missing,
-    /// The disk's last run was not sealed on this host.
+    /// The disk's last run was not sealed on this host, or its note is damaged.
     Mismatched,
     /// The disk has gone back. The seal says so until the run's first batch is synced, which must record that.
     Behind,
@@ -51,6 +47,21 @@ pub enum LastSeal {
 }
 
 impl LastSeal {
+    /// Compares a disk whose log ends at `last` with a `seal`. Also returns the name of the sealed run.
+    pub(crate) fn find(seal: &[u8], machine: u64, note: &Note, last: Lsn) -> (Self, Option<u64>) {
+        let Some(([_, run, synced], legacy)) = parse(seal).filter(|([on, ..], _)| *on == machine)
+        else {
+            return (Self::Missing, None);
+        };
+        let found = match legacy {
+            _ if synced > last.0 || note.has_missed(run) => Self::Behind,
+            Some(legacy) if note.is_of(run) => Self::Matching(legacy.to_vec()),
+            Some(_) => Self::Mismatched,
+            None => Self::Missing,
+        };
+        (found, Some(run))
+    }
+
     /// The legacy, if the disk has a right to it.
     pub fn legacy(&self) -> Option<&[u8]> {
         match self {
@@ -86,22 +97,9 @@ impl Seal {
         (machine, random): (u64, u64),
         last: Lsn,
     ) -> Result<(Self, LastSeal), Error> {
-        let note =
-            files.read(NOTE).and_then(|it| it.whole()).ok().filter(|it| it.len() == NOTE_BYTES);
-        let noted = note.map(|it| it.as_slice().get_u64_le());
-        let (found, run) = match parse(&memory.read_all()?) {
-            Some(([on, by, synced], legacy)) if on == machine => {
-                let is_earlier = |run| (1..LINEAGE).contains(&by.wrapping_sub(run));
-                let found = match legacy {
-                    _ if synced > last.0 || noted.is_some_and(is_earlier) => LastSeal::Behind,
-                    Some(legacy) if noted == Some(by) => LastSeal::Matching(legacy.to_vec()),
-                    Some(_) => LastSeal::Mismatched,
-                    None => LastSeal::Missing,
-                };
-                (found, by.wrapping_add(1 + random % MAX_STEP))
-            }
-            _ => (LastSeal::Missing, random),
-        };
+        let note = Note::read(files);
+        let (found, sealed) = LastSeal::find(&memory.read_all()?, machine, &note, last);
+        let run = note::name_after(sealed, random);
         let seal = Self(memory);
         if !matches!(found, LastSeal::Matching(_)) {
             seal.void()?;
@@ -110,10 +108,10 @@ impl Seal {
         if found == LastSeal::Behind {
             seal.note_synced(Lsn(u64::MAX))?;
             // An error would have the run go on unsealed, and without the verdict.
-            write_note(files, run, noted.is_some()).ok();
+            note.write(files, Some(run)).ok();
             seal.0.write_at(0, &words(&[machine, run]))?;
         } else {
-            write_note(files, run, noted.is_some())?;
+            note.write(files, Some(run))?;
             seal.0.write_at(0, &words(&[machine, run, last.0]))?;
         }
         Ok((seal, found))
@@ -122,17 +120,6 @@ impl Seal {
     pub(crate) fn note_synced(&self, last: Lsn) -> Result<(), Error> {
         self.0.write_at(SYNCED_AT, &last.0.to_le_bytes())
     }
-}
-
-fn write_note(files: &dyn Files, run: u64, exists: bool) -> Result<(), Error> {
-    if !exists {
-        files.create(NOTE, NOTE_BYTES as u64, &|_, piece| piece.fill(0))?;
-        files.sync_names()?;
-    }
-    let mut buffer = AlignedBuffer::default();
-    let note = buffer.get(NOTE_BYTES);
-    (&mut *note).put_u64_le(run);
-    files.open(NOTE)?.write_synced(&[0], note)
 }
 
 fn words(numbers: &[u64]) -> Vec<u8> {

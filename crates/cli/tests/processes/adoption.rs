@@ -1,0 +1,112 @@
+//! Whose disk a node takes for its own, and what the word of an operator on its host changes.
+
+use std::fs;
+
+use edgeward_topology::NodeId;
+
+use crate::clients::{check, run, shell, until_well};
+use crate::faults::{put_back_under_seal, put_back_volume, snapshot_volume};
+use crate::support::{TestCluster, until};
+
+const FIRST: NodeId = NodeId(0);
+const ADOPT: &str = "disk adopt --data $OUT/n0/data";
+
+/// Leaves the disk and the secrets as a release from before there were ties would have.
+fn untie(cluster: &TestCluster) {
+    cluster.power_off(FIRST).unwrap();
+    run(cluster, 0, "rm $OUT/n0/data/disk/tie*");
+    fs::remove_file(cluster.secrets().ca_path().with_file_name("founding")).unwrap();
+}
+
+fn with_gold(gold: &str) -> TestCluster {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, &format!("edgeward put local/ada gold {gold}"));
+    until_well(&cluster);
+    cluster
+}
+
+#[test]
+fn an_untied_disk_is_taken_by_its_own_cluster_and_by_no_other() {
+    let [first, second] = ["first", "second"].map(with_gold);
+    [&first, &second].into_iter().for_each(untie);
+    fs::remove_dir_all(second.data_folder(FIRST)).unwrap();
+    std::os::unix::fs::symlink(first.data_folder(FIRST), second.data_folder(FIRST)).unwrap();
+    second.start(FIRST).unwrap();
+    second.until_logged(FIRST, "perhaps for an earlier cluster");
+    second.kill(FIRST).unwrap();
+    check(&second, &[("get local/ada gold", 0, "second")]);
+
+    first.start_and_wait();
+    until("a tie", || first.data_folder(FIRST).join("disk/tie").exists());
+    until_well(&first);
+    check(&first, &[("get local/ada gold", 0, "first")]);
+}
+
+#[test]
+fn remains_are_not_pruned_on_the_word_of_another_founding() {
+    let [own, other] = ["own", "other"].map(with_gold);
+    fs::create_dir(own.data_folder(FIRST).join("remains-1")).unwrap();
+    let prune = format!("disk prune --yes --data {}", own.data_folder(FIRST).display());
+    check(&other, &[(&prune, 1, "belongs to another cluster")]);
+    until("its own to agree", || shell(&own, &format!("edgeward {prune}")).status.success());
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_is_adopted_only_with_its_loss_accepted() {
+    let cluster = with_gold("1");
+    cluster.nodes().iter().for_each(|node| snapshot_volume(&cluster, *node));
+    cluster.kill_all().unwrap();
+    cluster.start_and_wait();
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| put_back_under_seal(&cluster, *node));
+    let is_refused = || check(&cluster, &[(ADOPT, 1, "--accept-loss")]);
+
+    // The seal knows, then the run, and then only the disk itself.
+    is_refused();
+    cluster.start_all().unwrap();
+    cluster.until_metric(FIRST, "disk_old", |it| it == 1.0);
+    is_refused();
+    cluster.power_off(FIRST).unwrap();
+    is_refused();
+
+    run(
+        &cluster,
+        0,
+        "for n in 0 1 2; do edgeward disk adopt --accept-loss --data $OUT/n$n/data; done",
+    );
+    cluster.start(FIRST).unwrap();
+    until_well(&cluster);
+}
+
+#[test]
+fn an_adoption_is_void_if_the_peers_then_show_the_disk_to_be_old() {
+    let (cluster, old) = (with_gold("1"), [FIRST, NodeId(1)]);
+    old.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    cluster.kill_all().unwrap();
+    cluster.start_and_wait();
+    until_well(&cluster);
+    old.iter().for_each(|node| put_back_volume(&cluster, *node));
+    run(&cluster, 0, &format!("edgeward {ADOPT}"));
+    cluster.start(FIRST).unwrap();
+    cluster.until_logged(FIRST, "which needs --accept-loss");
+    cluster.until_metric(FIRST, "disk_old", |it| it == 1.0);
+}
+
+#[test]
+fn the_wait_of_a_node_that_hears_no_peer_is_ended_on_its_host_with_no_restart() {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, "edgeward keyspace create solo --f-d 0");
+    run(&cluster, 0, "edgeward put solo/ada gold 7");
+    until_well(&cluster);
+    let home = NodeId(cluster.run("where solo/ada")["leader"].as_u64().unwrap_or(0) as u16);
+    cluster.kill_all().unwrap();
+    cluster.power_off(home).unwrap();
+    cluster.start(home).unwrap();
+    cluster.until_metric(home, "awaiting_keepers", |it| it == 1.0);
+
+    let address = &cluster.topology().node(home).unwrap().client_address;
+    check(&cluster, &[(&format!("cluster vouch {home} --address {address}"), 1, "disk adopt")]);
+    run(&cluster, 0, &format!("edgeward disk adopt --data $OUT/{home}/data"));
+    let get = format!("edgeward get solo/ada gold --address {address}");
+    until("a read", || shell(&cluster, &get).stdout.starts_with(b"7"));
+}
