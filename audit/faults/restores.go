@@ -111,7 +111,7 @@ func (d *Director) rollback() {
 	}
 	calls = append(calls, e.write(p))
 	before := e.contents(node)
-	d.operate(check.Restores, "restore", backup, "--partition", p.Name, "--overwrite")
+	d.operate(check.Restores, "restore", backup, "--partition", p.Name, "--overwrite", "--accept-loss")
 	for _, crashes := range []bool{false, true} {
 		if crashes {
 			d.kill(d.Cluster.Zones[chosen]...)

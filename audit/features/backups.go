@@ -71,7 +71,7 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 	stopPeeking := r.peek(partitions[0], into)
 	defer stopPeeking()
 	if r.outlast(func() error {
-		_, err := r.Layout.Operate(limit, "restore", backup, "--into", into, "--overwrite")
+		_, err := r.Layout.Operate(limit, "restore", backup, "--into", into, "--overwrite", "--accept-loss")
 		limit = load.Patience
 		return err
 	}) {

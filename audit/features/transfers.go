@@ -92,7 +92,7 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 			if err != nil {
 				return err
 			}
-			if _, err := r.Layout.Operate(load.Patience, "restore", backup, "--into", into, "--overwrite"); err != nil {
+			if _, err := r.Layout.Operate(load.Patience, "restore", backup, "--into", into, "--overwrite", "--accept-loss"); err != nil {
 				return err
 			}
 			var copies []*record.Partition

@@ -308,3 +308,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Go put a very far expiry in the past](go-far-expiry.md).
 - [C# kept sending a trade that no node could read](csharp-huge-trade.md).
 - [`can-stop` allowed two stops that took a majority away](stops-that-were-not-safe.md).
+- [Restores and copies risked items, and only warned](restores-that-only-warned.md).
+- [A killed `restore --delete-others` deleted newer names](a-clearing-with-no-plan.md).
+- [A name that was in no backup used its versions again](names-in-no-backup.md).
+- [An import revived a partition that expired just then](an-import-that-revived.md).
+- [A resumed restore left an item in its parcel](an-empty-first-part.md).
+- [Two things that a lost zone takes with it](what-a-lost-zone-takes.md).

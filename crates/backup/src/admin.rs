@@ -112,10 +112,23 @@ impl Admin {
         Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
     }
 
-    /// Whether the cluster is at level 3 or above.
-    pub(crate) async fn has_third_level(&self) -> Result<bool, Error> {
-        let status = self.call(async |mut it| it.get_status(GetStatusRequest::default()).await);
-        Ok(status.await?.level >= 3)
+    /// Whether the cluster is at level 3 or above. A node may have yet to hear of that, so only the root
+    /// partition can deny it, or a release that lacks that level. It needs admin access to `keyspace`.
+    pub(crate) async fn has_third_level(&self, keyspace: &str) -> Result<bool, Error> {
+        let probe =
+            TrackRestoreRequest { keyspace: keyspace.into(), mark: Some(0), ..Default::default() };
+        let ask = async |mut node: ClusterClient| {
+            let is_known = node.get_status(GetStatusRequest::default()).await?.get_ref().level >= 3;
+            let is_denial = |it: &tonic::Status| {
+                it.code() == tonic::Code::Unimplemented || it.message().contains("needs level 3")
+            };
+            match if is_known { Ok(()) } else { node.track_restore(probe.clone()).await.map(drop) }
+            {
+                Err(status) if !is_denial(&status) => Err(status),
+                answer => Ok(tonic::Response::new(answer.is_ok())),
+            }
+        };
+        self.call(ask).await
     }
 
     /// Below level 3 the catalog knows nothing of restores.
@@ -123,11 +136,22 @@ impl Admin {
         &self,
         request: TrackRestoreRequest,
     ) -> Result<TrackRestoreResponse> {
-        if !self.has_third_level().await? {
+        if !self.has_third_level(&request.keyspace).await? {
             return Ok(TrackRestoreResponse::default());
         }
         let tracked = self.call(async |mut it| it.track_restore(request.clone()).await).await;
         tracked.map_err(|error| anyhow!("cannot keep track of the restore: {error}"))
+    }
+
+    /// Has the names that have no partition begin at `first_version` or above.
+    pub(crate) async fn raise_first_version(
+        &self,
+        keyspace: &str,
+        first_version: u64,
+    ) -> Result<()> {
+        let request =
+            TrackRestoreRequest { keyspace: keyspace.into(), first_version, ..Default::default() };
+        self.track_restore(request).await.map(drop)
     }
 
     /// Asks for the agreed time, once, and judges it by [`check_time`]. Returns it, or else this machine's.

@@ -14,6 +14,7 @@ use edgeward_client::api::{Member, RebuiltEntry, RefoundDirectoryRequest, regist
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::clock::unix_ms;
 use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes};
 use crate::image::Image;
 use crate::loader::Loader;
@@ -217,7 +218,14 @@ impl Ruins {
                 format!("cannot rebuild {name}. Run the same command again to resume")
             })
         };
-        stream::iter(reread.closed.keys())
+        if let Some((root, _)) = reread.closed.get_key_value(ROOT) {
+            rebuild(root).await?;
+        }
+        // Clients may have seen versions of a name that nothing is left of.
+        for (keyspace, _) in keyspaces.iter().filter(|_| !reread.numbers().is_empty()) {
+            admin.raise_first_version(&keyspace.name, unix_ms() * 1000).await?;
+        }
+        stream::iter(reread.closed.keys().filter(|name| *name != ROOT))
             .map(Ok)
             .try_for_each_concurrent(admin.pace.parallel, &rebuild)
             .await

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 
 use crate::Crossing;
@@ -20,7 +21,18 @@ pub struct LooseEnds {
     pub dropped_trades: Vec<Bytes>,
 }
 
-/// One such transfer. It displays as advice to an operator.
+/// Fails if there are any `risks`, and names them. `state` says what the command has done so far.
+pub(crate) fn refuse_losses(state: &str, risks: &[String]) -> Result<()> {
+    ensure!(
+        risks.is_empty(),
+        "this may lose or double items, so {state}. To go on, and mend these by hand, add \
+         --accept-loss\n  {}",
+        risks.join("\n  ")
+    );
+    Ok(())
+}
+
+/// One transfer in doubt. It displays as advice to an operator.
 #[derive(Debug)]
 pub struct Doubt {
     pub(crate) transfer: Crossing,

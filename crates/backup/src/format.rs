@@ -142,6 +142,13 @@ impl Manifest {
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty() && self.unsettled.is_empty()
     }
+
+    /// Whether a backup of `keyspace` makes one cut with this one.
+    pub(crate) fn is_cut_with(&self, keyspace: &str) -> bool {
+        // The names of a cut have the same fields after their keyspaces.
+        let fields = self.name.get(self.keyspace.len()..).unwrap_or_default().matches('-').count();
+        self.cut_with.iter().any(|it| it.rsplitn(fields + 1, '-').last() == Some(keyspace))
+    }
 }
 
 impl Backup {

@@ -5,7 +5,7 @@
 //! before them, where a second run will find it done.
 //!
 //! **The rule: no write revives a partition that has expired,** since it would then live for ever.
-//! So near its end, each write but the first depends on a key that is there.
+//! So each write depends on a key that is there, but for the first of a partition that is far from its end.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,22 +22,24 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::unix_ms;
+use crate::doubt::refuse_losses;
 use crate::image::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
 use crate::loader::{Loader, PART_BYTES, hash, usable_sites};
 use crate::rejoin::Mended;
 use crate::sites::Sites;
+use crate::stand_ins;
 use crate::transfers::Records;
 use crate::{Admin, Copied, transfers};
 
 /// An import reads this much, and writes it all before it reads on.
 const WINDOW_BYTES: usize = 1 << 20;
-/// The most actions that a transaction may have.
-const KEYS_PER_WRITE: usize = 256;
-/// A partition with less time than this may expire while a window is written.
-const NEAR: Duration = Duration::from_secs(60);
-/// An empty partition is given at least this long for its first write.
-const GRACE: Duration = Duration::from_secs(5);
+/// One less than the most actions that a transaction may have.
+const KEYS_PER_WRITE: usize = 255;
+/// A partition with less time than this may expire before a write that is sent now arrives.
+const NEAR: Duration = Duration::from_secs(600);
+/// What the first write to such a partition depends on, and deletes.
+const FIRST_WITNESS: &str = "~transfer/import";
 /// How many keys are read to find one that lasts.
 const WITNESSES: u32 = 16;
 
@@ -47,26 +49,23 @@ struct Batch {
     /// The partition's own line.
     line: Option<Line>,
     keys: BTreeMap<Bytes, Held>,
-    life: Option<Life>,
+    /// The expiry in its line, which may have been in an earlier window.
+    life: Option<Expiry>,
 }
 
-/// The expiry in a partition's line.
-#[derive(Clone, Copy)]
-struct Life {
-    expiry: Expiry,
-    /// Otherwise the partition had keys, and keeps its own.
-    is_applied: bool,
-}
-
-/// Writes every key of `input`. Of two lines for one key, the later wins.
-pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Result<Copied> {
-    let (mut lines, mut copied) = (parse(input).peekable(), Copied::default());
-    // A partition's keys may go on in later windows.
-    let (mut lives, mut left_out) = (BTreeMap::new(), BTreeSet::new());
+/// Writes every key of `input`. Of two lines for one key, the later wins. Unless `accept_loss` is set, it
+/// writes no record of a transfer if the input has only one end of any.
+pub async fn import(
+    admin: &Admin,
+    keyspace: &str,
+    input: impl BufRead,
+    accept_loss: bool,
+) -> Result<Copied> {
+    let (lives, left_out, sites, copied) = Default::default();
+    let mut importer = Importer { admin, keyspace, lives, left_out, sites, copied };
     // Only the end of the input shows which transfers have both their records in it.
-    let (mut records, sites) = (Records::new(), Sites::default());
-    let mut parcels = Records::new();
-    while lines.peek().is_some() || !parcels.is_empty() {
+    let (mut lines, mut records) = (parse(input).peekable(), Records::new());
+    while lines.peek().is_some() {
         let (mut window, mut bytes) = (BTreeMap::<Bytes, Batch>::new(), 0);
         while let Some(parsed) = lines.next_if(|_| bytes < WINDOW_BYTES) {
             let (line, size) = parsed?;
@@ -74,39 +73,84 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
             window.entry(line.partition.0.clone()).or_default().add(line);
         }
         window.iter_mut().for_each(|(name, batch)| batch.hold_back((keyspace, name), &mut records));
-        // A parcel that is found before its ticket counts as delivered, so parcels have a last window to themselves.
-        let mut due = std::mem::take(&mut parcels);
-        if lines.peek().is_none() && !records.is_empty() {
-            copied.stray_transfers = transfers::redirect(&mut records, keyspace, |_, _| true);
-            parcels = transfers::take_parcels(&mut records);
-            due = std::mem::take(&mut records);
+        if lines.peek().is_none() && !accept_loss {
+            let risks = transfers::risks_of_copy(&records, |_, _| true);
+            refuse_losses("no record of a transfer was copied", &risks)?;
         }
-        for (name, keys) in due {
-            window.entry(name).or_default().keys.extend(keys);
-        }
+        importer.write(window).await?;
+    }
+    let stray_transfers = transfers::redirect(&mut records, keyspace, |_, _| true);
+    let (parcels, mut tickets) = (transfers::take_parcels(&mut records), records);
+    let (stand_ins, Copied { keys, expired, .. }) =
+        (stand_ins::of(&parcels, keyspace), &importer.copied);
+    let counts = (*keys, *expired);
+    importer.write_records(stand_ins.clone()).await?;
+    (importer.copied.keys, importer.copied.expired) = counts;
+    stand_ins::name_in(&mut tickets, admin, keyspace).await?;
+    importer.write_records(tickets).await?;
+    importer.write_records(parcels).await?;
+    stand_ins::delete(stand_ins, admin, keyspace).await?;
+    let Importer { left_out, sites, copied, .. } = importer;
+    Ok(Copied {
+        left_out: Vec::from_iter(left_out),
+        unpinned: sites.finish(),
+        stray_transfers,
+        ..copied
+    })
+}
+
+/// Reads all of `input`, and fails where [`import`] would. It needs no cluster.
+pub fn check_import(keyspace: &str, input: impl BufRead, accept_loss: bool) -> Result<()> {
+    let mut records = Records::new();
+    for parsed in parse(input) {
+        let (line, mut batch) = (parsed?.0, Batch::default());
+        let name = line.partition.0.clone();
+        batch.add(line);
+        batch.hold_back((keyspace, &name), &mut records);
+    }
+    let risks = transfers::risks_of_copy(&records, |_, _| true);
+    if accept_loss { Ok(()) } else { refuse_losses("nothing was changed", &risks) }
+}
+
+struct Importer<'a> {
+    admin: &'a Admin,
+    keyspace: &'a str,
+    /// A partition's keys may go on in later windows.
+    lives: BTreeMap<Bytes, Expiry>,
+    left_out: BTreeSet<String>,
+    sites: Sites,
+    copied: Copied,
+}
+
+impl Importer<'_> {
+    async fn write_records(&mut self, records: Records) -> Result<()> {
+        let batch = |(name, keys)| (name, Batch { keys, ..Batch::default() });
+        self.write(records.into_iter().map(batch).collect()).await
+    }
+
+    async fn write(&mut self, mut window: BTreeMap<Bytes, Batch>) -> Result<()> {
+        let Self { admin, keyspace, ref mut lives, ref mut left_out, ref sites, ref mut copied } =
+            *self;
         let now_ms = unix_ms();
         let is_live = |expiry: Option<Expiry>| expiry.is_none_or(|it| it.left_ms(now_ms) > 0);
         window.retain(|name, Batch { line, keys, life }| {
             match line.as_ref().map(Line::expiry) {
-                Some(Some(expiry)) => {
-                    _ = lives.insert(name.clone(), Life { expiry, is_applied: false });
-                }
+                Some(Some(expiry)) => _ = lives.insert(name.clone(), expiry),
                 Some(None) => _ = lives.remove(name),
                 None => {}
             }
             *life = lives.get(name).copied();
-            let (all, is_kept) = (keys.len(), is_live(life.map(|it| it.expiry)));
+            let (all, is_kept) = (keys.len(), is_live(*life));
             keys.retain(|_, held| is_kept && is_live(held.expiry));
             copied.expired += (all - keys.len()) as u64;
             is_kept
         });
-        let load = async |(name, mut batch): (Bytes, Batch)| {
+        let load = async |(name, batch): (Bytes, Batch)| {
             let (partition, keys) = (admin.client.partition(keyspace, name), batch.keys.len());
-            (batch.load(admin, &sites, &partition).await, partition, keys as u64, batch.life)
+            (batch.load(admin, sites, &partition).await, partition, keys as u64)
         };
         let mut loads = stream::iter(window).map(&load).buffer_unordered(admin.pace.parallel);
-        while let Some((written, partition, keys, life)) = loads.next().await {
-            lives.extend(life.map(|it| (partition.name().clone(), it)));
+        while let Some((written, partition, keys)) = loads.next().await {
             match written {
                 Ok(written) => {
                     copied.keys += written;
@@ -118,8 +162,8 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
                 Err(error) => bail!("cannot write to {partition:?}: {error}"),
             }
         }
+        Ok(())
     }
-    Ok(Copied { left_out: left_out.into_iter().collect(), unpinned: sites.finish(), ..copied })
 }
 
 impl Batch {
@@ -141,71 +185,76 @@ impl Batch {
     }
 
     /// Returns how many keys it wrote. The rest came too late.
-    async fn load(
-        &mut self,
-        admin: &Admin,
-        sites: &Sites,
-        partition: &Partition,
-    ) -> Result<u64, Error> {
-        if let Some(line) = &self.line {
-            let is_applied = set_up(admin, sites, partition, line).await?;
-            self.life = self.life.map(|it| Life { is_applied, ..it });
-        }
-        let life = self.life;
-        let is_near = life.is_some_and(|it| time_left(it.expiry) < NEAR);
-        let is_live = || life.is_none_or(|it| !time_left(it.expiry).is_zero());
-        let mut witness = None;
-        if is_near {
-            let items = partition.scan("").limit(WITNESSES).await?.items.into_iter();
-            witness = items.max_by_key(|it| it.expires_at_ms.unwrap_or(u64::MAX)).map(|it| it.key);
-        }
-        let mut keys = Vec::from_iter(std::mem::take(&mut self.keys));
+    async fn load(self, admin: &Admin, sites: &Sites, partition: &Partition) -> Result<u64, Error> {
+        let mut is_new = match &self.line {
+            Some(line) => set_up(admin, sites, partition, line).await?,
+            None => false,
+        };
+        let mut keys = Vec::from_iter(self.keys);
         keys.sort_by_key(|(_, held)| held.expiry.map(|it| Reverse(it.at_ms)));
-        let lasting = keys.first().map(|(key, _)| key.clone());
-        let (mut all, mut first) = (transactions(keys).into_iter(), 0);
-        let is_first = witness.is_none() && (self.line.is_some() || is_near);
-        if let Some(life) = life.filter(|it| it.is_applied && is_first) {
-            first = begin_life(admin, partition, life.expiry, all.next()).await?;
-            witness = lasting;
-        } else if !is_live() {
-            return Ok(0);
+        let (count, mut due) = (keys.len(), transactions(keys));
+        let Some(expiry) = self.life else {
+            return write_all(admin, partition, due, None).await.map(|_| count as u64);
+        };
+        while is_new || !due.is_empty() && !time_left(expiry).is_zero() {
+            let witness =
+                if std::mem::take(&mut is_new) { None } else { find_witness(partition).await? };
+            if witness.is_some() {
+                due = write_all(admin, partition, due, witness).await?;
+            } else if begin_life(admin, partition, expiry, due.first()).await? {
+                drop(due.remove(0));
+            }
         }
-        let transact = async |it: &Transaction| {
-            with_fresh_ids(admin, async || partition.transact(it.clone()).await).await
-        };
-        let write = async |(puts, bytes): (Transaction, usize)| -> Result<u64, Error> {
-            admin.pay(bytes).await;
-            let guarded = witness.iter().cloned().fold(puts.clone(), Transaction::if_exists);
-            let is_written =
-                transact(&guarded).await?.applied || is_live() && transact(&puts).await?.applied;
-            Ok(if is_written { puts.actions.len() as u64 } else { 0 })
-        };
-        Ok(first + try_join_all(all.map(write)).await?.into_iter().sum::<u64>())
+        Ok((count - due.iter().map(|(it, _)| it.actions.len()).sum::<usize>()) as u64)
     }
 }
 
-/// Gives an empty partition its expiry and then its first keys, which it counts. From then on the expiry is
-/// the clients' to change.
+async fn find_witness(partition: &Partition) -> Result<Option<Bytes>, Error> {
+    let items = partition.scan("").limit(WITNESSES).await?.items.into_iter();
+    // A run that was stopped may have left that one without the expiry.
+    let items = items.filter(|it| it.key != FIRST_WITNESS);
+    Ok(items.max_by_key(|it| it.expires_at_ms.unwrap_or(u64::MAX)).map(|it| it.key))
+}
+
+/// Returns the writes that found their `witness` gone.
+async fn write_all(
+    admin: &Admin,
+    partition: &Partition,
+    writes: Vec<(Transaction, usize)>,
+    witness: Option<Bytes>,
+) -> Result<Vec<(Transaction, usize)>, Error> {
+    let write = async |(puts, bytes): (Transaction, usize)| {
+        admin.pay(bytes).await;
+        let guarded = witness.iter().cloned().fold(puts.clone(), Transaction::if_exists);
+        Ok::<_, Error>((!apply(admin, partition, guarded).await?).then_some((puts, bytes)))
+    };
+    Ok(try_join_all(writes.into_iter().map(write)).await?.into_iter().flatten().collect())
+}
+
+/// Gives an empty partition its expiry and then its `first` keys, and returns whether those came in time.
+/// From then on the expiry is the clients' to change.
 async fn begin_life(
     admin: &Admin,
     partition: &Partition,
     expiry: Expiry,
-    first: Option<(Transaction, usize)>,
-) -> Result<u64, Error> {
-    let expire = async |least| {
-        with_fresh_ids(admin, async || partition.expire(Some(time_left(expiry).max(least))).await)
-            .await
-    };
-    let Some((puts, bytes)) = first else { return expire(Duration::ZERO).await.map(|_| 0) };
+    first: Option<&(Transaction, usize)>,
+) -> Result<bool, Error> {
+    let expire = with_fresh_ids(admin, async || partition.expire(Some(time_left(expiry))).await);
+    let Some((puts, bytes)) = first.cloned() else { return expire.await.map(|_| false) };
     admin.pay(bytes).await;
-    let (end, count) = (Instant::now() + GRACE, puts.actions.len() as u64);
-    expire(GRACE).await?;
-    let written = with_fresh_ids(admin, async || partition.transact(puts.clone()).await).await?;
-    let may_have_revived = Instant::now() >= end && time_left(expiry).is_zero();
-    if may_have_revived && partition.count("").await?.version == written.version {
-        expire(Duration::ZERO).await?;
+    let is_far = || time_left(expiry) > NEAR + admin.client.timeout();
+    if is_far() {
+        expire.await?;
+        return Ok(is_far() && apply(admin, partition, puts).await?);
     }
-    Ok(count)
+    apply(admin, partition, Transaction::new().put_for(FIRST_WITNESS, "", time_left(expiry)))
+        .await?;
+    expire.await?;
+    apply(admin, partition, puts.if_exists(FIRST_WITNESS).delete(FIRST_WITNESS)).await
+}
+
+async fn apply(admin: &Admin, partition: &Partition, write: Transaction) -> Result<bool, Error> {
+    Ok(with_fresh_ids(admin, async || partition.transact(write.clone()).await).await?.applied)
 }
 
 /// Creates and pins a partition as its own line says. A site that this cluster lacks is ignored.

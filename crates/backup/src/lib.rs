@@ -6,12 +6,14 @@
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! Both kinds of restore `rejoin` the transfers that are under way, from the backups' `parcels` and the live ones, or raise a `doubt`.
-//! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
+//! `restore` first compares the `sides` that do and do not go back, and leaves what its backup lacks to `clearing`.
+//! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them, with `stand_ins` for travelling items. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
 mod amendment;
+mod clearing;
 mod clock;
 mod cut;
 mod damage;
@@ -38,10 +40,13 @@ mod restore;
 mod salvage;
 mod saved;
 mod schedule;
+mod sides;
 mod sites;
 mod source;
+mod stand_ins;
 mod survey;
 mod take;
+mod target;
 mod transfers;
 mod vanished;
 
@@ -52,17 +57,18 @@ pub use dropping::drop_keyspace;
 pub use evidence::{Cause, Copies, Remnant};
 pub use forks::Forks;
 pub use format::{Backup, Crossing, Fragment, Manifest};
-pub use import::import;
-pub use lines::{Copied, check_lines, export};
+pub use import::{check_import, import};
+pub use lines::{Copied, export};
 pub use loader::Tally;
-pub use lost::{Recovery, Replacement, replace};
+pub use lost::{Recovery, Replacement, foresee, replace};
 pub use place::Place;
-pub use restore::{Restored, Target, restore};
+pub use restore::{Restored, restore};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};
 pub use schedule::Series;
 pub use sites::Unpinned;
 pub use survey::{Loss, Survey, survey};
 pub use take::take;
+pub use target::Target;
 pub use transfers::StrayTransfers;
 pub use vanished::find_vanished;

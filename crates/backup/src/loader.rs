@@ -5,6 +5,8 @@
 //! or what takes its place, has a part to itself, and new tickets go in the last.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use edgeward_client::api::topology::{Site, Zone};
 use edgeward_client::api::{
     Item, PartitionSummary, RebuiltEntry, RestorePartitionRequest, TimeRange, registry_of,
 };
-use edgeward_client::{Error, Reason};
+use edgeward_client::{Error, Reason, TransferKey};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::Admin;
@@ -52,7 +54,7 @@ pub struct Tally {
 /// Sends images to one keyspace.
 pub(crate) struct Loader<'a> {
     admin: &'a Admin,
-    keyspace: &'a str,
+    pub(crate) keyspace: &'a str,
     replaces: Replaces,
     sites: Vec<String>,
     pub(crate) mark: u64,
@@ -61,6 +63,11 @@ pub(crate) struct Loader<'a> {
     pub(crate) least_version: u64,
     /// What a copy has in place of the backup's values.
     pub(crate) redirected: Records,
+    pub(crate) is_copy: bool,
+    /// Whether a first part is never the last, so that it can [`Self::close`] its partition.
+    pub(crate) closes_first: bool,
+    /// Those that this run has closed, and not yet loaded.
+    closed: RefCell<BTreeSet<Bytes>>,
     pins: Sites,
     done: Cell<u64>,
     total: u64,
@@ -89,6 +96,9 @@ impl<'a> Loader<'a> {
             mark,
             least_version,
             redirected,
+            is_copy: false,
+            closes_first: false,
+            closed: RefCell::default(),
             pins,
             done,
             total,
@@ -213,27 +223,39 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// The first part, with no keys yet. `None` if the partition has been loaded already.
-    async fn begin(&self, mended: &Mended) -> Result<Option<RestorePartitionRequest>, Error> {
-        let part = self.first_part(&mended.image);
-        if mended.arrivals.is_empty() {
-            return Ok(Some(part));
-        }
-        let (is_done, mark) =
-            (self.is_done(&mended.image, self.mark).await?, self.mark_with_tickets());
-        Ok((!is_done).then_some(RestorePartitionRequest { mark, ..part }))
-    }
-
-    /// Sends only the first part of an image that has trades or tickets, which is empty.
+    /// Sends only an image's first part, after which its partition refuses clients.
     pub(crate) async fn close(&self, mended: &Mended) -> Result<Outcome, Error> {
-        let Some(part) = self.begin(mended).await? else { return Ok(Outcome::Done) };
-        self.send(&part).await
+        assert!(self.closes_first, "its first part could open it again");
+        let outcome = self.send_parts(mended, 0..=0).await?;
+        if outcome == Outcome::Loaded {
+            self.closed.borrow_mut().insert(mended.image.name.clone());
+        }
+        Ok(outcome)
     }
 
     pub(crate) async fn load(&self, mended: &Mended) -> Result<Outcome, Error> {
-        let Some(mut part) = self.begin(mended).await? else { return Ok(Outcome::Done) };
-        let Mended { image, arrivals, tickets } = mended;
-        let closing = (image.has_trades() || !arrivals.is_empty()).then_some(&[][..]).into_iter();
+        let is_closed = self.closed.borrow_mut().remove(&mended.image.name);
+        self.send_parts(mended, u32::from(is_closed)..=u32::MAX).await
+    }
+
+    async fn send_parts(
+        &self,
+        mended: &Mended,
+        numbers: RangeInclusive<u32>,
+    ) -> Result<Outcome, Error> {
+        let (Mended { image, arrivals, tickets }, mut part) =
+            (mended, self.first_part(&mended.image));
+        let has_parcels = || image.keys.iter().any(|(key, _)| TransferKey::parse(key).is_some());
+        // Which of a copy's records are redirected is known only once all its partitions are closed.
+        let has_records = !arrivals.is_empty() || self.is_copy && has_parcels();
+        if has_records {
+            if numbers.contains(&0) && self.is_done(image, self.mark).await? {
+                return Ok(Outcome::Done);
+            }
+            part.mark = self.mark_with_tickets();
+        }
+        let closing =
+            (image.has_trades() || self.is_copy && has_records).then_some(&[][..]).into_iter();
         let chunks = closing.chain(arrivals.iter().map(Vec::as_slice)).chain(divide(&image.keys));
         let (mut chunks, redirected) = (chunks.peekable(), self.redirected.get(&image.name));
         loop {
@@ -247,17 +269,21 @@ impl<'a> Loader<'a> {
             }
             // The pin is set before the last part, so that a later run cannot undo a later pin.
             let pin = image.pinned.as_ref().filter(|_| part.number == 0);
-            part.last = chunks.peek().is_none() && pin.is_none();
+            part.last = chunks.peek().is_none()
+                && pin.is_none()
+                && !(self.closes_first && part.number == 0);
             part.items.extend(tickets.iter().filter(|_| part.last).cloned());
             if part.last && image.has_trades() {
-                match self.admin.has_third_level().await? {
+                match self.admin.has_third_level(self.keyspace).await? {
                     true => part.unsettled = image.moment.unsettled.clone(),
                     false => self.restored.borrow_mut().dropped_trades.push(image.name.clone()),
                 }
             }
-            let outcome = self.send(&part).await?;
-            if part.last || outcome != Outcome::Loaded {
-                return Ok(outcome);
+            if numbers.contains(&part.number) {
+                let outcome = self.send(&part).await?;
+                if part.last || part.number == *numbers.end() || outcome != Outcome::Loaded {
+                    return Ok(outcome);
+                }
             }
             if pin == Some(&part.site) {
                 let partition = self.admin.client.partition(self.keyspace, image.name.clone());

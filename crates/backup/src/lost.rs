@@ -22,7 +22,7 @@ use crate::evidence::{Errand, Inquiry};
 use crate::image::{Expiry, Image};
 use crate::loader::{Loader, hash, usable_sites};
 use crate::own_copy::Source;
-use crate::rejoin::{Extent, Rejoin};
+use crate::rejoin::{Extent, Mended, Rejoin};
 use crate::sites::Unpinned;
 use crate::survey::{judge, list};
 use crate::{Admin, Cause, Copies, Holdings, LooseEnds, Loss, Remnant, Saved, Survey, ends};
@@ -96,7 +96,9 @@ pub async fn replace(
     let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
-    let mut loose_ends = recovery.load(admin, &loader, &survey, &names).await?;
+    let load = async |images| loader.load_all(images).await;
+    let mut loose_ends =
+        mend(admin, recovery.holdings, &survey, &names, load).await?.finish(&[]).await;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
     if is_repeat
@@ -353,50 +355,56 @@ impl Recovery<'_> {
         }
         Ok(written_off)
     }
+}
 
-    /// Restores all of `names` but the registries, and the issued names that have just finished.
-    async fn load(
-        &self,
-        admin: &Admin,
-        loader: &Loader<'_>,
-        survey: &Survey,
-        names: &BTreeSet<Bytes>,
-    ) -> Result<LooseEnds> {
-        let holdings = self.holdings;
-        let gone_zone = (survey.cause() == Cause::Zone).then_some(survey.zone());
-        let extent = Extent {
-            names,
-            are_replaced: true,
-            is_whole: false,
-            deletes_others: false,
-            are_lost: true,
-            gone_zone,
+/// The transfers that [`replace`] would leave in doubt. It changes nothing.
+pub async fn foresee(admin: &Admin, holdings: &Holdings<'_>, survey: &Survey) -> Result<LooseEnds> {
+    let names =
+        survey.lost.iter().map(|it| &it.partition).chain(&survey.awaiting).cloned().collect();
+    Ok(mend(admin, holdings, survey, &names, async |_| Ok(())).await?.foresee().await)
+}
+
+/// Has it `load` all of `names` but the registries, and the issued names that have just finished.
+async fn mend<'a>(
+    admin: &'a Admin,
+    holdings: &Holdings<'_>,
+    survey: &'a Survey,
+    names: &'a BTreeSet<Bytes>,
+    load: impl AsyncFn(Vec<Mended>) -> Result<()>,
+) -> Result<Rejoin<'a>> {
+    let gone_zone = (survey.cause() == Cause::Zone).then_some(survey.zone());
+    let extent = Extent {
+        names,
+        closed: names,
+        are_replaced: true,
+        is_whole: false,
+        deletes_others: false,
+        gone_zone,
+    };
+    let saved = (&holdings.backups[..], holdings.parcels.clone());
+    let mut rejoin = Rejoin::survey(admin, survey.keyspace(), saved, extent).await;
+    let names = names.iter().filter(|name| !is_registry(name));
+    let (lacking, held): (BTreeSet<_>, BTreeSet<_>) =
+        names.partition(|name| holdings.get(name).is_none() || holdings.abandons(name));
+    for (at, backup) in holdings.backups.iter().enumerate().filter(|_| !held.is_empty()) {
+        let is_best = |image: &Image| {
+            held.contains(&image.name) && holdings.partitions[&image.name].backup == at
         };
-        let saved = (&holdings.backups[..], holdings.parcels.clone());
-        let mut rejoin = Rejoin::survey(admin, survey.keyspace(), saved, extent).await;
-        let names = names.iter().filter(|name| !is_registry(name));
-        let (lacking, held): (BTreeSet<_>, BTreeSet<_>) =
-            names.partition(|name| holdings.get(name).is_none() || holdings.abandons(name));
-        for (at, backup) in holdings.backups.iter().enumerate().filter(|_| !held.is_empty()) {
-            let is_best = |image: &Image| {
-                held.contains(&image.name) && holdings.partitions[&image.name].backup == at
-            };
-            for number in 0..backup.manifest.segments.len() {
-                let images = backup.segment(number).await?.into_iter().filter(is_best);
-                loader.load_all(images.map(|it| rejoin.mend(it, Some(&backup.manifest)))).await?;
-            }
+        for number in 0..backup.manifest.segments.len() {
+            let images = backup.segment(number).await?.into_iter().filter(is_best);
+            load(images.map(|it| rejoin.mend(it, Some(&backup.manifest))).collect()).await?;
         }
-        let blank = |name: &Bytes| {
-            // An earlier run left this match to a backup that is not given now, so it ends at once.
-            let expiry = Expiry::new(holdings.abandons(name).then_some(1), None);
-            Image { name: name.clone(), zone: survey.zone().into(), expiry, ..Image::default() }
-        };
-        let is_wanted =
-            |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
-        let blanks = lacking.into_iter().filter(is_wanted).map(blank);
-        loader.load_all(blanks.map(|it| rejoin.mend(it, None))).await?;
-        Ok(rejoin.finish(&[]).await)
     }
+    let blank = |name: &Bytes| {
+        // An earlier run left this match to a backup that is not given now, so it ends at once.
+        let expiry = Expiry::new(holdings.abandons(name).then_some(1), None);
+        Image { name: name.clone(), zone: survey.zone().into(), expiry, ..Image::default() }
+    };
+    let is_wanted =
+        |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
+    let blanks = lacking.into_iter().filter(is_wanted).map(blank);
+    load(blanks.map(|it| rejoin.mend(it, None)).collect()).await?;
+    Ok(rejoin)
 }
 
 /// Returns the generation that it ended: none if the directory's entry has changed since the partition was judged.

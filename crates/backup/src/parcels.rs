@@ -11,7 +11,7 @@ use crate::cut::Name;
 use crate::image::Image;
 
 /// The first format whose backups are consistent cuts.
-const FIRST_CUT_FORMAT: u32 = 4;
+pub(crate) const FIRST_CUT_FORMAT: u32 = 4;
 
 /// One item on its way.
 #[derive(Clone)]

@@ -71,13 +71,13 @@ struct Lead {
 #[derive(Clone, Copy)]
 pub(crate) struct Extent<'a> {
     pub(crate) names: &'a BTreeSet<Bytes>,
+    /// Those of them that are lost or half loaded, and so cannot be read.
+    pub(crate) closed: &'a BTreeSet<Bytes>,
     /// Whether all of them lose what they hold now.
     pub(crate) are_replaced: bool,
     /// Whether they are all that a backup has, so that the rest of its cut is expected to go back too.
     pub(crate) is_whole: bool,
     pub(crate) deletes_others: bool,
-    /// Whether they have been written off.
-    pub(crate) are_lost: bool,
     /// A zone that is gone, where other keyspaces' partitions have yet to be restored.
     pub(crate) gone_zone: Option<&'a str>,
 }
@@ -219,6 +219,12 @@ impl<'a> Rejoin<'a> {
         self.doubts.extend(doubts.into_iter().flatten());
     }
 
+    /// In place of a load: what one would leave in doubt.
+    pub(crate) async fn foresee(mut self) -> LooseEnds {
+        self.follow_leads().await;
+        LooseEnds { doubts: self.doubts.into_values().collect(), ..self.loose_ends }
+    }
+
     /// Call it once all is loaded, but for the partitions that were `occupied`, which are in order.
     pub(crate) async fn finish(mut self, occupied: &[Bytes]) -> LooseEnds {
         let (admin, is_loaded) = (self.admin, |name: &Bytes| occupied.binary_search(name).is_err());
@@ -304,7 +310,7 @@ impl<'a> Rejoin<'a> {
             !(extent.are_replaced && is_restored(name) || is_own && extent.deletes_others)
         };
         self.loose_ends.live += entries.iter().filter(|it| stays(&it.partition)).count();
-        entries.retain(|it| stays(&it.partition) || !extent.are_lost);
+        entries.retain(|it| !(is_own && extent.closed.contains(&it.partition)));
         let read = async |name: Name| {
             admin.pay(0).await;
             let records = timeout(ATTEMPT, partition(admin, &name).transfer_records()).await;

@@ -4,6 +4,8 @@
 //!
 //! All its runs have one mark. A partition remembers that once it is loaded or deleted, even after it has retired,
 //! so to resume, everything is sent again. The catalog remembers that no more partitions are to be deleted.
+//!
+//! **No partition opens until all are closed,** so none that has gone back can trade with one that has yet to.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,34 +14,19 @@ use bytes::Bytes;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::{Keyspace, TrackRestoreRequest, is_registry};
+use edgeward_client::{Error, TransferKey};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::clearing::Clearing;
+use crate::doubt::refuse_losses;
 use crate::image::Image;
 use crate::loader::{Loader, Tally, hash};
-use crate::parcels::Parcels;
+use crate::parcels::{FIRST_CUT_FORMAT, Parcels};
 use crate::rejoin::{Extent, Mended, Rejoin, room_in};
+use crate::sides::{Comparison, Versions};
 use crate::source::has_ended;
 use crate::transfers::Records;
-use crate::{Admin, Backup, LooseEnds, Manifest, StrayTransfers, transfers};
-
-/// Where and how a backup is restored.
-pub struct Target {
-    /// It is created with the backup's settings if need be.
-    pub keyspace: String,
-    /// Whether partitions that have keys are replaced. Otherwise they are left alone.
-    pub overwrite: bool,
-    /// Whether the partitions that the backup lacks are deleted, so that the keyspace is the cut and no more.
-    pub delete_others: bool,
-    /// Whether to go on although a record shows that an item may be lost or doubled.
-    pub accept_loss: bool,
-    /// Runs with the same backup and label are one restore, which loads no partition twice.
-    pub label: String,
-    /// Where new partitions go. If empty, to their old site or zone if there is one of that name,
-    /// and otherwise anywhere.
-    pub sites: Vec<String>,
-    /// The partitions to restore. If empty, all that the backup has.
-    pub partitions: BTreeSet<Bytes>,
-}
+use crate::{Admin, Backup, LooseEnds, Manifest, StrayTransfers, Target, transfers};
 
 impl Target {
     /// A registry says where partitions were. Each restored partition makes a new entry instead.
@@ -70,6 +57,7 @@ impl Target {
         }
         let now_ms = admin.check_time(&self.keyspace).await;
         loader.least_version = now_ms.map_err(|error| anyhow!("cannot restore: {error}"))? * 1000;
+        (loader.is_copy, loader.closes_first) = (self.keyspace != backup.manifest.keyspace, true);
         // The tombstones of a keyspace that was dropped still have its marks.
         let request = TrackRestoreRequest { keyspace: self.keyspace.clone(), ..Default::default() };
         loader.mark = self.mark(backup) ^ admin.track_restore(request).await?.keyspace_birth;
@@ -93,10 +81,14 @@ pub struct Restored {
 }
 
 /// What a backup has for a target.
+#[derive(Default)]
 struct Contents {
     names: BTreeSet<Bytes>,
+    versions: Versions,
     parcels: Parcels,
-    has_tickets: bool,
+    /// The IDs of the tickets, and of the parcels.
+    tickets: BTreeSet<Bytes>,
+    sent: BTreeSet<Bytes>,
     /// The partitions that have trades under way.
     trading: BTreeSet<Bytes>,
     /// The tickets and parcels that a copy may have to redirect.
@@ -109,9 +101,11 @@ impl Contents {
     async fn read(backup: &Backup, target: &Target) -> Result<Self> {
         let (mut names, mut absent) = (BTreeSet::new(), target.partitions.clone());
         let (mut records, mut parcels) = (Records::new(), Parcels::default());
-        let (mut has_tickets, mut trading, mut full) = (false, BTreeSet::new(), BTreeSet::new());
+        let [mut tickets, mut sent, mut trading, mut full] = [const { BTreeSet::new() }; 4];
         let is_copy = target.keyspace != backup.manifest.keyspace;
+        let mut versions = Versions::default();
         let visit = |image: &Image| {
+            versions.note(image);
             parcels.note(&backup.manifest, image);
             if target.wants(&image.name) && is_copy {
                 let keys = image
@@ -125,7 +119,9 @@ impl Contents {
                 records.extend((!keys.is_empty()).then(|| (image.name.clone(), keys)));
             }
             if target.wants(&image.name) {
-                has_tickets |= image.keys.iter().any(|(key, _)| transfers::is_ticket(key));
+                for key in image.keys.iter().filter_map(|(key, _)| TransferKey::parse(key)) {
+                    if key.is_parcel { &mut sent } else { &mut tickets }.insert(key.id);
+                }
                 trading.extend(image.has_trades().then(|| image.name.clone()));
                 names.insert(image.name.clone());
             }
@@ -136,7 +132,26 @@ impl Contents {
         if let Some(name) = absent.first() {
             bail!("{} has no partition named {}", backup.place, name.escape_ascii());
         }
-        Ok(Self { names, parcels, has_tickets, trading, records, full })
+        Ok(Self { names, versions, parcels, tickets, sent, trading, records, full })
+    }
+
+    /// What is at risk wherever it is restored.
+    fn risks(&self, manifest: &Manifest, is_whole: bool) -> Vec<String> {
+        let mut risks = Vec::new();
+        for name in self.trading.iter().map(|it| it.escape_ascii()) {
+            risks.push(format!(
+                "{name} had trades under way, which end whole only if all their partitions go back with it"
+            ));
+        }
+        for name in manifest.unsettled.iter().filter(|_| is_whole) {
+            risks.push(format!("the backup could not follow the trades and transfers of {name}"));
+        }
+        for id in self.sent.difference(&self.tickets).filter(|_| manifest.format < FIRST_CUT_FORMAT)
+        {
+            let id = id.escape_ascii();
+            risks.push(format!("the backup is no cut, so the parcel of transfer {id} may have the only copy of its item"));
+        }
+        risks
     }
 }
 
@@ -148,200 +163,142 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         "{} is not of a whole keyspace, so --delete-others would delete partitions that were never saved",
         backup.place
     );
-    let Contents { names, parcels, has_tickets, trading, mut records, full } =
-        Contents::read(backup, target).await?;
-    let is_copy = target.keyspace != backup.manifest.keyspace;
+    let contents = Contents::read(backup, target).await?;
+    let mut risks = contents.risks(&backup.manifest, is_whole);
+    let Contents { names, versions, parcels, tickets, trading, records, full, .. } = contents;
+    if !target.accept_loss && admin.keyspace(&target.keyspace).await?.is_none() {
+        let of_copy = transfers::risks_of_copy(&records, |name, _| !full.contains(name));
+        refuse_losses("nothing was changed", &[&risks[..], &of_copy].concat())?;
+    }
+    let (keyspace, manifest, names) = (&target.keyspace, &backup.manifest, &names);
     let mut loader = target.loader(admin, backup, names.len() as u64).await?;
-    // No transfer or trade names a copy.
-    let named = if is_copy { &BTreeSet::new() } else { &names };
-    let (are_replaced, deletes_others) = (target.overwrite, target.delete_others);
+    let clearing = match target.delete_others {
+        true => Clearing::plan(admin, keyspace, &loader, names).await?,
+        false => Clearing::default(),
+    };
+    let here = admin.cluster_id(keyspace).await?;
+    let is_foreign = loader.is_copy || manifest.cluster_id.as_ref().is_some_and(|it| *it != here);
+    let (saved, doomed) = (&versions, &clearing.doomed);
+    let comparison = Comparison { admin, manifest, target, is_foreign, saved, names, doomed };
+    let sides = comparison.sides().await?;
     let extent = Extent {
-        names: named,
-        are_replaced,
+        // No transfer or trade names a copy.
+        names: if loader.is_copy { &BTreeSet::new() } else { names },
+        closed: &sides.closed,
+        are_replaced: target.overwrite,
         is_whole,
-        deletes_others,
-        are_lost: false,
+        deletes_others: target.delete_others,
         gone_zone: None,
     };
-    let mut rejoin = Rejoin::survey(admin, &target.keyspace, (&[backup], parcels), extent).await;
+    let mut rejoin = Rejoin::survey(admin, keyspace, (&[backup], parcels), extent).await;
     let mend = async |rejoin: &mut Rejoin<'_>, number| {
         let images = backup.segment(number).await?.into_iter().filter(|it| target.wants(&it.name));
-        anyhow::Ok(Vec::from_iter(images.map(|it| rejoin.mend(it, Some(&backup.manifest)))))
+        anyhow::Ok(Vec::from_iter(images.map(|it| rejoin.mend(it, Some(manifest)))))
     };
-    if has_tickets || rejoin.has_parcels_coming() {
-        for number in 0..backup.manifest.segments.len() {
+    let segments = manifest.segments.len();
+    if !tickets.is_empty() || rejoin.has_parcels_coming() {
+        for number in 0..segments {
             mend(&mut rejoin, number).await?;
         }
     }
     rejoin.follow_leads().await;
-    if !target.accept_loss && !is_copy {
-        refuse_losses(&loader, &rejoin, (&backup.manifest, is_whole), &trading).await?;
+    if !target.accept_loss {
+        risks.extend(doubts(&loader, &rejoin).await?);
+        let takes = |name: &Bytes, _: &Bytes| !full.contains(name) && !sides.kept.contains(name);
+        risks.extend(transfers::risks_of_copy(&records, takes));
+        risks.extend(comparison.risk(&sides, &loader).await?);
+        refuse_losses("no partition was changed", &risks)?;
     }
-    let (mut others, mut deleted) = (Vec::new(), 0);
-    if target.delete_others {
-        deleted = delete_all_but(admin, &target.keyspace, &loader, &names).await?;
-    } else if is_whole {
-        let (listed, _) = admin.partitions(&target.keyspace, Bytes::new()).await?;
-        others.extend(listed.into_iter().map(|it| it.partition).filter(|it| !names.contains(it)));
+    if manifest.cluster_id != Some(here) {
+        admin.raise_first_version(keyspace, loader.least_version).await?;
     }
-    let (segments, mut segment) =
-        (backup.manifest.segments.len(), async |number| mend(&mut rejoin, number).await);
-    let apart =
-        reserve(admin, &loader, &target.keyspace, (segments, &mut segment), &records).await?;
-    let takes = |name: &Bytes, key: &Bytes| !full.contains(name) && !apart.contains(key);
-    let stray_transfers = transfers::redirect(&mut records, &target.keyspace, takes);
-    loader.redirected = records;
-    load(admin, &loader, (segments, segment), !trading.is_empty()).await?;
-    let tally = loader.finish();
+    let deleted = clearing.carry_out(admin, &loader).await?;
+    let segment = async |number| mend(&mut rejoin, number).await;
+    let stray_transfers =
+        load(admin, &mut loader, (segments, segment), (records, &full), !trading.is_empty())
+            .await?;
+    let (is_copy, tally) = (loader.is_copy, loader.finish());
     let mut loose_ends = rejoin.finish(&tally.occupied).await;
     loose_ends.dropped_trades =
         if is_copy { Vec::from_iter(trading) } else { tally.dropped_trades.clone() };
-    Ok(Restored { stray_transfers, loose_ends, others, deleted, tally })
+    let are_named = is_whole && (clearing.is_due() || !target.delete_others);
+    let others = sides.kept.difference(names).filter(|it| are_named && !is_registry(it));
+    Ok(Restored { stray_transfers, loose_ends, others: others.cloned().collect(), deleted, tally })
 }
 
-/// Closes a copy's partitions that have tickets, since a parcel that is found before its ticket counts as delivered.
-/// Returns the keys of the `records` that cannot be redirected: their partitions are left alone, or an earlier
-/// run has loaded them as they were.
-async fn reserve(
-    admin: &Admin,
-    loader: &Loader<'_>,
-    keyspace: &str,
-    (segments, mut segment): (usize, impl AsyncFnMut(usize) -> Result<Vec<Mended>>),
-    records: &Records,
-) -> Result<BTreeSet<Bytes>> {
-    let keys_apart = async |it: &Mended| {
-        let name = &it.image.name;
-        let is_done = match it.arrivals.is_empty() {
-            true => loader.has_loaded_any(std::slice::from_ref(name)).await?,
-            false => match loader.close(it).await {
-                Ok(Outcome::Occupied) => return Ok(Vec::from_iter(records[name].keys().cloned())),
-                Err(error) if has_ended(&error) => false,
-                outcome => outcome? == Outcome::Done,
-            },
-        };
-        if !is_done {
-            return anyhow::Ok(Vec::new());
-        }
-        let live = match admin.client.partition(keyspace, name.clone()).transfer_records().await {
-            Err(error) if has_ended(&error) => Vec::new(),
-            live => live?,
-        };
-        let strays = live.iter().filter(|(_, record)| record.keyspace != keyspace);
-        Ok(strays.map(|(key, record)| key.item(record).key).collect())
-    };
-    let judge = async |it: Mended| {
-        keys_apart(&it).await.map_err(|error| {
-            let name = it.image.name.escape_ascii();
-            anyhow!(
-                "cannot restore {keyspace}/{name}: {error}. Run the same command again to resume"
-            )
-        })
-    };
-    let mut apart = BTreeSet::new();
-    for number in (0..segments).filter(|_| !records.is_empty()) {
-        let images = segment(number).await?.into_iter();
-        let images = images.filter(|it| records.contains_key(&it.image.name));
-        let answers = stream::iter(images).map(&judge).buffer_unordered(admin.pace.parallel);
-        apart.extend(answers.try_collect::<Vec<_>>().await?.into_iter().flatten());
-    }
-    Ok(apart)
-}
-
-/// Both ends of a trade are closed before either opens, or the first would settle with the other's live state.
-/// One that cannot be closed may hold keys for one that has been, so it comes later. A copy's tickets come
-/// last, since a sweep removes one whose parcel is not there.
+/// Closes every partition, redirects a copy's `records` unless their partitions are `full`, and then loads them all.
 async fn load(
     admin: &Admin,
-    loader: &Loader<'_>,
+    loader: &mut Loader<'_>,
     (segments, mut segment): (usize, impl AsyncFnMut(usize) -> Result<Vec<Mended>>),
+    (mut records, full): (Records, &BTreeSet<Bytes>),
     has_trades: bool,
-) -> Result<()> {
-    let mut closed = BTreeSet::new();
-    let close = async |it: Mended| loader.close(&it).await.ok().map(|_| it.image.name);
-    for number in (0..segments).filter(|_| has_trades) {
-        let images = segment(number).await?.into_iter().filter(|it| it.image.has_trades());
-        let closings = stream::iter(images).map(&close).buffer_unordered(admin.pace.parallel);
-        closed.extend(closings.collect::<Vec<_>>().await.into_iter().flatten());
-    }
-    let turn = |it: &Mended| match &it.image.name {
-        name if closed.contains(name) => 0,
-        name if !it.arrivals.is_empty() && loader.redirected.contains_key(name) => 2,
-        _ => 1,
-    };
-    for now in u8::from(closed.is_empty())..=1 + u8::from(!loader.redirected.is_empty()) {
-        for number in 0..segments {
-            loader
-                .load_all(segment(number).await?.into_iter().filter(|it| turn(it) == now))
-                .await?;
+) -> Result<StrayTransfers> {
+    // A closed decider may then answer no inquiry, so one that holds keys for it can only come afterwards.
+    let may_be_held = has_trades || !admin.has_third_level(loader.keyspace).await?;
+    let (keyspace, mut apart, mut late) = (loader.keyspace, BTreeSet::new(), BTreeSet::new());
+    for number in 0..segments {
+        let close = async |it: Mended| {
+            let (name, is_held) = (&it.image.name, may_be_held && !loader.is_copy);
+            match close(admin, loader, &it, &records).await {
+                Ok(keys) => Ok((keys, None)),
+                Err(_) if is_held => Ok((Vec::new(), Some(name.clone()))),
+                Err(error) => Err(anyhow!(
+                    "cannot restore {keyspace}/{}: {error}. Run the same command again to resume",
+                    name.escape_ascii()
+                )),
+            }
+        };
+        let closings = stream::iter(segment(number).await?).map(&close);
+        let mut closings = closings.buffer_unordered(admin.pace.parallel);
+        while let Some((keys, name)) = closings.try_next().await? {
+            apart.extend(keys);
+            late.extend(name);
         }
     }
-    Ok(())
+    let takes = |name: &Bytes, key: &Bytes| !full.contains(name) && !apart.contains(key);
+    let strays = transfers::redirect(&mut records, keyspace, takes);
+    loader.redirected = records;
+    for are_late in [false].into_iter().chain((!late.is_empty()).then_some(true)) {
+        for number in 0..segments {
+            let images = segment(number).await?.into_iter();
+            loader.load_all(images.filter(|it| late.contains(&it.image.name) == are_late)).await?;
+        }
+    }
+    Ok(strays)
 }
 
-async fn refuse_losses(
+/// Closes one partition. Returns the keys of its `records` that cannot be redirected: it is left alone, or an
+/// earlier run has loaded them as they were.
+async fn close(
+    admin: &Admin,
     loader: &Loader<'_>,
-    rejoin: &Rejoin<'_>,
-    (manifest, is_whole): (&Manifest, bool),
-    trading: &BTreeSet<Bytes>,
-) -> Result<()> {
-    let mut lines = String::new();
-    for name in trading.iter().map(|it| it.escape_ascii()) {
-        lines += &format!(
-            "\n  {name} had trades under way, which end whole only if all their partitions go back with it"
-        );
-    }
-    for name in manifest.unsettled.iter().filter(|_| is_whole) {
-        lines += &format!("\n  the backup could not follow the trades and transfers of {name}");
-    }
+    mended: &Mended,
+    records: &Records,
+) -> Result<Vec<Bytes>, Error> {
+    let (keyspace, name) = (loader.keyspace, &mended.image.name);
+    let live = match (loader.close(mended).await, records.get(name)) {
+        (Ok(Outcome::Occupied), Some(own)) => return Ok(own.keys().cloned().collect()),
+        (Ok(Outcome::Done), Some(_)) => {
+            admin.client.partition(keyspace, name.clone()).transfer_records().await
+        }
+        (outcome, _) => outcome.map(|_| Vec::new()),
+    };
+    let live = live.or_else(|error| if has_ended(&error) { Ok(Vec::new()) } else { Err(error) })?;
+    let strays = live.iter().filter(|(_, record)| record.keyspace != keyspace);
+    Ok(strays.map(|(key, record)| key.item(record).key).collect())
+}
+
+/// What the records of transfers show to be at risk, unless an earlier run has taken that risk.
+async fn doubts(loader: &Loader<'_>, rejoin: &Rejoin<'_>) -> Result<Vec<String>> {
+    let mut risks = Vec::new();
     for doubt in rejoin.doubts() {
         let name = std::slice::from_ref(&doubt.restored);
         if !(rejoin.is_live(&doubt.restored) && loader.has_loaded_any(name).await?) {
-            lines += &format!("\n  {doubt}");
+            risks.push(doubt.to_string());
         }
     }
-    ensure!(
-        lines.is_empty(),
-        "this may lose or double items, so no partition was changed. To go on, and mend these by hand, \
-         add --accept-loss{lines}"
-    );
-    Ok(())
-}
-
-/// Deletes the keyspace's other partitions, and counts them. It does nothing if an earlier run has got
-/// past this, since clients may have created those that there are now.
-async fn delete_all_but(
-    admin: &Admin,
-    keyspace: &str,
-    loader: &Loader<'_>,
-    names: &BTreeSet<Bytes>,
-) -> Result<usize> {
-    let track = |others_deleted| {
-        let (keyspace, mark) = (keyspace.into(), Some(loader.mark));
-        admin.track_restore(TrackRestoreRequest { keyspace, mark, others_deleted })
-    };
-    // Listed first, in case another run gets past this meanwhile.
-    let (listed, unread) = admin.partitions(keyspace, Bytes::new()).await?;
-    let (own, others): (Vec<_>, Vec<_>) =
-        listed.into_iter().map(|it| it.partition).partition(|it| names.contains(it));
-    // Only the partitions know of a run below level 3.
-    if track(false).await?.others_deleted || loader.has_loaded_any(&own).await? {
-        return Ok(0);
-    }
-    if let Some(name) = unread.first().map(|it| it.escape_ascii()) {
-        bail!("cannot read {keyspace}/{name}, which lists the names that its zone has issued");
-    }
-    let delete = async |name: &Bytes| {
-        loader.delete(name).await.map_err(|error| {
-            let name = name.escape_ascii();
-            anyhow!(
-                "cannot delete {keyspace}/{name}: {error}. Run the same command again to resume"
-            )
-        })
-    };
-    let deletions = stream::iter(&others).map(&delete).buffer_unordered(admin.pace.parallel);
-    let count =
-        deletions.try_fold(0, async |count, is_new| Ok(count + usize::from(is_new))).await?;
-    track(true).await.map(|_| count)
+    Ok(risks)
 }
 
 async fn create_keyspace(admin: &Admin, name: String, like: &Backup) -> Result<()> {
@@ -351,4 +308,19 @@ async fn create_keyspace(admin: &Admin, name: String, like: &Backup) -> Result<(
     let created = admin.change(async |mut it| it.create_keyspace(keyspace.clone()).await).await;
     let advice = "create it by hand, with settings that suit this cluster";
     created.map(drop).map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_cut_shows_that_a_parcel_with_no_ticket_has_been_delivered() {
+        let (sent, tickets) =
+            (["lone", "paired"].map(Bytes::from).into(), ["paired".into()].into());
+        let contents = Contents { sent, tickets, ..Contents::default() };
+        let risks = |format| contents.risks(&Manifest { format, ..Manifest::default() }, true);
+        assert!(matches!(&risks(3)[..], [risk] if risk.contains("transfer lone")));
+        assert!(risks(4).is_empty());
+    }
 }

@@ -1,7 +1,7 @@
 //! The transfers under way in a copy of some partitions.
 //!
 //! **The rule: a transfer whose ticket and parcel are both copied goes on in the copy.** Any other record
-//! still names the keyspace that it did, and is counted.
+//! still names the keyspace that it did, so the operator must accept it.
 
 use std::collections::BTreeMap;
 
@@ -44,19 +44,10 @@ pub(crate) fn redirect(
     takes: impl Fn(&Bytes, &Bytes) -> bool,
 ) -> StrayTransfers {
     let (before, mut strays) = (records.clone(), StrayTransfers::new());
-    let counterpart = |key: &Bytes, record: &TransferRecord| {
-        let TransferKey { id, is_parcel } = TransferKey::parse(key)?;
-        let key = TransferKey { id, is_parcel: !is_parcel }.item(&TransferRecord::default()).key;
-        TransferKey::record(&before.get(&record.partition)?.get(&key)?.value)
-            .filter(|_| takes(&record.partition, &key))
-    };
     for (name, keys) in records {
         for (key, held) in keys {
-            let both = TransferKey::parse(key).zip(TransferKey::record(&held.value));
-            let Some((parsed, record)) = both else { continue };
-            let is_pair = counterpart(key, &record)
-                .is_some_and(|it| it.keyspace == record.keyspace && it.partition == *name);
-            if is_pair && takes(name, key) {
+            let Some((parsed, record)) = parse(key, held) else { continue };
+            if is_pair(&before, (name, key, &record), &takes) {
                 held.value =
                     parsed.item(&TransferRecord { keyspace: keyspace.into(), ..record }).value;
             } else {
@@ -65,4 +56,44 @@ pub(crate) fn redirect(
         }
     }
     strays
+}
+
+/// Names each of the `records` that [`redirect`] would leave as it is.
+pub(crate) fn risks_of_copy(
+    records: &Records,
+    takes: impl Fn(&Bytes, &Bytes) -> bool,
+) -> Vec<String> {
+    let all = records.iter().flat_map(|(name, keys)| keys.iter().map(move |it| (name, it)));
+    let risk = |(name, (key, held)): (&Bytes, (&Bytes, &Held))| {
+        let (parsed, record) = parse(key, held)?;
+        (!is_pair(records, (name, key, &record), &takes)).then(|| {
+            format!(
+                "{} is copied with one end of transfer {}, whose other end stays {}/{}",
+                name.escape_ascii(),
+                parsed.id.escape_ascii(),
+                record.keyspace,
+                record.partition.escape_ascii()
+            )
+        })
+    };
+    all.filter_map(risk).collect()
+}
+
+pub(crate) fn parse(key: &[u8], held: &Held) -> Option<(TransferKey, TransferRecord)> {
+    TransferKey::parse(key).zip(TransferKey::record(&held.value))
+}
+
+fn is_pair(
+    records: &Records,
+    (name, key, record): (&Bytes, &Bytes, &TransferRecord),
+    takes: impl Fn(&Bytes, &Bytes) -> bool,
+) -> bool {
+    let counterpart = || {
+        let TransferKey { id, is_parcel } = TransferKey::parse(key)?;
+        let key = TransferKey { id, is_parcel: !is_parcel }.item(&TransferRecord::default()).key;
+        TransferKey::record(&records.get(&record.partition)?.get(&key)?.value)
+            .filter(|_| takes(&record.partition, &key))
+    };
+    takes(name, key)
+        && counterpart().is_some_and(|it| it.keyspace == record.keyspace && it.partition == *name)
 }

@@ -35,6 +35,10 @@ const DROPPING: &str = "dropping/";
 const BORN: &str = "born/";
 /// With a keyspace's name after it, the extra which has the marks of the restores that have deleted its other partitions.
 const CLEARED: &str = "cleared/";
+/// With a keyspace's name after it, the extra which has the mark and the plan of a restore that is deleting them.
+const CLEARING: &str = "clearing/";
+/// With a keyspace's name after it, the extra which has the version at which its unused names begin.
+const FIRST_VERSION: &str = "first-version/";
 const REMEMBERED_CLEARINGS: usize = 16;
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
@@ -197,10 +201,41 @@ impl Catalog {
 
     /// Makes [`Self::is_cleared_by`] hold.
     pub fn note_clearing(&mut self, keyspace: &str, mark: u64) {
+        if self.clearing_plan(keyspace, mark).is_some() {
+            self.extras.remove(&format!("{CLEARING}{keyspace}"));
+        }
         if !self.is_cleared_by(keyspace, mark) {
             let marks = self.extras.entry(format!("{CLEARED}{keyspace}")).or_default();
             *marks = [&mark.to_be_bytes(), &marks[..]].concat().into();
             marks.truncate(REMEMBERED_CLEARINGS * size_of::<u64>());
+        }
+    }
+
+    /// What the restore with this mark has set out to delete, until it has done so.
+    pub fn clearing_plan(&self, keyspace: &str, mark: u64) -> Option<&[u8]> {
+        self.extras.get(&format!("{CLEARING}{keyspace}"))?.strip_prefix(&mark.to_be_bytes())
+    }
+
+    /// A restore's first plan stands.
+    pub fn plan_clearing(&mut self, keyspace: &str, mark: u64, plan: &[u8]) {
+        if self.clearing_plan(keyspace, mark).is_none() && !self.is_cleared_by(keyspace, mark) {
+            let extra = [&mark.to_be_bytes(), plan].concat();
+            self.extras.insert(format!("{CLEARING}{keyspace}"), extra.into());
+        }
+    }
+
+    /// The least version of a chosen name that has no partition. It is above zero if clients may have seen versions
+    /// of which the directory knows nothing. It outlasts a drop, as tombstones do.
+    pub fn first_version(&self, keyspace: &str) -> u64 {
+        let bytes = self.extras.get(&format!("{FIRST_VERSION}{keyspace}"));
+        bytes.and_then(|it| it.first_chunk().copied()).map_or(0, u64::from_be_bytes)
+    }
+
+    /// Raises [`Self::first_version`], from level 3 on.
+    pub fn raise_first_version(&mut self, keyspace: &str, version: u64) {
+        if self.level >= Level::THIRD && version > self.first_version(keyspace) {
+            let version = version.to_be_bytes().to_vec();
+            self.extras.insert(format!("{FIRST_VERSION}{keyspace}"), version.into());
         }
     }
 
@@ -224,7 +259,7 @@ impl Catalog {
     /// later keyspace of that name, and so do its fences.
     pub fn finish_drop(&mut self, keyspace: &str) {
         self.keyspaces.remove(keyspace);
-        for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED] {
+        for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED, CLEARING] {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }
     }

@@ -332,6 +332,15 @@ impl Update {
         self
     }
 
+    /// The same creation, at the version `least` or above.
+    pub fn not_below(mut self, least: Version) -> Self {
+        let descriptor = Descriptor::of(&self.entry.floor);
+        if descriptor.version < least {
+            self.entry.floor.descriptor = Descriptor { version: least, ..descriptor }.encode();
+        }
+        self
+    }
+
     /// The same creation, within a player's share.
     pub fn claimed_by(self, claim: Claim) -> Self {
         assert!(self.test == Some(Test::Absent), "only a new entry takes room");

@@ -3931,6 +3931,10 @@ type TrackRestoreRequest struct {
 	Mark *uint64 `protobuf:"fixed64,2,opt,name=mark,proto3,oneof" json:"mark,omitempty"`
 	// Records that it has done so.
 	OthersDeleted bool `protobuf:"varint,3,opt,name=others_deleted,json=othersDeleted,proto3" json:"others_deleted,omitempty"`
+	// Records which those are, unless an earlier run has. Nodes do not read it. At most 64 KiB.
+	Plan []byte `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Has the keyspace's unused names begin at this version at least. Below 2^53.
+	FirstVersion  uint64 `protobuf:"varint,5,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3986,6 +3990,20 @@ func (x *TrackRestoreRequest) GetOthersDeleted() bool {
 	return false
 }
 
+func (x *TrackRestoreRequest) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *TrackRestoreRequest) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
 // What the catalog knows of a restore.
 type TrackRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3993,6 +4011,8 @@ type TrackRestoreResponse struct {
 	KeyspaceBirth uint64 `protobuf:"varint,1,opt,name=keyspace_birth,json=keyspaceBirth,proto3" json:"keyspace_birth,omitempty"`
 	// Whether that has been recorded. The last 16 marks of a keyspace are kept.
 	OthersDeleted bool `protobuf:"varint,2,opt,name=others_deleted,json=othersDeleted,proto3" json:"others_deleted,omitempty"`
+	// Until then its plan, if no other restore into the keyspace has recorded one since.
+	Plan          []byte `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4039,6 +4059,13 @@ func (x *TrackRestoreResponse) GetOthersDeleted() bool {
 		return x.OthersDeleted
 	}
 	return false
+}
+
+func (x *TrackRestoreResponse) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
 }
 
 // One part of a restore. Repeating a part changes nothing.
@@ -5394,7 +5421,9 @@ type ListPartitionsResponse_Entry struct {
 	// Whether it is an issued name that was written off with nothing to restore, and so has finished.
 	Abandoned bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Set only with `all_keyspaces`.
-	Keyspace      string `protobuf:"bytes,9,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Keyspace string `protobuf:"bytes,9,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// For a chosen name: the number of the directory's partition that has the entry.
+	Home          uint32 `protobuf:"varint,10,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5490,6 +5519,13 @@ func (x *ListPartitionsResponse_Entry) GetKeyspace() string {
 		return x.Keyspace
 	}
 	return ""
+}
+
+func (x *ListPartitionsResponse_Entry) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 // Another partition of a trade.
@@ -6251,7 +6287,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
 	"\askipped\x18\x06 \x03(\rR\askipped\x12#\n" +
-	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\"\xa8\x06\n" +
+	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\"\xbc\x06\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -6263,7 +6299,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
 	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x12I\n" +
 	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x12%\n" +
-	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xd6\x02\n" +
+	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xea\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -6274,7 +6310,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"ends_at_ms\x18\x06 \x01(\x04H\x01R\bendsAtMs\x88\x01\x01\x12-\n" +
 	"\amembers\x18\a \x03(\v2\x13.edgeward.v1.MemberR\amembers\x12\x1c\n" +
 	"\tabandoned\x18\b \x01(\bR\tabandoned\x12\x1a\n" +
-	"\bkeyspace\x18\t \x01(\tR\bkeyspaceB\f\n" +
+	"\bkeyspace\x18\t \x01(\tR\bkeyspace\x12\x12\n" +
+	"\x04home\x18\n" +
+	" \x01(\rR\x04homeB\f\n" +
 	"\n" +
 	"_lost_withB\r\n" +
 	"\v_ends_at_msB\x12\n" +
@@ -6380,15 +6418,18 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
-	"\x04_end\"z\n" +
+	"\x04_end\"\xb3\x01\n" +
 	"\x13TrackRestoreRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x17\n" +
 	"\x04mark\x18\x02 \x01(\x06H\x00R\x04mark\x88\x01\x01\x12%\n" +
-	"\x0eothers_deleted\x18\x03 \x01(\bR\rothersDeletedB\a\n" +
-	"\x05_mark\"d\n" +
+	"\x0eothers_deleted\x18\x03 \x01(\bR\rothersDeleted\x12\x12\n" +
+	"\x04plan\x18\x04 \x01(\fR\x04plan\x12#\n" +
+	"\rfirst_version\x18\x05 \x01(\x04R\ffirstVersionB\a\n" +
+	"\x05_mark\"x\n" +
 	"\x14TrackRestoreResponse\x12%\n" +
 	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
-	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\"\xa8\x05\n" +
+	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xa8\x05\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +

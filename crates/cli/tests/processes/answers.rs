@@ -498,15 +498,24 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     bob.put("slot/7", "hat").await.unwrap();
     let sword = ada.get("sword").await.unwrap().item.unwrap();
     let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    run(&cluster, 0, "edgeward keyspace create copy; edgeward backup create local --to $OUT/saved");
     let copies = [
-        "edgeward keyspace create copy; edgeward export local --partition ada | edgeward import copy",
-        "edgeward backup create local --to $OUT/saved; edgeward restore $OUT/saved/* --into restored --partition ada",
+        "edgeward export local --partition ada | edgeward import copy",
+        "edgeward export local --partition ada --to $OUT/ada; edgeward import copy $OUT/ada",
+        "edgeward restore $OUT/saved/* --into restored --partition ada",
     ];
     for copy in copies {
-        assert!(run(&cluster, 0, copy).contains("1 tickets and parcels"), "{copy}");
+        assert!(run(&cluster, 1, copy).contains(&transfer.id), "{copy}");
+        let accepted = run(&cluster, 0, &format!("{copy} --accept-loss"));
+        assert!(accepted.contains("1 tickets and parcels"), "{copy}");
     }
     for range in ["bob --start slot/5", "ada --prefix '~'"] {
         assert!(run(&cluster, 1, &format!("edgeward del local/{range}")).contains("~transfer/"));
+    }
+    for name in ["ada", "bob"] {
+        assert!(
+            run(&cluster, 1, &format!("edgeward del local/{name} --all")).contains(&transfer.id)
+        );
     }
     assert_eq!(bob.count("").await.unwrap().count, 2);
     transfer.finish().await.unwrap();

@@ -165,7 +165,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     cluster.start_and_wait();
     until_agreed(&cluster, 0);
     run(&cluster, 0, "edgeward put local/bob gold 200");
-    run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite");
+    run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite --accept-loss");
     run(&cluster, 0, "edgeward put local/ada gold 200");
 }
 

@@ -99,7 +99,8 @@ pub(super) fn plan_creation(
         Update::issue(address, leader, configuration, keep_changes_until_ms)
     } else {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
-        let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);
+        let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms)
+            .not_below(Version(view.catalog().first_version(address.keyspace())));
         if is_tentative { update.tentative() } else { update }
     };
     Ok(Creation::Here(Box::new(match player {

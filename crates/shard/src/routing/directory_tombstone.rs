@@ -185,14 +185,16 @@ fn has_forgotten(ended: &Descriptor, operation: &Operation, id: RequestId, now_m
 
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
+/// Its next generation will begin at the version `least` or above.
 pub(super) fn answer(
     request @ Request { address, origin, operation, .. }: &Request,
     tombstone: Option<&Floor>,
     may_be_issued: bool,
+    least: Version,
     now_ms: u64,
 ) -> Option<Result<Answer, Failure>> {
     let descriptor = tombstone.map(Descriptor::of);
-    let version = descriptor.as_ref().map_or(Version(0), |descriptor| descriptor.version);
+    let version = descriptor.as_ref().map_or(least, |descriptor| descriptor.version.max(least));
     let issued = IssuedName::parse(address.name());
     let needs_fence = matches!(operation, Operation::Write { body, .. } if body.is_inquiry());
     let finding = match operation {
@@ -302,7 +304,7 @@ mod tests {
             let (address, operation) = (address.clone(), Operation::Write { id, body });
             let request =
                 Request { address, origin: NodeId(0), player: None, timeout_ms: 1, operation };
-            answer(&request, Some(&tombstone), false, 10_000)
+            answer(&request, Some(&tombstone), false, Version(0), 10_000)
         };
         assert_eq!(
             ask(TradeStep::Release),

@@ -13,7 +13,7 @@ use edgeward_schema::{
     Address, Answer, Failure, Hint, Operation, PeerMessage, Request, Response, SYSTEM_KEYSPACE,
     is_directory_tombstone,
 };
-use edgeward_store::Rejection;
+use edgeward_store::{Rejection, Version};
 use edgeward_topology::NodeId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -645,6 +645,13 @@ impl Search {
     /// What a name that has no partition answers, or `None` if the request creates one.
     fn answer(&self, request: &Request, view: View) -> Option<Result<Answer, Failure>> {
         let tombstone = self.tombstone.as_ref();
-        directory_tombstone::answer(request, tombstone, self.may_be_issued, view.surely_past_ms())
+        let least = Version(view.catalog().first_version(request.address.keyspace()));
+        directory_tombstone::answer(
+            request,
+            tombstone,
+            self.may_be_issued,
+            least,
+            view.surely_past_ms(),
+        )
     }
 }

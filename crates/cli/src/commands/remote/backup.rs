@@ -60,7 +60,7 @@ pub(crate) struct Restore {
     /// Also delete every partition that is not in the backup, so that no item exists twice
     #[arg(long, requires = "overwrite", conflicts_with = "partition")]
     delete_others: bool,
-    /// Go on although the restore has named trades or transfers whose items it may lose or double
+    /// Go on although the restore has named partitions, trades or transfers whose items it may lose or double
     #[arg(long)]
     accept_loss: bool,
     /// Repeating a restore resumes it. To load the same backup afresh, give a new label

@@ -113,6 +113,9 @@ pub(crate) struct Del {
     /// Delete the whole partition
     #[arg(long, conflicts_with_all = ["prefix", "start", "end"])]
     all: bool,
+    /// Delete it although items are travelling from or to it
+    #[arg(long, requires = "all")]
+    accept_loss: bool,
     /// Delete the keys that begin with this, in one write for every 1,000
     #[arg(long)]
     prefix: Option<OsString>,
@@ -127,7 +130,12 @@ impl Run for Del {
         let partition = self.once.connect(self.target.open(options)).await?;
         let delete = match self.key {
             Some(key) => partition.delete(bytes(key)),
-            None if self.all => partition.delete_partition(),
+            None if self.all => {
+                if !self.accept_loss {
+                    super::transfers::refuse_if_travelling(&partition).await?;
+                }
+                partition.delete_partition()
+            }
             None => {
                 let (start, end) = self.bounds.into_bytes();
                 let prefix = bytes(self.prefix.unwrap_or_default());

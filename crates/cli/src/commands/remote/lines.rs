@@ -39,6 +39,9 @@ pub(crate) struct Import {
     keyspace: String,
     /// JSON lines, as `edgeward export` writes them [default: standard input]
     file: Option<PathBuf>,
+    /// Go on although the input has only one end of some transfers
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     pacing: Pacing,
 }
@@ -89,14 +92,14 @@ impl Run for Import {
         let (input, size): (Box<dyn Read>, _) = match &self.file {
             None => (Box::new(io::stdin()), None),
             Some(path) => {
-                let (file, size) = open_checked(path)
+                let (file, size) = open_checked(path, &self)
                     .with_context(|| format!("cannot import {}", path.display()))?;
                 (Box::new(file), size)
             }
         };
         let admin = self.pacing.connect_quietly(options).await?;
         let input = BufReader::new(text::reader(progress::bytes(size).wrap_read(input)));
-        let copied = edgeward_backup::import(&admin, &self.keyspace, input).await;
+        let copied = edgeward_backup::import(&admin, &self.keyspace, input, self.accept_loss).await;
         report(
             "Imported",
             &copied.context("the import is unfinished, and can be run again")?,
@@ -106,11 +109,12 @@ impl Run for Import {
 }
 
 /// A plain file is read twice, so that a mistake near its end is found before anything is written.
-fn open_checked(path: &Path) -> Result<(File, Option<u64>)> {
+fn open_checked(path: &Path, import: &Import) -> Result<(File, Option<u64>)> {
     let mut file = File::open(path)?;
     let size = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
     if size.is_some() {
-        edgeward_backup::check_lines(BufReader::new(text::reader(&file)))?;
+        let input = BufReader::new(text::reader(&file));
+        edgeward_backup::check_import(&import.keyspace, input, import.accept_loss)?;
         file.rewind()?;
     }
     Ok((file, size))

@@ -93,6 +93,7 @@ impl Run for Args {
             }
             Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
                 list(&survey, holdings, output)?;
+                warn_of_loose_ends(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
                 bail!(
                     "this gives up, for good, every write to the lost partitions that the backups \
                      lack. Items that those writes finished trading with other partitions are then lost or \

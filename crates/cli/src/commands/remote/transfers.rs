@@ -1,6 +1,8 @@
-//! Warnings of the transfers that a backup or a copy does not hold whole.
+//! Warnings of the transfers that a backup or a copy does not hold whole, or that a deletion would cut.
 
+use anyhow::{Result, bail};
 use edgeward_backup::{Crossing, LooseEnds, Manifest, StrayTransfers};
+use edgeward_client::{Fate, Partition};
 
 const MOST_WARNINGS: usize = 20;
 
@@ -67,4 +69,22 @@ pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
              finish the transfers in the original, and copy it again"
         );
     }
+}
+
+/// Deleting either end of a transfer destroys its item.
+pub(super) async fn refuse_if_travelling(partition: &Partition) -> Result<()> {
+    let records = match partition.transfer_records().await {
+        // The deletion has an answer of its own for a finished match, or for a token that may not read.
+        Err(error) if error.fate() == Fate::Refused => Vec::new(),
+        records => records?,
+    };
+    let Some((key, record)) = records.first() else { return Ok(()) };
+    bail!(
+        "it has {} transfers under way, such as {} with {}/{}, and their items would be lost. Nothing \
+         was changed: finish them first, or add --accept-loss",
+        records.len(),
+        key.id.escape_ascii(),
+        record.keyspace,
+        record.partition.escape_ascii()
+    )
 }

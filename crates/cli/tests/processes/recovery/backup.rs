@@ -111,7 +111,7 @@ async fn a_restore_spares_live_data_shows_no_half_and_resumes() {
     assert_eq!(spared["occupied"], json!(["large", "small"]));
     assert_eq!(text(&small, "gold").await.unwrap(), "2");
 
-    let overwrite = format!("restore {backup} --overwrite");
+    let overwrite = format!("restore {backup} --overwrite --accept-loss");
     let mut restoring = cluster.operator(&format!("{overwrite} --rate 1")).spawn().unwrap();
     let (pid, deadline) = (Pid::from_child(&restoring), Instant::now() + PATIENCE);
     // The restore stands still until the read has an answer, so it cannot pass by unseen.

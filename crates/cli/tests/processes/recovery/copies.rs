@@ -36,9 +36,13 @@ async fn a_parcel_whose_ticket_is_not_loaded_with_it_keeps_its_keyspace_and_is_n
     let restore = format!("restore {} --into", cluster.back_up("local", ""));
     cluster.run("keyspace create used");
     client.partition("used", "bob").put("gold", "1").await.unwrap();
+    for words in ["used", "halves --partition ada"] {
+        cluster.refused(&format!("{restore} {words}"), "ada is copied with one end of transfer");
+    }
     let both = "halves --partition ada --partition bob --overwrite";
     for words in ["used", "used", "halves --partition ada", both] {
-        let output = cluster.operator(&format!("{restore} {words}")).output().unwrap();
+        let output =
+            cluster.operator(&format!("{restore} {words} --accept-loss")).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(said.contains("have their other ends in \"local\""), "{words}: {said}");
     }
@@ -50,7 +54,7 @@ async fn a_parcel_whose_ticket_is_not_loaded_with_it_keeps_its_keyspace_and_is_n
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers() {
+async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers_amid_sweeps() {
     let cluster = TestCluster::running(1, &[]);
     let client = cluster.client().await;
     let players = |keyspace, number: u32| {
@@ -68,8 +72,9 @@ async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers() {
         let mut copying =
             cluster.operator(&format!("{words} --rate 1 --parallel 1")).spawn().unwrap();
         let finish = async |number| {
-            let [ada, _] = players(keyspace, number);
+            let [ada, bob] = players(keyspace, number);
             loop {
+                bob.sweep_tickets().await.ok();
                 if let Some(it) = ada.unfinished_transfers().await.unwrap_or_default().pop()
                     && it.finish().await.is_ok()
                 {

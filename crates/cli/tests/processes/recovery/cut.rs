@@ -146,7 +146,8 @@ async fn a_restore_names_or_deletes_the_partitions_that_have_been_given_its_item
     for (sword, to) in all.into_iter().zip([&mule, &game]) {
         ada.transfer(sword, to, sword).await.unwrap();
     }
-    let output = cluster.operator(&restore).output().unwrap();
+    cluster.refused(&restore, "local/mule");
+    let output = cluster.operator(&format!("{restore} --accept-loss")).output().unwrap();
     assert_eq!(super::printed(&output, 0)["others"], json!(super::sorted([&mule, &game])));
     assert!(String::from_utf8_lossy(&output.stderr).contains("exist twice"), "{output:?}");
 
@@ -212,7 +213,8 @@ async fn cut_transfers(cluster: &TestCluster, site: &str, take_back: impl FnOnce
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_one_player_back_keeps_each_item_that_is_under_way() {
-    let restore = |backup: &str| format!("restore {backup} --partition ada --overwrite");
+    let restore =
+        |backup: &str| format!("restore {backup} --partition ada --overwrite --accept-loss");
     cut_transfers(&TestCluster::running(1, &[]), "z0-s1", restore).await;
 }
 

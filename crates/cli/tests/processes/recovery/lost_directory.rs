@@ -167,3 +167,18 @@ async fn a_single_zone_that_has_lost_two_disks_comes_back_from_the_third() {
         cluster.operator("status --check").output().unwrap().status.success()
     });
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_partition_that_nothing_is_left_of_uses_no_version_again() {
+    let cluster = TestCluster::running(2, &[]);
+    let (outside, inside) = (cluster.client_at("z0-s0").await, cluster.client_at("z1-s0").await);
+    let unsaved = Vec::from_iter((0..12).map(|it| inside.partition("local", format!("young{it}"))));
+    try_join_all(unsaved.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let named =
+        names(&cluster.run("lost restore z1 --confirm z1 --empty-if-missing")["restored"]).len();
+    assert!(named < unsaved.len());
+    for partition in &unsaved {
+        assert!(seen_by(&outside, partition).put("gold", "2").await.unwrap().version > 1);
+    }
+}

@@ -20,6 +20,7 @@ mod repeats;
 mod retire;
 mod salvages;
 mod schedule;
+mod sides;
 
 use std::io;
 use std::process::{Command, Output};

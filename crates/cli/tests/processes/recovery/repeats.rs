@@ -6,6 +6,7 @@ use std::time::Duration;
 use edgeward_client::api::RestorePartitionRequest;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::{Partition, Reason};
+use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
 use super::backup::make_large;
@@ -37,7 +38,9 @@ async fn a_restore_into_a_new_cluster_uses_no_version_again() {
     let [ada, unsaved, absent] =
         ["ada", "unsaved", "absent"].map(|it| client.partition("local", it));
     assert!(ada.get("gold").await.unwrap().item.unwrap().version > seen);
-    unsaved.put("gold", "1").await.unwrap();
+    let start = unsaved.count("").await.unwrap().version;
+    assert!(start > seen);
+    assert_eq!(unsaved.put("gold", "1").await.unwrap().version, start + 1);
     for partition in [ada, unsaved, absent] {
         let step = partition.watch("").after(seen).next().await;
         assert_eq!(step.unwrap_err().reason(), Reason::ChangesGone, "{partition:?}");
@@ -186,4 +189,35 @@ async fn a_second_run_revives_no_partition_that_had_a_ticket() {
     assert_eq!(cluster.run(&restore)["done_before"], 3);
     assert!(have_retired());
     assert_eq!(game.get("sword").await.unwrap_err().reason(), Reason::Finished);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_killed_amid_its_deletions_deletes_no_newer_name() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let some = |kind| {
+        Vec::from_iter((0..200).map(|it| client.partition("local", format!("{kind}{it:03}"))))
+    };
+    let fill = async |all: &[Partition]| {
+        try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap()
+    };
+    client.partition("local", "ada").put("gold", "1").await.unwrap();
+    let restore = format!("restore {} --overwrite --delete-others", cluster.back_up("local", ""));
+    let (older, mut newer) = (some("older"), some("newer"));
+    fill(&older).await;
+    let mut restoring =
+        cluster.operator(&format!("{restore} --rate 1 --parallel 1")).spawn().unwrap();
+    while text(&older[0], "gold").await.is_some() {
+        assert_eq!(restoring.try_wait().unwrap(), None);
+    }
+    restoring.kill().unwrap();
+    restoring.wait().unwrap();
+    newer.push(issue(&client, "local", HOUR).await);
+    fill(&newer).await;
+    assert_ne!(cluster.run(&restore)["deleted"], 0);
+    for (partitions, gold) in [(older, None), (newer, Some("1"))] {
+        for partition in partitions {
+            assert_eq!(text(&partition, "gold").await.as_deref(), gold, "{partition:?}");
+        }
+    }
 }

@@ -606,6 +606,7 @@ impl Recovery {
         api::list_partitions_response::Entry {
             partition: listing.address.name().clone(),
             entry_version: listing.entry_version.0,
+            home: Listing::home_number(&listing.address, self.topology()).into(),
             ends_at_ms: IssuedName::parse(listing.address.name()).map(|name| name.ends_ms()),
             zones,
             members: self.members(&listing.members),

@@ -10,6 +10,10 @@ use super::catalog::change_catalog;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, requests};
 
+const MAX_PLAN_BYTES: usize = 64 << 10;
+/// JSON numbers are exact below this.
+const VERSION_LIMIT: u64 = 1 << 53;
+
 pub(super) async fn track(
     caller: &Caller,
     timeout: Duration,
@@ -18,9 +22,12 @@ pub(super) async fn track(
     let (name, mark) = (&*request.keyspace, request.mark);
     caller.admin(Some(name), &format!("restore into keyspace {name:.64}"))?;
     requests::check_keyspace_name(name)?;
+    if request.plan.len() > MAX_PLAN_BYTES || request.first_version >= VERSION_LIMIT {
+        return Err(Error::new(Reason::Malformed, "the plan or the first version is too large"));
+    }
     // These are never dropped, so their restores can do without the root partition.
     let built_in = Catalog::founding(caller.handle.catalog().topology.clone()).keyspaces;
-    if mark.is_none() && built_in.contains_key(name) {
+    if mark.is_none() && request.first_version == 0 && built_in.contains_key(name) {
         return Ok(api::TrackRestoreResponse::default());
     }
     let note = |catalog: &mut Catalog| {
@@ -28,13 +35,20 @@ pub(super) async fn track(
         if !catalog.keyspaces.contains_key(name) {
             return Err(answers::failure(&Failure::NoSuchKeyspace(name.into())));
         }
-        if let Some(mark) = mark.filter(|_| request.others_deleted) {
-            catalog.note_clearing(name, mark);
+        catalog.raise_first_version(name, request.first_version);
+        match mark {
+            Some(mark) if request.others_deleted => catalog.note_clearing(name, mark),
+            Some(mark) if !request.plan.is_empty() => {
+                catalog.plan_clearing(name, mark, &request.plan);
+            }
+            _ => {}
         }
         Ok(())
     };
     let catalog = change_catalog(caller, timeout, note).await?;
+    let plan = mark.and_then(|mark| catalog.clearing_plan(name, mark));
     Ok(api::TrackRestoreResponse {
+        plan: plan.unwrap_or_default().to_vec().into(),
         keyspace_birth: catalog.birth(name),
         others_deleted: mark.is_some_and(|mark| catalog.is_cleared_by(name, mark)),
     })

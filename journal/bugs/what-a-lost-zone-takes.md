@@ -1,0 +1,18 @@
+# Two things that a lost zone takes with it
+
+A review of the documents listed both as bugs. No recovery can mend them.
+
+## The end of a match
+
+A match is born in zone Z, in a keyspace with f_z = 0, and is backed up. Z is then cut off. In one history a client in Z ends the match, which Z must confirm alone (P37). In the other the client is idle. Then Z is destroyed.
+
+No message has left Z since the cut, so the other zones and the backup are the same in both. The match must stay finished in the first (P71), and come back in the second (P96). `lost restore` keeps the data, and says of each match that it may have finished.
+
+## The name of a partition
+
+With two zones, each partition of the directory lives in one. Z is cut off. In one history a client in Z creates a name whose entry is in Z. In the other it creates another such name, or none. Then Z is destroyed.
+
+Again nothing else differs, so no command can name the partition. Nor can it refuse that name alone: it would have to refuse every unused name of those entries, for good.
+What can be kept is that its [versions are not used again](names-in-no-backup.md).
+
+A creation could wait for the other zone instead. Then neither of two zones could create any name while the other is dark. That was not tried.
