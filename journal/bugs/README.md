@@ -247,6 +247,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A match forged by a trade](a-match-forged-by-a-trade.md)
 - [Checks counted on a member that could not carry its group](a-member-that-could-not-carry.md)
 - [A repeat after a drop](a-repeat-after-a-drop.md)
+- [A registry began in the wrong zone, and kept births that nobody led](remains-of-matches.md)
+- [A registry could not say what an ID had been used for](what-a-registry-remembers.md)
 - [A restore did not look at its transfers before it began](a-restore-did-not-look-ahead.md)
 - [A restore that was run again destroyed data, or did nothing](a-restore-that-was-run-again.md)
 - [A schedule counted backups that failed their read-back](a-schedule-counted-damaged-backups.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The partition was created before its first write was judged, and began as deleted only if that write had conditions.
 
-**Fix.** Any transaction that would fail on an empty partition creates a deleted one, which keeps the result and retires. An ID from the future, and a match's first write that is rejected, create nothing.
+**Fix.** Any transaction that would fail on an empty partition creates a deleted one, which keeps the result and retires. An ID from the future, and a match's first write that is rejected, create nothing. [The registry records the rejection](what-a-registry-remembers.md).
 
 **Test.** `first_writes::a_refused_write_leaves_no_name` in the simulator.
 

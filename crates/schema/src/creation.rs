@@ -34,6 +34,7 @@ use edgeward_store::{
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::birth_record;
 use crate::issued::IssuedName;
 use crate::name_index::{self, EPITAPHS};
 use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage, shortage};
@@ -408,9 +409,12 @@ impl Update {
         };
         let is_new = self.entry.created_ms.is_some() || self.test == Some(Test::Absent);
         let created = is_new.then(|| Descriptor::of(&self.entry.floor));
+        let born = created.as_ref().filter(|_| is_birth(&self.entry.floor));
+        let record = born.and_then(Descriptor::issued_name).map(|it| birth_record::of_birth(&it));
         let chosen = created.filter(|it| it.issued_name().is_none());
         let actions = [action].into_iter().chain(self.claim.as_ref().map(Claim::receipt));
-        let actions = actions.chain(chosen.map(|it| name_index::put(&it.address()))).collect();
+        let actions = actions.chain(chosen.map(|it| name_index::put(&it.address())));
+        let actions = actions.chain(record.into_iter().flatten()).collect();
         let write = Write::Transaction(Transaction { conditions, actions });
         Body::encode(&write).expect("an entry is within the limits")
     }

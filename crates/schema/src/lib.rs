@@ -8,6 +8,7 @@
 
 #![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
 
+pub mod birth_record;
 mod catalog;
 pub mod creation;
 mod descriptor;

@@ -130,6 +130,11 @@ impl Body {
         self.1
     }
 
+    /// The same for every attempt at one write, whoever sends it.
+    pub fn fingerprint(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
+
     /// Checks that it is a write within the limits, as it is if it came from [`Body::encode`].
     pub fn check(&self) -> Result<(), Rejection> {
         WriteView::parse(&self.0).map(drop)

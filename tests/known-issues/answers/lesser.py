@@ -33,11 +33,4 @@ def waiting_get():
         return "item" in reply, f"at {now_ms()}: {reply}"
 
 
-def never_issued():
-    """A watch after 0 of a name that was never issued gets changes_gone. Control: no `--after`."""
-    with Rig(zones=1) as rig:
-        _, text = rig.cli("watch", "local/m~z0~60000~%012x" % now_ms() + "7" * 20, "--json", *([] if CONTROL else ["--after", "0"]))
-        return "changes_gone" in text, text[:60]
-
-
 run(globals()[sys.argv[1]])

@@ -92,14 +92,6 @@ def watch_misses_end():
     return why == "finished" and not watch.changes(), f"a watch after version 1 of 3 got {len(watch.changes())} changes, and then {why}"
 
 
-def reused_issue():
-    """An issue's ID comes again with another lifetime. Control: with other actions."""
-    with Rig(1) as rig:
-        assert "partition" in issue(rig, request_id=(id := new_id()))
-        why = reason(issue(rig, request_id=id, **({"actions": []} if CONTROL else {"lifetime_ms": 3_599_000})))
-    return why != "request_id_reused", f"the call failed as {why}, while the match is live"
-
-
 def refused_creates():
     """Calls that are refused leave partitions. Control: they are refused on arrival, for an empty key."""
     with Rig(1) as rig:
@@ -124,37 +116,6 @@ def finished_moves():
             assert (error["reason"], error["fate"]) == ("finished", "refused"), error
         leader = rig.surely(0, "outcome", request_id=id, **where)["leader"]
     return leader in rig.zones[1], f"the finished match of z0 is led by n{leader} at {rig.site[leader]}"
-
-
-def dark_first_issue():
-    """The first issue for a zone comes while it is dark. Control: the zone has issued a match before."""
-    with Rig() as rig:
-        if CONTROL:
-            assert "partition" in issue(rig, 6, zone="z2")
-        rig.kill(*rig.zones[2])
-        time.sleep(5)
-        reply = issue(rig, zone="z2", ms=10_000)
-    return "partition" in reply, f"the issue for a dark zone gave {reply}"
-
-
-def abandoned_births():
-    """A node is killed while it issues matches of 5 s. Control: it is killed afterwards."""
-    with Rig() as rig:
-        keyspace(rig, "wide", "--result-ttl=3s", "--f-z=1")
-        assert "partition" in issue(rig, keyspace="wide", lifetime_ms=5000)
-        with ThreadPoolExecutor(64) as pool:
-            calls = [
-                pool.submit(lambda i: time.sleep(i % 64 / 500) or issue(rig, 1, keyspace="wide", lifetime_ms=5000), i) for i in range(600)
-            ]
-            [it.result() for it in calls[: 600 if CONTROL else 200]]
-            rig.kill(1)
-        rig.start(1)
-        began = time.time()
-        while True:
-            time.sleep(10)
-            left = rig.surely(2, "list-partitions", keyspace="wide", registry="~issued~z0", with_ended=True)["entries"]
-            if not left or time.time() > began + 235:
-                return bool(left), f"{len(left)} entries are in the registry {time.time() - began - 5:.0f} s after their lifetimes"
 
 
 def provisional_lock():

@@ -541,3 +541,29 @@ async fn no_write_is_stamped_with_a_time_from_before_it_arrived() {
     join_all((0..16).map(lock_often)).await;
     assert!((0..3).all(|node| !cluster.log(NodeId(node)).contains("newer than its turn")));
 }
+
+#[tokio::test]
+async fn an_issue_keeps_its_id_from_other_calls_whether_or_not_it_is_rejected() {
+    let cluster = TestCluster::running(1, &[]);
+    let bad = || Transaction::new().put("gold", "much").add("gold", 1);
+    for grant in [GRANTS[1], GRANTS[3]] {
+        let client = holder(&cluster, "ada", grant).await;
+        let ask = async |id, prefix, seconds, first| {
+            let issue = client.issue("local", Duration::from_secs(seconds), first);
+            issue.prefix(prefix).request_id(id).birth_zone("z0").await.err().map(|it| it.reason())
+        };
+        let (rejected, reused) = (Some(Reason::NotAnInteger), Some(Reason::RequestIdReused));
+        let id = RequestId::generate();
+        assert_eq!(ask(id, "p/", 600, bad()).await, rejected);
+        assert_eq!(ask(id, "p/", 600, prize()).await, reused);
+        assert_eq!(ask(id, "p/", 601, bad()).await, reused);
+        assert_eq!(ask(id, "p/", 600, bad()).await, rejected);
+
+        let id = RequestId::generate();
+        assert_eq!(ask(id, "p/", 600, prize()).await, None);
+        assert_eq!(ask(id, "p/", 600, bad()).await, reused);
+        assert_eq!(ask(id, "p/", 601, prize()).await, reused);
+        assert_eq!(ask(id, "p/other", 600, prize()).await, reused);
+        assert_eq!(ask(id, "p/", 600, prize()).await, None);
+    }
+}

@@ -4,8 +4,8 @@
 
 use edgeward_api::{self as api, Error, Reason, reply};
 use edgeward_node::{
-    Address, Answer, Failure, Fate, IssuedName, Operation, Request, Response, birth_refusal,
-    is_registry,
+    Address, Answer, Failure, Fate, IssuedName, Operation, Request, Response, birth_record,
+    birth_refusal, is_registry,
 };
 use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender, Written};
 use edgeward_topology::{NodeId, Topology};
@@ -213,7 +213,7 @@ impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, 
                 let Some(birth) = self.first(registry).await? else {
                     return Ok(Elsewhere::Nowhere(Failure::Finished));
                 };
-                Ok(match birth_refusal(&birth) {
+                Ok(match self.objection(&birth).or_else(|| birth_refusal(&birth)) {
                     Some(refusal) => Elsewhere::Nowhere(refusal),
                     None if self.is_anothers(birth).await? => anothers,
                     None => Elsewhere::Nowhere(Failure::Finished),
@@ -221,6 +221,13 @@ impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, 
             }
             Err(failure) => Err(failure),
         }
+    }
+
+    /// The call's error, if this result in the registry shows that it was rejected, or is another call's.
+    fn objection(&self, birth: &Outcome) -> Option<Failure> {
+        let Operation::Write { body, .. } = &self.write.operation else { return None };
+        let name = IssuedName::parse(self.write.address.name())?;
+        birth_record::objection(birth.as_ref().ok()?, &name, body).map(Failure::Rejected)
     }
 
     /// Whether this result, which the call has found in the registry, began as another subject's.

@@ -6,11 +6,11 @@ use edgeward_cluster::{
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
-use edgeward_schema::issued::IssuedName;
+use edgeward_schema::issued::{IssuedName, registry_zone};
 use edgeward_schema::shares::Claim;
-use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace};
+use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace, birth_record};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
-use edgeward_store::{State, Version};
+use edgeward_store::{Rejection, State, Version};
 use edgeward_topology::NodeId;
 
 use super::absent_watches::Watched;
@@ -20,6 +20,8 @@ use crate::traffic::Traffic;
 
 pub(super) enum Creation {
     Here(Box<Update>),
+    /// A match's first write is rejected. The registry must take this write before the caller is told.
+    Rejected(Operation, Rejection),
     /// A node of the zone where it belongs knows better who is up there.
     At(NodeId),
     /// Some of the members have yet to be heard from, or heard of.
@@ -53,15 +55,23 @@ pub(super) fn plan_creation(
         return Err(Failure::Unavailable("its keyspace is being dropped".into()));
     }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
+    // Its zone could issue no name while it was cut off, if it began elsewhere.
+    let home = registry_zone(address.name()).and_then(|it| view.topology().zone_named(it));
+    if let Some(zone) = home.filter(|it| placer.waits_for(it.id)) {
+        return Err(Failure::Unavailable(format!("no node of zone {} is up", zone.name)));
+    }
     let origin = view.site_of(pending.request().origin).unwrap_or(view.site());
     let leader = match pending.operation() {
         Operation::Create { site } => leader_at(site, &placer, view)?,
         _ => Some(placer.transferee_near(origin)?),
     };
     let Some(leader) = leader else { return Ok(Creation::Later) };
-    let is_birth =
-        IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
-    check_first_write(pending.operation(), is_birth, view)?;
+    let asked =
+        IssuedName::parse(address.name()).filter(|it| it.is_asked_for_by(pending.operation()));
+    let is_birth = asked.is_some();
+    if let Some(rejected) = check_first_write(pending.operation(), asked, view)? {
+        return Ok(rejected);
+    }
     // A request that was forwarded is not passed on, so zones that disagree cannot bounce it.
     let is_passed_to =
         |leader| view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none();
@@ -121,19 +131,24 @@ fn leader_at(site: &str, placer: &Placer, view: View) -> Result<Option<NodeId>, 
     }
 }
 
-/// Refuses what the new partition would, where that needs no record: an ID from the future, and a match's
-/// first write that is rejected, as every attempt at it is.
-fn check_first_write(operation: &Operation, is_birth: bool, view: View) -> Result<(), Failure> {
-    let Operation::Write { id, body } = operation else { return Ok(()) };
-    if is_birth {
-        State::try_on_empty(body.clone(), Version(0)).map_err(Failure::Rejected)?;
-    } else if !body.is_trade()
+/// Refuses what the new partition would: an ID from the future, and a rejected first write to the name `asked` for.
+fn check_first_write(
+    operation: &Operation,
+    asked: Option<IssuedName>,
+    view: View,
+) -> Result<Option<Creation>, Failure> {
+    let &Operation::Write { id, ref body } = operation else { return Ok(None) };
+    if let Some(name) = asked {
+        let record = || Operation::Write { id, body: birth_record::of_rejected(&name, body) };
+        return Ok(birth_record::rejection(body).map(|it| Creation::Rejected(record(), it)));
+    }
+    if !body.is_trade()
         && view.is_time_agreed()
         && id.issued_ms() > view.agreed_ms() + MAX_ID_LEAD_MS
     {
         return Err(Failure::RequestIdFromFuture);
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Such a write needs a partition only to remember its result, so that no late attempt at it applies.

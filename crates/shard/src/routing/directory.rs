@@ -29,6 +29,12 @@ pub(super) fn look_up(
     send(kind, address, Operation::Read(Read::Get { key }), traffic, view);
 }
 
+/// Asks an issued name's registry what it remembers of the request ID in it.
+pub(super) fn look_up_birth(address: &Address, traffic: &mut Traffic, view: View) {
+    let id = IssuedName::parse(address.name()).expect("the name is of the issued form").id;
+    send(DirectoryRequest::Look, address, Operation::Read(Read::Outcome(id)), traffic, view);
+}
+
 pub(super) fn update(
     kind: DirectoryRequest,
     address: &Address,

@@ -13,7 +13,7 @@ use edgeward_schema::{
     Address, Answer, Failure, Hint, Operation, PeerMessage, Request, Response, SYSTEM_KEYSPACE,
     is_directory_tombstone,
 };
-use edgeward_store::{Rejection, Version};
+use edgeward_store::{Finding, Rejection, Version};
 use edgeward_topology::NodeId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -72,6 +72,10 @@ enum Stage {
     LookingAtMarker,
     /// A first floor is being written for this request, or the tombstone that takes an abandoned one back.
     Putting(Box<Update>, Option<RequestKey>),
+    /// The registry is being told that this request's first write is rejected.
+    Rejecting(RequestKey, Rejection),
+    /// The registry does not list the name, and is asked for a watcher whether it ever did.
+    LookingForBirth,
     /// The name was free, and could not be created here. Another node may do that, so it is looked up again.
     Resting {
         until: Instant,
@@ -89,9 +93,9 @@ impl Locator {
     pub(super) fn check_invariants(&self, requests: &Requests) {
         use DirectoryRequest::{Look, LookAtMarker, Put};
         let awaited = self.searches.iter().filter_map(|(id, search)| match search.stage {
-            Stage::Looking => Some((*id, Look)),
+            Stage::Looking | Stage::LookingForBirth => Some((*id, Look)),
             Stage::LookingAtMarker => Some((*id, LookAtMarker)),
-            Stage::Putting(..) => Some((*id, Put)),
+            Stage::Putting(..) | Stage::Rejecting(..) => Some((*id, Put)),
             Stage::Zone { .. } | Stage::Resting { .. } => None,
         });
         let asked = requests.iter().filter_map(|pending| match pending.reply_to() {
@@ -220,16 +224,22 @@ impl Locator {
         }
     }
 
-    /// The directory has answered a search's lookup, or with `None` has failed to.
+    /// The directory has answered a search's lookup, or has failed to.
     pub(super) fn on_looked_up(
         &mut self,
         id: PartitionId,
-        answer: Option<Answer>,
+        answer: Result<Answer, Failure>,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
-        let Some(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
+        if let Some(search) = self.searches.get_mut(&id)
+            && matches!(search.stage, Stage::LookingForBirth)
+        {
+            search.answer_watchers(&answer, traffic, view);
+            return self.create(id, traffic, view);
+        }
+        let Ok(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
@@ -251,6 +261,10 @@ impl Locator {
     ) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
+            (Stage::Rejecting(asker, rejection), answer) => {
+                search.on_rejection_put(asker, answer.map(|_| rejection), traffic, view);
+                self.ask_directory(id, traffic, view);
+            }
             (Stage::Putting(update, asker), Ok(answer)) if took_effect(&answer) => {
                 if let Some(asker) = asker {
                     traffic.requests_mut().update(asker, |it| it.stage_timer().on_created());
@@ -525,6 +539,7 @@ impl Locator {
             let Some(pending) = traffic.requests().get(*key) else { return false };
             match search.answer(pending.request(), view) {
                 None => return true,
+                Some(_) if search.may_watch_unborn(pending.request()) => return true,
                 Some(Ok(progress @ Answer::Changes(_))) => {
                     self.absent_watches.on_absent(*key, search.was_marked, progress, traffic, view);
                 }
@@ -533,7 +548,11 @@ impl Locator {
             false
         });
         search.asking = asking;
-        if search.asking.is_empty() {
+        let requests = traffic.requests();
+        if search.asking.iter().any(|key| search.may_watch_unborn(requests[*key].request())) {
+            search.stage = Stage::LookingForBirth;
+            directory::look_up_birth(&search.address, traffic, view);
+        } else if search.asking.is_empty() {
             self.ask_directory(id, traffic, view);
         } else {
             self.create(id, traffic, view);
@@ -569,6 +588,10 @@ impl Locator {
                 if asker.operation().is_placement() {
                     asker.doubts_mut().on_proposed();
                 }
+            }
+            Ok(Creation::Rejected(record, rejection)) => {
+                directory::send(DirectoryRequest::Put, &search.address, record, traffic, view);
+                search.stage = Stage::Rejecting(key, rejection);
             }
             Ok(Creation::Later) => {}
             Ok(Creation::At(node)) => {
@@ -638,6 +661,48 @@ impl Search {
                 .is_some_and(|it| it.player == Some(player) && self.answer(it, view).is_none())
             {
                 traffic.fail(key, Failure::NoName(shortage), view);
+            }
+        }
+    }
+
+    fn on_rejection_put(
+        &mut self,
+        asker: RequestKey,
+        recorded: Result<Rejection, Failure>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        match recorded {
+            // The ID may have a match, which then answers.
+            Err(Failure::Rejected(Rejection::RequestIdReused | Rejection::RequestIdExpired)) => {
+                self.may_be_issued = false;
+            }
+            Ok(rejection) => traffic.fail(asker, Failure::Rejected(rejection), view),
+            Err(failure) => traffic.fail(asker, failure, view),
+        }
+    }
+
+    /// Whether it watches an issued name from its start, and so has no sign that there was such a match.
+    fn may_watch_unborn(&self, request: &Request) -> bool {
+        matches!(request.operation, Operation::Changes { after: Version(0), .. })
+            && IssuedName::parse(self.address.name()).is_some()
+            && self.tombstone.is_none()
+    }
+
+    /// Those watchers have missed nothing if the registry knows that it has had no `birth` under the name's ID.
+    fn answer_watchers(&self, birth: &Result<Answer, Failure>, traffic: &mut Traffic, view: View) {
+        let failure = match birth {
+            Ok(Answer::Found(found)) if found.finding == Finding::Outcome(None) => {
+                Failure::Finished
+            }
+            Ok(_) | Err(Failure::Rejected(_)) => {
+                Failure::Rejected(Rejection::ChangesGone { oldest: Version(1) })
+            }
+            Err(_) => Failure::Unavailable(directory::UNREACHABLE.into()),
+        };
+        for &key in &self.asking {
+            if traffic.requests().get(key).is_some_and(|it| self.may_watch_unborn(it.request())) {
+                traffic.fail(key, failure.clone(), view);
             }
         }
     }

@@ -19,6 +19,7 @@ pub(crate) mod left_behind;
 mod locator;
 mod own_records;
 mod recheck;
+mod sweeps;
 
 use edgeward_cluster::{
     Instant, TICK, View, first_successor, puts_repairs_first, successors, timeouts, unavailable,
@@ -41,6 +42,7 @@ use hints::is_defunct;
 use inquiries::Inquiries;
 use locator::Locator;
 use recheck::Recheck;
+use sweeps::Sweeps;
 
 use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
@@ -55,6 +57,7 @@ pub(crate) struct Router {
     locator: Locator,
     recheck: Recheck,
     births: Births,
+    sweeps: Sweeps,
     inquiries: Inquiries,
     trades: Trades,
     /// Requests for this node's own record of a partition, which wait for its pages.
@@ -70,6 +73,7 @@ impl Router {
             locator: Locator::new(),
             recheck: Recheck::default(),
             births: Births::default(),
+            sweeps: Sweeps::default(),
             inquiries: Inquiries::default(),
             trades: Trades::default(),
             reading: FxHashMap::default(),
@@ -122,6 +126,7 @@ impl Router {
                 self.recheck.hold_drop(key, generation, traffic, view);
             }
             Some(index) => {
+                self.sweeps.on_request(pending.request(), view);
                 let stage = stage_at_leader(pending.operation());
                 pending.stage_timer().enter(stage, view.now());
                 partitions.handle(index, Input::Request(key), traffic, view);
@@ -238,6 +243,7 @@ impl Router {
         }
         self.locator.on_tick(traffic, view);
         self.births.on_tick(traffic, view);
+        self.sweeps.on_tick(traffic, view);
     }
 
     /// Routes the unrouted requests, takes the directory's answers and starts the tasks that ask it.
@@ -285,6 +291,7 @@ impl Router {
     /// `registries` are those that this node leads.
     pub(crate) fn on_second(&mut self, registries: &[Address], view: View) {
         self.births.on_second(registries, view);
+        self.sweeps.on_second(registries, view);
         self.inquiries.on_second();
         self.locator.hints().expire(view.agreed_ms());
     }
@@ -448,7 +455,7 @@ impl Router {
     ) {
         match kind {
             DirectoryRequest::Look => {
-                self.locator.on_looked_up(id, answer.ok(), partitions, traffic, view);
+                self.locator.on_looked_up(id, answer, partitions, traffic, view);
             }
             DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
             DirectoryRequest::MarkWatched { is_shared } => {
@@ -471,6 +478,7 @@ impl Router {
                 }
             }
             DirectoryRequest::Walk => self.births.on_answer(id, answer, partitions, view),
+            DirectoryRequest::Sweep => self.sweeps.on_answer(id, answer, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
             | DirectoryRequest::BeforePublishing

@@ -1,8 +1,8 @@
 //! The first writes to a name are all served, and one that is refused leaves no live partition.
 
-use edgeward_node::{Address, Failure, Operation};
-use edgeward_sim::{Cluster, Plan, Violation};
-use edgeward_store::{Action, Body, RequestId, Transaction, Write};
+use edgeward_node::{Address, Failure, Fate, Operation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::{Action, Body, Rejection, RequestId, Transaction, Version, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const FIRST: NodeId = NodeId(0);
@@ -70,6 +70,38 @@ fn a_refused_write_leaves_no_name() -> Result<(), Violation> {
             matches!(found, Err(Failure::NoSuchPartition | Failure::Finished)),
             "{address:?}: {found:?}"
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_first_issue_for_a_dark_zone_creates_nothing_elsewhere() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    (6..9).for_each(|node| cluster.inflict(Harm::Kill.on(NodeId(node))));
+    cluster.wait(10_000)?;
+    let (game, issue) = cluster.draw_issue(Tolerance::LOCAL, NodeId(6), 600_000);
+    for _ in 0..3 {
+        let failure = cluster.ask(FIRST, game, issue.clone())?.expect_err("its zone is dark");
+        assert_eq!(failure.fate(), Fate::Retry);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_watch_from_the_start_tells_a_name_that_was_never_issued_from_one_that_has_retired()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.result_ttl_ms = 3000;
+    let mut cluster = Cluster::start(plan)?;
+    let retired = cluster.issue(Tolerance::LOCAL, FIRST, 5000)?;
+    cluster.wait(30_000)?;
+    let (unborn, _) = cluster.draw_issue(Tolerance::LOCAL, FIRST, 600_000);
+    let gone = Failure::Rejected(Rejection::ChangesGone { oldest: Version(1) });
+    for (game, expected) in [(retired, gone), (unborn, Failure::Finished)] {
+        let address = cluster.address(game).clone();
+        let watch = Operation::Changes { after: Version(0), prefix: "".into() };
+        assert_eq!(cluster.ask_as(None, FIRST, &address, watch)?, Err(expected));
     }
     Ok(())
 }
