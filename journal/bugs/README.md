@@ -247,6 +247,10 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A match forged by a trade](a-match-forged-by-a-trade.md)
 - [Checks counted on a member that could not carry its group](a-member-that-could-not-carry.md)
 - [A repeat after a drop](a-repeat-after-a-drop.md)
+- [A drop waited for the expiry of a deleted partition](a-drop-that-waited-for-an-expiry.md)
+- [Snapshots waited, and left things out](snapshots-that-waited.md)
+- [Clients behind a balancer lost service](behind-a-balancer.md)
+- [Refusals that another node, or an earlier attempt, belied](refusals-by-an-old-catalog.md)
 - [A registry began in the wrong zone, and kept births that nobody led](remains-of-matches.md)
 - [A registry could not say what an ID had been used for](what-a-registry-remembers.md)
 - [A restore did not look at its transfers before it began](a-restore-did-not-look-ahead.md)

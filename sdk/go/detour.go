@@ -3,6 +3,7 @@ package edgeward
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -16,7 +17,7 @@ const (
 
 // detour is a seed, such as a forwarded port, that carries the stream of a node of the client's zone.
 type detour struct {
-	node uint32
+	node atomic.Uint32
 	seed string
 }
 
@@ -46,5 +47,16 @@ func findDetour(ctx context.Context, d *dialer, topology *pb.Topology, near []*l
 	if _, _, failure := d.topology(ctx, tried); failure == nil || len(near) == 0 {
 		return nil
 	}
-	return &detour{near[max(0, slices.IndexFunc(near, isSeeds))].node, seed}
+	found := &detour{seed: seed}
+	found.node.Store(topology.Node)
+	found.follow(near)
+	return found
+}
+
+// follow takes another node's place unless its own is among those of the client's zone.
+func (d *detour) follow(near []*link) {
+	isOwn := func(l *link) bool { return l.node == d.node.Load() }
+	if d != nil && len(near) > 0 && !slices.ContainsFunc(near, isOwn) {
+		d.node.Store(near[0].node)
+	}
 }

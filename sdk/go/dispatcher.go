@@ -360,6 +360,10 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 	}
 	err := errorFrom(reply.GetError())
 	err.Message = cmp.Or(err.Message, "the node's reply is empty")
+	if err.Reason == ErrNoSuchKeyspace {
+		// A node doubts it only for the sake of other attempts, and those are counted here.
+		err.Fate = ErrRefused
+	}
 	if c.noteError(err); c.place != sent || reply.Tag != c.tag() {
 		return
 	}

@@ -83,7 +83,7 @@ func (l *link) carry(ctx context.Context, r *router) (*stream, *Error) {
 	began, limit := time.Now(), time.AfterFunc(connectTimeout, hangUp)
 	defer limit.Stop()
 	address, received := l.address, new(atomic.Uint64)
-	if r.detour != nil && r.detour.node == l.node {
+	if r.detour != nil && r.detour.node.Load() == l.node {
 		address = r.detour.seed
 	}
 	conn, err := r.dialer.connect(address, received)

@@ -18,6 +18,8 @@ const (
 	topologyCheck = 500 * time.Millisecond
 	// With no node in reach, the seeds are asked once in this many checks where the nodes have gone.
 	checksPerSearch = 10
+	// And the nodes that cannot serve are dialled afresh once in this many.
+	checksPerRedial = 3
 )
 
 // router follows the topology, and keeps the dispatcher supplied with streams.
@@ -135,11 +137,27 @@ func (r *router) stop(links []*link) {
 	r.dispatcher.endStreams(streams...)
 }
 
+// redialAvoided ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.
+func (r *router) redialAvoided() {
+	d := r.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, l := range d.routes.inReach() {
+		if l.standing() == avoided && !l.isBusy() {
+			r.stop([]*link{l})
+		}
+	}
+	r.startLinks()
+}
+
 func (r *router) followTopology(seeds []string) {
 	for checksAdrift := 0; sleep(r.ctx, topologyCheck); {
 		checksAdrift++
 		if r.ask(func(routes *routes) bool { return routes.bestStanding() <= slow }) {
 			checksAdrift = 0
+		}
+		if checksAdrift%checksPerRedial == checksPerRedial-1 {
+			r.redialAvoided()
 		}
 		known, sources := r.topology.Load().CatalogVersion, seeds
 		if newest := r.newest.Load(); newest.number > known {
@@ -165,6 +183,7 @@ func (r *router) setTopology(topology *pb.Topology) {
 	if routes == nil {
 		return
 	}
+	r.detour.follow(slices.Concat(routes.tiers[:homeTiers]...))
 	routes.reach, d.routes = min(d.routes.reach, len(routes.tiers)), routes
 	kept := slices.Concat(routes.tiers[:routes.reach]...)
 	r.stop(slices.DeleteFunc(before, func(l *link) bool { return slices.Contains(kept, l) }))

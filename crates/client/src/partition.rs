@@ -187,7 +187,7 @@ impl<T> Operation<T> {
     }
 
     /// For a page of a snapshot, which waits out a slow link and a token's rate as a watch does.
-    pub(crate) fn patiently(self) -> Self {
+    pub fn patiently(self) -> Self {
         Self { is_patient: true, ..self }
     }
 }

@@ -1,8 +1,10 @@
 //! The addresses that a client is given, and what it does if it can reach no others.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use edgeward_api::{Error, Reason, Topology, text};
+use edgeward_api::{Error, Reason, Topology, text, topology};
 use edgeward_dial::{Address, CLIENT_PORT};
 
 use crate::dial::Dialer;
@@ -20,7 +22,7 @@ pub(crate) fn parse(seeds: &[String]) -> Result<Vec<String>, Error> {
 /// A seed, such as a forwarded port, that carries the stream of a node of the client's zone. Any
 /// node may be behind it, so it is never used for a question that only one can answer.
 pub(crate) struct Detour {
-    pub(crate) node: u32,
+    node: AtomicU32,
     pub(crate) seed: String,
 }
 
@@ -37,14 +39,30 @@ impl Detour {
         if all().any(|it| it.client_address == seed) {
             return None;
         }
-        let home = topology.zones.iter().find(|it| it.sites.iter().any(|it| it.name == site))?;
-        let mut tried: Vec<_> = home.sites.iter().flat_map(|it| &it.nodes).collect();
+        let mut tried: Vec<_> = near_nodes(topology, site).collect();
         tried.sort_by_key(|it| it.id != topology.node);
         tried.truncate(NEAR_NODES_TRIED);
         let node = tried.first()?.id;
         tried.extend(all().filter(|it| it.id == topology.node && it.id != node));
         let tried = Vec::from_iter(tried.iter().map(|it| (Some(it.id), it.client_address.clone())));
         let direct = tokio::time::timeout(PATIENCE + 2 * seed_took, dialer.topology(&tried)).await;
-        (!matches!(direct, Ok(Ok(_)))).then_some(Self { node, seed })
+        (!matches!(direct, Ok(Ok(_)))).then_some(Self { node: node.into(), seed })
     }
+
+    /// The node whose stream it carries.
+    pub(crate) fn node(&self) -> u32 {
+        self.node.load(Relaxed)
+    }
+
+    /// Takes another node's place if its own has been removed.
+    pub(crate) fn follow(&self, topology: &Topology, site: &str) {
+        if let Some(node) = near_nodes(topology, site).min_by_key(|it| it.id != self.node()) {
+            self.node.store(node.id, Relaxed);
+        }
+    }
+}
+
+fn near_nodes<'a>(topology: &'a Topology, site: &str) -> impl Iterator<Item = &'a topology::Node> {
+    let home = topology.zones.iter().find(|it| it.sites.iter().any(|it| it.name == site));
+    home.into_iter().flat_map(|it| &it.sites).flat_map(|it| &it.nodes)
 }

@@ -19,6 +19,8 @@ const WARM_UP: Duration = Duration::from_millis(250);
 const TOPOLOGY_CHECK: Duration = Duration::from_millis(500);
 /// With no node in reach, the seeds are asked once in this many checks where the nodes have gone.
 const CHECKS_PER_SEARCH: u32 = 10;
+/// And the nodes that cannot serve are dialled afresh once in this many.
+const CHECKS_PER_REDIAL: u32 = 3;
 
 /// Owns a client's tasks. Dropping it ends them, and fails the calls under way.
 pub(crate) struct Tasks {
@@ -103,6 +105,9 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
         let ((newest, holder), nearest) =
             shared.with(|it| (it.newest_catalog_version(), it.nearest(None)));
         checks_disconnected = if nearest.is_some() { 0 } else { checks_disconnected + 1 };
+        if checks_disconnected % CHECKS_PER_REDIAL == CHECKS_PER_REDIAL - 1 {
+            shared.with(|it| it.redial_avoided(Instant::now()));
+        }
         if newest <= known && checks_disconnected % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
             continue;
         }
@@ -111,6 +116,7 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
         let sources: Vec<_> = near.chain(seeds.iter().cloned()).collect();
         match shared.dialer.topology(&sources).await {
             Ok((topology, _)) if topology.catalog_version > known => {
+                shared.detour.iter().for_each(|it| it.follow(&topology, &shared.site));
                 let set =
                     shared.with(|it| it.set_topology(Instant::now(), &topology, &shared.site));
                 if let Err(error) = set {

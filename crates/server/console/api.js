@@ -2,6 +2,8 @@
 
 /** Longer than a node takes to give up on a silent zone. */
 const TIMEOUT_MS = 5000;
+/** A watch has a step every 5 s, even if nothing changes. */
+const SILENCE_MS = 8000;
 /** Failures that are the node's own. */
 const ASK_ANOTHER = ["unreachable", "too_many_connections", "not_serving"];
 
@@ -66,10 +68,16 @@ export async function read(method, fields, signal) {
 
 /** Gives the steps of a watch, several at a time if they come fast. It ends only by throwing. */
 export async function* watch(fields, signal) {
-  const response = await post("watch", fields, signal);
+  const silence = new AbortController();
+  const unlessSilent = (news) => {
+    const timer = setTimeout(() => silence.abort(), SILENCE_MS);
+    return news.finally(() => clearTimeout(timer));
+  };
+  const either = AbortSignal.any([signal, silence.signal]);
+  const response = await unlessSilent(post("watch", fields, either));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unfinished = ""; ; ) {
-    const { value } = await reader.read().catch(() => ({}));
+    const { value } = await unlessSilent(reader.read()).catch(() => ({}));
     if (value === undefined) throw unreachable(location.origin);
     const lines = (unfinished + value).split("\n");
     unfinished = lines.pop();

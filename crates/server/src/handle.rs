@@ -206,6 +206,10 @@ impl NodeHandle {
         catalog.version >= self.shared.caught_up_at.load(Acquire)
     }
 
+    pub(crate) async fn until_catalog(&self, version: u64) {
+        self.shared.catalog.subscribe().wait_for(|it| it.version >= version).await.ok();
+    }
+
     pub(crate) async fn until_caught_up(&self) {
         let mut status = self.shared.status.subscribe();
         while !self.is_caught_up(&self.catalog()) && status.changed().await.is_ok() {}

@@ -23,6 +23,9 @@ namespace Edgeward
         /// <summary>With no node in reach, the seeds are asked once in this many checks where the nodes have gone.</summary>
         private const int ChecksPerSearch = 10;
 
+        /// <summary>And the nodes that cannot serve are dialled afresh once in this many.</summary>
+        private const int ChecksPerRedial = 3;
+
         private readonly TimeSpan _timeout;
         private readonly Func<DateTimeOffset> _clock;
         private readonly CancellationTokenSource _disposal = new CancellationTokenSource();
@@ -218,6 +221,7 @@ namespace Edgeward
                 await Task.Delay(TopologyCheckMs, _disposal.Token).ConfigureAwait(false);
                 var news = await Session.AskAsync(it => new { it.CatalogVersion, it.CatalogNode, it.NearestNode }).ConfigureAwait(false);
                 checksAlone = news.NearestNode == null ? (checksAlone + 1) % ChecksPerSearch : 0;
+                if (checksAlone % ChecksPerRedial == ChecksPerRedial - 1) Session.Post(dispatcher => dispatcher.RedialAvoided());
                 if (news.CatalogVersion <= Topology.CatalogVersion && checksAlone < ChecksPerSearch - 1) continue;
                 try
                 {

@@ -19,6 +19,8 @@ const WARM_UP_MS = 250;
 const TOPOLOGY_CHECK_MS = 500;
 /** With no node in reach, the seeds are asked once in this many checks where the nodes have gone. */
 const CHECKS_PER_SEARCH = 10;
+/** And the nodes that cannot serve are dialled afresh once in this many. */
+const CHECKS_PER_REDIAL = 3;
 
 export interface ConnectOptions {
   /** Any nodes of the cluster, each as a URL or as `host[:port]`, which stands for HTTPS. */
@@ -169,6 +171,8 @@ export class Session {
       await sleep(this.#platform, TOPOLOGY_CHECK_MS, signal);
       const { newestCatalog, nearestNode, identity } = this.dispatcher;
       checksAlone = nearestNode === undefined ? checksAlone + 1 : 0;
+      const isStuck = checksAlone % CHECKS_PER_REDIAL === CHECKS_PER_REDIAL - 1;
+      if (isStuck) this.dispatcher.redialAvoided();
       const isLost = checksAlone % CHECKS_PER_SEARCH === CHECKS_PER_SEARCH - 1;
       if (newestCatalog.version <= this.#topology.catalogVersion && !isLost) continue;
       const near = [newestCatalog.node, nearestNode ?? -1].map((id) =>

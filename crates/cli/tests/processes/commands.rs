@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use edgeward_client::{Partition, RequestId, Transaction};
 use serde_json::{Value, json};
 
-use crate::clients::shell;
+use crate::clients::{run, shell};
 use crate::support::TestCluster;
 
 fn ask(cluster: &TestCluster, command: &str) -> Value {
@@ -79,4 +79,22 @@ async fn a_scan_of_several_pages_shows_the_version_that_it_names() {
     }
     IS_OVER.store(true, Relaxed);
     player.await.unwrap();
+}
+
+#[test]
+fn a_watchs_snapshot_says_when_its_keys_expire() {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, "edgeward put local/locks door ada --ttl 1h");
+    let snapshot = run(&cluster, 0, "edgeward watch local/locks --snapshot --json --count 0");
+    assert!(snapshot.contains("expires_at_ms"), "{snapshot}");
+}
+
+#[test]
+fn a_drop_does_not_wait_for_the_expiry_of_a_deleted_partition() {
+    let cluster = TestCluster::running(1, &[]);
+    let script = "edgeward keyspace create event --result-ttl 2s
+        edgeward del event/lobby --all
+        edgeward expire event/lobby 30days
+        timeout 90 edgeward keyspace drop event --confirm event";
+    run(&cluster, 0, script);
 }

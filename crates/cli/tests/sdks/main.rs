@@ -5,6 +5,7 @@
 //! `SDKS=rust,go` picks some SDKs, `SDK_ROUNDS` makes the run longer, and `SDK_SEED` picks other faults.
 
 mod bad_text;
+mod balancer;
 mod bank;
 mod faults;
 mod history;

@@ -202,6 +202,17 @@ impl Dispatcher {
         self.on_streams_ended(now, ended);
     }
 
+    /// Ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.
+    pub(crate) fn redial_avoided(&mut self, now: Instant) {
+        let is_useless = |it: &mut Stream| it.standing() == Standing::Avoided && it.is_idle();
+        for node in self.links.in_reach().collect::<Vec<_>>() {
+            if self.links.stream(node).is_some_and(is_useless) {
+                self.links.close(now, node);
+                self.connection_error = all_avoided();
+            }
+        }
+    }
+
     pub(crate) fn fail_all(&mut self, error: &Error) {
         self.calls.ids().into_iter().for_each(|id| self.fail(id, error));
     }
@@ -351,9 +362,7 @@ impl Dispatcher {
                 self.stats.overloads += 1;
                 no_room(node)
             }
-            Place::Parked if self.links.best_standing() == Standing::Avoided => {
-                Error::new(Reason::NotServing, "every node in reach has asked to be avoided")
-            }
+            Place::Parked if self.links.best_standing() == Standing::Avoided => all_avoided(),
             _ if call.has_error() => self.connection_error.clone(),
             _ => {
                 let deadline = call.deadline();
@@ -392,12 +401,19 @@ impl Dispatcher {
         }
         let call = &mut self.calls[id];
         call.on_reply(now, node, attempt, &reply.trace);
-        let response = reply.response.unwrap_or_else(|| {
+        let mut response = reply.response.unwrap_or_else(|| {
             reply::Response::Error(Error::new(Reason::Unspecified, "the node's reply is empty"))
         });
         if let Some(leader) = response.leader() {
             self.leaders.set(call.answered_hash(&response), leader, reply.successor);
             self.links.note_leader(leader);
+        }
+        // A node doubts it only for the sake of other attempts, and those are counted here.
+        if let reply::Response::Error(error) = &mut response
+            && error.reason() == Reason::NoSuchKeyspace
+        {
+            error.set_fate(Fate::Refused);
+            error.request_id.clear();
         }
         let is_awaited = matches!(call.place(), Place::Sent { .. }) && attempt == call.attempt();
         match response {
@@ -504,4 +520,8 @@ impl Dispatcher {
             self.finished.push(self.calls.remove(id).fail(otherwise));
         }
     }
+}
+
+fn all_avoided() -> Error {
+    Error::new(Reason::NotServing, "every node in reach has asked to be avoided")
 }

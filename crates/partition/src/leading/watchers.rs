@@ -9,7 +9,6 @@ use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::{Answer, Failure, Operation};
 use edgeward_store::limits::MAX_HISTORY_AGE_MS;
 use edgeward_store::{Changes, Command, Stage, Version};
-use thin_vec::ThinVec;
 
 use super::generation::Generation;
 use super::large_answers::LargeAnswers;
@@ -31,9 +30,16 @@ const COMMIT_MS: u64 = 2000;
 /// Watchers are counted apart from other requests. They wait by design, and must not keep writes out.
 const MAX_WATCHERS: usize = 16_384;
 
+/// Few partitions have any, so they are boxed.
 #[derive(Default)]
-pub(super) struct Watchers {
-    waiting: ThinVec<Watcher>,
+pub(super) struct Watchers(Option<Box<Watched>>);
+
+#[derive(Default)]
+struct Watched {
+    waiting: Vec<Watcher>,
+    /// The versions below this had been reached when a watch last began. A snapshot begins one before each page,
+    /// and then asks for the changes since the page before, so a step from there does not wait for a match.
+    marked: Version,
 }
 
 struct Watcher {
@@ -53,14 +59,17 @@ impl Watchers {
         core: &mut Core,
         env: &mut Env,
     ) {
-        if self.waiting.len() >= MAX_WATCHERS {
+        let watched = self.0.get_or_insert_default();
+        if watched.waiting.len() >= MAX_WATCHERS {
             return env.answer(key, Err(Failure::Overloaded));
         }
         let Some(deadline) = env.shard().deadline(key) else { return };
+        let is_catching_up = watched.is_catching_up(key, core, env);
         let until = env.now() + WATCH_WAIT.min((deadline - env.now()) * 3 / 4);
+        let until = if is_catching_up { env.now() } else { until };
         let mut watcher = Watcher { key, until, searched: Version(0) };
-        if !answer(&mut watcher, false, generation, large, core, env) {
-            self.waiting.push(watcher);
+        if !answer(&mut watcher, is_catching_up, generation, large, core, env) {
+            watched.waiting.push(watcher);
             env.wake(until);
         }
         keep_changes(generation, core, env);
@@ -75,8 +84,8 @@ impl Watchers {
         core: &mut Core,
         env: &mut Env,
     ) {
-        if !self.waiting.is_empty() {
-            self.waiting.retain_mut(|it| !answer(it, false, generation, large, core, env));
+        if let Some(watched) = self.0.as_mut().filter(|it| !it.waiting.is_empty()) {
+            watched.waiting.retain_mut(|it| !answer(it, false, generation, large, core, env));
             keep_changes(generation, core, env);
         }
     }
@@ -90,8 +99,11 @@ impl Watchers {
         env: &mut Env,
     ) {
         let now = env.now();
-        if self.first_end().is_some_and(|until| until <= now) {
-            self.waiting
+        if self.first_end().is_some_and(|until| until <= now)
+            && let Some(watched) = &mut self.0
+        {
+            watched
+                .waiting
                 .retain_mut(|it| !answer(it, it.until <= now, generation, large, core, env));
             keep_changes(generation, core, env);
         }
@@ -101,15 +113,32 @@ impl Watchers {
     }
 
     pub(super) fn end(self, env: &mut Env) {
-        env.reroute(self.waiting.into_iter().map(|it| it.key));
+        env.reroute(self.0.into_iter().flat_map(|it| it.waiting).map(|it| it.key));
     }
 
     pub(super) fn shrink(&mut self) {
-        self.waiting.shrink_to_fit();
+        self.0.take_if(|it| it.waiting.is_empty());
+        self.0.iter_mut().for_each(|it| it.waiting.shrink_to_fit());
     }
 
     fn first_end(&self) -> Option<Instant> {
-        self.waiting.iter().map(|it| it.until).min()
+        self.0.as_ref()?.waiting.iter().map(|it| it.until).min()
+    }
+}
+
+impl Watched {
+    /// Also notes the beginning of a watch.
+    fn is_catching_up(&mut self, key: RequestKey, core: &Core, env: &Env) -> bool {
+        let operation = env.shard().request(key).map(|request| &request.operation);
+        let (Some(&Operation::Changes { after, .. }), Some(state)) =
+            (operation, core.content().cached())
+        else {
+            return false;
+        };
+        if after == Operation::FROM_NOW {
+            self.marked = Version(state.version().0 + 1);
+        }
+        after < self.marked.min(state.version())
     }
 }
 

@@ -9,13 +9,14 @@ use edgeward_link::now_us;
 use edgeward_node::{
     Address, Catalog, Client, Failure, Operation, Request, Response, TradePart, is_registry,
 };
-use edgeward_store::Rejection;
 use edgeward_store::limits::MAX_TRADE_PARTS;
+use edgeward_store::{Rejection, RequestId};
 use edgeward_topology::NodeId;
 
 use super::allowance::Allowance;
 use super::answers::{self, Asked};
 use super::connection::Connection;
+use super::denials::Denials;
 use super::issuing::{self, Terms};
 use super::player::{Cost, Piece, Player};
 use super::quota::{Pool, Room};
@@ -33,6 +34,7 @@ const MAX_CACHED_KEYSPACES: usize = 8;
 
 pub(super) struct Caller {
     pub(super) handle: NodeHandle,
+    pub(super) denials: Arc<Denials>,
     pub(super) connection: Arc<Connection>,
     identity: Identity,
     origin: NodeId,
@@ -71,6 +73,7 @@ pub(super) struct Keyspaces {
 impl Caller {
     pub(super) fn new(
         handle: NodeHandle,
+        denials: Arc<Denials>,
         connection: Arc<Connection>,
         identity: Identity,
         site: Option<&str>,
@@ -79,6 +82,7 @@ impl Caller {
         let (catalog, origin) = (handle.catalog(), handle.me());
         let mut caller = Self {
             handle,
+            denials,
             connection,
             identity,
             origin,
@@ -346,6 +350,12 @@ impl Caller {
                 "the partition does not exist, and edit access by a prefix cannot create it";
             return reply::Response::Error(Error::new(Reason::NoSuchPartition, message));
         }
+        if let (Asked::Write(id), Err(failure @ Failure::NoSuchKeyspace(_))) =
+            (admitted.asked, &response.result)
+            && self.may_precede_drop(id, catalog)
+        {
+            return reply::Response::Error(may_have_applied(answers::failure(failure), id));
+        }
         let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
         if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {
             reply = issuing::reply(name, reply);
@@ -354,6 +364,13 @@ impl Caller {
             allowance.charge_bytes(reply.encoded_len(), now_us());
         }
         reply
+    }
+
+    /// A drop ends only once every ID that applied in its keyspace is past, and its end changes the catalog.
+    #[cold]
+    fn may_precede_drop(&self, id: RequestId, catalog: &Catalog) -> bool {
+        let age_ms = self.handle.catalog_age(catalog.version).unwrap_or_default().as_millis();
+        id.issued_ms() + (age_ms as u64) < self.handle.unix_ms()
     }
 
     pub(super) fn forget(&self, admitted: &Admitted) {
@@ -386,8 +403,12 @@ impl Caller {
         T: TryFrom<reply::Response, Error = Error>,
     {
         let arrived_us = now_us();
-        let (admitted, request) =
-            self.admit(request, timeout, &mut Keyspaces::default(), &self.handle.catalog())?;
+        let left =
+            move || timeout.saturating_sub(Duration::from_millis((now_us() - arrived_us) / 1000));
+        let admit = move || {
+            self.admit(request.clone(), left(), &mut Keyspaces::default(), &self.handle.catalog())
+        };
+        let (admitted, request) = self.denials.judge(timeout, admit).await?;
         // The client may hang up, which drops this future.
         let guard = scopeguard::guard(admitted, |admitted| self.forget(&admitted));
         let (response, trace) = self.send(&guard, request).await;
@@ -396,6 +417,11 @@ impl Caller {
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
         self.finish(&admitted, response, &self.handle.catalog()).try_into()
     }
+}
+
+fn may_have_applied(error: Error, id: RequestId) -> Error {
+    let request_id = edgeward_api::RequestId(id.0).to_string();
+    Error { fate: edgeward_api::Fate::Unknown.into(), request_id, ..error }
 }
 
 impl Admitted {

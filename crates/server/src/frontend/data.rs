@@ -10,6 +10,7 @@ use edgeward_api::{self as api, Access, Error, Fate, Location, Reason, WriteResp
 use tonic::{Request, Response, Status, Streaming};
 
 use super::caller::{Caller, DEFAULT_TIMEOUT, MAX_TIMEOUT};
+use super::denials::qualify;
 use super::framing::{Unused, streamed};
 use super::upload::StreamInput;
 use super::{answers, requests, stream};
@@ -148,14 +149,8 @@ where
     let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
     let mut call = kind(request.into_inner());
     let may_be_repeat = call.request_id_mut().is_some_and(|id| !id.is_empty());
-    let answer = caller.call(call, timeout).await.map_err(|mut error| {
-        // An earlier call may have applied before the keyspace was dropped. On a stream, the SDK knows if there was one.
-        if may_be_repeat && error.reason() == Reason::NoSuchKeyspace {
-            error.set_fate(Fate::Unknown);
-        }
-        error
-    });
-    Ok(Response::new(answer?))
+    let answer = caller.call(call, timeout).await;
+    Ok(Response::new(answer.map_err(|error| qualify(error, may_be_repeat))?))
 }
 
 /// Waits out elections and overload, for as long as `patience`. After that another node may do better.

@@ -34,9 +34,6 @@ use super::http_headers::{self, Preconditions};
 use super::json_line::JsonLine;
 use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
-/// The methods that change nothing, and so take GET as well as POST, begin with one of these.
-const QUESTIONS: [&str; 7] = ["Count", "Get", "List", "Locate", "Outcome", "Scan", "Watch"];
-
 /// The fields of a put or delete that belong to the whole call when it becomes a transaction.
 const TRANSACTION_FIELDS: [&str; 4] = ["keyspace", "partition", "request_id", "timeout_ms"];
 
@@ -254,7 +251,7 @@ pub(super) fn method_named(name: &str) -> Option<MethodDescriptor> {
 }
 
 pub(super) fn is_question(method: &MethodDescriptor) -> bool {
-    QUESTIONS.iter().any(|start| method.name().starts_with(start))
+    http_headers::QUESTIONS.iter().any(|start| method.name().starts_with(start))
 }
 
 fn unescape(text: &str) -> Json {

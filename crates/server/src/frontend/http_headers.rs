@@ -8,6 +8,10 @@ use edgeward_api::{Error, Reason, RequestId};
 use prost_reflect::{DynamicMessage, Value};
 use serde_json::{Value as Json, json};
 
+/// The methods that change nothing, and so take GET as well as POST, begin with one of these.
+pub(super) const QUESTIONS: [&str; 7] =
+    ["Count", "Get", "List", "Locate", "Outcome", "Scan", "Watch"];
+
 /// Makes the `Idempotency-Key`, if there is one, the request ID of `write`.
 pub(super) fn apply_idempotency_key(
     headers: &HeaderMap,
@@ -27,6 +31,22 @@ pub(super) fn apply_idempotency_key(
     }
     write.set_field_by_name("request_id", Value::Bytes(id.to_bytes()));
     Ok(())
+}
+
+/// Refuses these headers as the metadata of a gRPC call that may change something.
+pub(super) fn check_grpc(path: &str, metadata: &HeaderMap) -> Result<(), Error> {
+    let (reason, message) = if metadata.contains_key("idempotency-key") {
+        (Reason::BadRequestId, "Idempotency-Key: in gRPC, set the message's request_id")
+    } else if metadata.contains_key(header::IF_MATCH)
+        || metadata.contains_key(header::IF_NONE_MATCH)
+    {
+        (Reason::Malformed, "If-Match and If-None-Match: in gRPC, use a transaction's conditions")
+    } else {
+        return Ok(());
+    };
+    let method = path.rsplit('/').next().unwrap_or_default();
+    let is_question = QUESTIONS.iter().any(|start| method.starts_with(start));
+    if is_question { Ok(()) } else { Err(Error::new(reason, message)) }
 }
 
 /// Refuses a body that is a fragment or is compressed, which would be stored as the whole value.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use edgeward_api::call::Request;
 use edgeward_api::reply::Response;
 use edgeward_api::{
-    Access, Call, CallBatch, GetRequest, PutRequest, Reason, Reply, ReplyBatch, RevokeTokenRequest,
-    WatchRequest,
+    Access, Call, CallBatch, Fate, GetRequest, PutRequest, Reason, Reply, ReplyBatch, RequestId,
+    RevokeTokenRequest, WatchRequest,
 };
 use futures_util::{Stream, StreamExt, stream};
 use serde_json::json;
@@ -211,4 +211,59 @@ async fn a_write_whose_reply_finds_no_room_is_told_the_id_that_it_was_given() {
     let ids: Vec<_> =
         read(&mut stream, 40).await.unwrap().into_iter().filter_map(unknown).collect();
     assert!(!ids.is_empty() && ids.iter().all(|id| !id.is_empty()), "{ids:?}");
+}
+
+#[tokio::test]
+async fn a_write_that_may_be_a_repeat_is_not_denied_because_its_keyspace_is_dropped() {
+    let (server, token) = (Server::start().await, token(Access::Admin, &["*"]));
+    let fate = async |id: RequestId| {
+        let (keyspace, partition, key) = ("season".into(), "p".into(), "k".into());
+        let put = PutRequest {
+            keyspace,
+            partition,
+            key,
+            request_id: id.to_bytes(),
+            ..Default::default()
+        };
+        let mut stream = open(connect(&server).await, &token.secret, vec![Request::Put(put)]).await;
+        match read(&mut stream, 1).await.unwrap().remove(0).response {
+            Some(Response::Error(it)) if it.reason() == Reason::NoSuchKeyspace => it.fate(),
+            other => panic!("{other:?}"),
+        }
+    };
+    let post = async |path, body: serde_json::Value| {
+        let response = server.send("POST", path, &token.secret, body.to_string()).await;
+        assert_eq!(crate::support::error_of(response).await, None);
+    };
+    let [old, new] = [-30_000, 30_000]
+        .map(|ms: i128| RequestId(RequestId::generate().0.wrapping_add_signed(ms << 80)));
+    post("/v1/create-keyspace", json!({ "name": "season" })).await;
+    let client = server.client().await;
+    for step in ["close", "remove"] {
+        post("/v1/drop-keyspace", json!({ "keyspace": "season", step: true })).await;
+        let absent = client.partition("season", "p");
+        let heard = async { while absent.get("k").await.is_ok() {} };
+        tokio::time::timeout(PATIENCE, heard).await.unwrap();
+        assert_eq!(fate(old).await, Fate::Unknown, "{step}");
+    }
+    let is_over = async { while fate(new).await != Fate::Refused {} };
+    tokio::time::timeout(PATIENCE, is_over).await.expect("an ID from after the drop is refused");
+    assert_eq!(fate(old).await, Fate::Unknown);
+}
+
+#[tokio::test]
+async fn metadata_that_would_guard_a_write_over_http_is_refused_in_grpc() {
+    let (server, token) = (Server::start().await, token(Access::Write, &["local"]));
+    let mut data = edgeward_api::data_client::DataClient::new(connect(&server).await);
+    for (name, reason) in
+        [("idempotency-key", Reason::BadRequestId), ("if-match", Reason::Malformed)]
+    {
+        let (keyspace, partition, key) = ("local".into(), "p".into(), "k".into());
+        let mut put =
+            tonic::Request::new(PutRequest { keyspace, partition, key, ..Default::default() });
+        put.metadata_mut()
+            .insert("authorization", format!("Bearer {}", token.secret).parse().unwrap());
+        put.metadata_mut().insert(name, RequestId::generate().to_string().parse().unwrap());
+        assert_eq!(edgeward_api::Error::from(data.put(put).await.unwrap_err()).reason(), reason);
+    }
 }

@@ -288,6 +288,10 @@ impl StandIn {
         if request.address.name() == "unreachable" {
             return Some(Err(Failure::Unavailable("it is cut off".into())));
         }
+        let keyspace = &**request.address.keyspace();
+        if !keyspace.starts_with('_') && !self.handle.catalog().keyspaces.contains_key(keyspace) {
+            return Some(Err(Failure::NoSuchKeyspace(keyspace.into())));
+        }
         let state = self
             .states
             .entry(request.address.id())

@@ -8,7 +8,7 @@ use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::{IssuedName, registry_zone};
 use edgeward_schema::shares::Claim;
-use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace, birth_record};
+use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace, Request, birth_record};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{Rejection, State, Version};
 use edgeward_topology::NodeId;
@@ -55,17 +55,9 @@ pub(super) fn plan_creation(
         return Err(Failure::Unavailable("its keyspace is being dropped".into()));
     }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
-    // Its zone could issue no name while it was cut off, if it began elsewhere.
-    let home = registry_zone(address.name()).and_then(|it| view.topology().zone_named(it));
-    if let Some(zone) = home.filter(|it| placer.waits_for(it.id)) {
-        return Err(Failure::Unavailable(format!("no node of zone {} is up", zone.name)));
-    }
-    let origin = view.site_of(pending.request().origin).unwrap_or(view.site());
-    let leader = match pending.operation() {
-        Operation::Create { site } => leader_at(site, &placer, view)?,
-        _ => Some(placer.transferee_near(origin)?),
+    let Some(leader) = first_leader(pending.request(), &placer, view)? else {
+        return Ok(Creation::Later);
     };
-    let Some(leader) = leader else { return Ok(Creation::Later) };
     let asked =
         IssuedName::parse(address.name()).filter(|it| it.is_asked_for_by(pending.operation()));
     let is_birth = asked.is_some();
@@ -117,6 +109,18 @@ pub(super) fn plan_creation(
         Some(player) => update.claimed_by(Claim::new(player, address, view.catalog())),
         None => update,
     })))
+}
+
+fn first_leader(request: &Request, placer: &Placer, view: View) -> Result<Option<NodeId>, Failure> {
+    // A registry's zone could issue no name while it was cut off, if the registry began elsewhere.
+    let home = registry_zone(request.address.name()).and_then(|it| view.topology().zone_named(it));
+    if let Some(zone) = home.filter(|it| placer.waits_for(it.id)) {
+        return Err(Failure::Unavailable(format!("no node of zone {} is up", zone.name)));
+    }
+    match &request.operation {
+        Operation::Create { site } => leader_at(site, placer, view),
+        _ => placer.transferee_near(view.site_of(request.origin).unwrap_or(view.site())).map(Some),
+    }
 }
 
 /// `None` while the site's nodes may only seem to be down.

@@ -114,6 +114,15 @@ namespace Edgeward.Dispatch
             _links.Maintain(now, 0);
         }
 
+        /// <summary>Ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.</summary>
+        public void RedialAvoided()
+        {
+            foreach (Link link in _links.InReach.Where(it => it.Standing == Standing.Avoided && it.Stream.IsIdle))
+            {
+                link.Fail(Failure.Retryable(ErrorReason.NotServing, "every node has asked to be avoided"));
+            }
+        }
+
         public void Close(Failure why)
         {
             foreach (Call call in _calls.Values.ToList()) Remove(call).Abandon(why);
@@ -351,8 +360,12 @@ namespace Edgeward.Dispatch
                 Remove(call).Succeed();
                 return;
             }
-            call.OnError(reply.Error);
-            if (call.IsAwaiting(reply.Tag)) OnLatestAttemptFailed(now, Detach(call), stream, reply.Error);
+            Failure error = reply.Error;
+
+            // A node doubts it only for the sake of other attempts, and those are counted here.
+            if (error.Reason == ErrorReason.NoSuchKeyspace) error = new Failure(error.Reason, Fate.Refused, error.Message);
+            call.OnError(error);
+            if (call.IsAwaiting(reply.Tag)) OnLatestAttemptFailed(now, Detach(call), stream, error);
         }
 
         private void OnLatestAttemptFailed(double now, Call call, NodeStream stream, Failure error)

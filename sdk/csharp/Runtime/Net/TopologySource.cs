@@ -27,6 +27,7 @@ namespace Edgeward.Net
 
         /// <summary>A node with the URL of the seed that stands in for it, if one does.</summary>
         private Node _detour;
+        private string _detourZone;
 
         public TopologySource(Dialer dialer, IReadOnlyList<Uri> seeds, bool usePublicUrls, TimeSpan timeout)
         {
@@ -56,6 +57,7 @@ namespace Edgeward.Net
             }
             catch (EdgewardException)
             {
+                _detourZone = home.Name;
                 _detour = new Node(standIn.Id, first.AnsweredAt, standIn.Site);
             }
             return await FetchAsync(new[] { first.AnsweredAt }, token, cancellationToken).ConfigureAwait(false);
@@ -147,7 +149,20 @@ namespace Edgeward.Net
         {
             IReadOnlyList<Json> zones = json["zones"].Items;
             if (zones.Count == 0) throw new FormatException("The answer is not a topology.");
+            FollowDetour(zones);
             return new Topology(json["catalog_version"].Integer, zones.Select(ReadZone).ToList(), (int)json["node"].Integer, source);
+        }
+
+        /// <summary>The seed takes another node's place if its own has been removed.</summary>
+        private void FollowDetour(IReadOnlyList<Json> zones)
+        {
+            Node detour = _detour;
+            if (detour == null) return;
+            IEnumerable<Json> sites = zones.Where(zone => zone["name"].Text == _detourZone).SelectMany(zone => zone["sites"].Items);
+            List<Node> near = sites.SelectMany(
+                site => site["nodes"].Items,
+                (site, node) => new Node((int)node["id"].Integer, detour.Url, site["name"].Text)).ToList();
+            if (near.All(node => node.Id != detour.Id)) _detour = near.FirstOrDefault() ?? detour;
         }
 
         private Zone ReadZone(Json zone, int index)

@@ -142,6 +142,15 @@ export class Dispatcher {
     this.#links.maintain(now, 0);
   }
 
+  /** Ends idle streams to nodes that cannot serve. Their address may lead to another next time. */
+  redialAvoided(): void {
+    const why = retryable("not_serving", "every node has asked to be avoided");
+    for (const stream of this.#links.streams) {
+      if (stream.standing !== Standing.Avoided || !stream.isIdle) continue;
+      this.#links.close(this.#platform.now(), stream.node, why);
+    }
+  }
+
   close(): void {
     this.#ticker.stop();
     for (const call of this.#calls.values()) this.abandon(call, CLOSED);
@@ -300,7 +309,9 @@ export class Dispatcher {
       this.#budget.onSuccess(isAwaited && call.wasRetried);
       return this.#remove(call).succeed(reply.response);
     }
-    const error = reply.error ?? { reason: "unspecified", fate: "unknown", message: "no response" };
+    let error = reply.error ?? { reason: "unspecified", fate: "unknown", message: "no response" };
+    // A node doubts it only for the sake of other attempts, and those are counted here.
+    if (error.reason === "no_such_keyspace") error = { ...error, fate: "refused" };
     call.onError(error);
     if (isAwaited) this.#onError(now, call, stream, error);
   }

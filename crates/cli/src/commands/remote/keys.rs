@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::action::DeleteRange;
 use edgeward_client::api::action_result::Kind;
-use edgeward_client::api::{Change, Edit, WriteResponse, edit};
+use edgeward_client::api::{Change, Edit, Item, WriteResponse, edit};
 use edgeward_client::{Error, Fate, Operation, Partition, RequestId, Transaction};
 
 use super::long_scan::LongScan;
@@ -299,12 +299,26 @@ pub(crate) struct Watch {
 impl Run for Watch {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let partition = self.target.open(options).await?;
-        let mut watch = partition.watch(bytes(self.prefix.unwrap_or_default()));
+        let prefix = bytes(self.prefix.unwrap_or_default());
+        let mut watch = partition.watch(prefix.clone());
         if let Some(version) = self.after {
             watch = watch.after(version);
         } else if self.snapshot {
-            let snapshot = watch.restart().await?;
-            let put = |(key, value)| Edit { key, value, ..Edit::default() };
+            let all = LongScan {
+                prefix,
+                start: Bytes::new(),
+                end: None,
+                reverse: false,
+                limit: u32::MAX,
+            };
+            let snapshot = all.read_watched(&partition).await?;
+            watch = watch.after(snapshot.version);
+            let put = |Item { key, value, expires_at_ms, .. }| Edit {
+                key,
+                value,
+                expires_at_ms,
+                ..Edit::default()
+            };
             let edits = snapshot.items.into_iter().map(put).collect();
             show_change(&Change { version: snapshot.version, edits }, output)?;
         } else {

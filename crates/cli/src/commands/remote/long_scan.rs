@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use edgeward_client::api::{Change, Edit, Item, ScanResponse, edit};
-use edgeward_client::{Error, Partition};
+use edgeward_client::{Error, Operation, Partition};
 
 const PAGE_KEYS: u32 = 1000;
 
@@ -25,11 +25,25 @@ impl LongScan {
         if only.next.is_none() || only.items.len() >= self.limit as usize {
             return Ok(only);
         }
+        self.read_pages(partition, false).await
+    }
+
+    /// The partition then keeps the changes after the version that it gives.
+    pub(super) async fn read_watched(&self, partition: &Partition) -> Result<ScanResponse, Error> {
+        self.read_pages(partition, true).await
+    }
+
+    async fn read_pages(
+        &self,
+        partition: &Partition,
+        is_patient: bool,
+    ) -> Result<ScanResponse, Error> {
         let (mut items, mut version, mut next) = (BTreeMap::new(), None, None);
         loop {
             // A partition keeps its changes only for a while after somebody has asked for them.
             partition.changes(self.prefix.clone(), None).await?;
-            let page = self.page(partition, next, self.limit - items.len() as u32).await?;
+            let page = self.page(partition, next, self.limit - items.len() as u32);
+            let page = if is_patient { page.patiently() } else { page }.await?;
             items.extend(page.items.into_iter().map(|item| (item.key.clone(), item)));
             next = page.next;
             let version = version.get_or_insert(page.version);
@@ -47,19 +61,19 @@ impl LongScan {
         }
     }
 
-    async fn page(
+    fn page(
         &self,
         partition: &Partition,
         from: Option<Bytes>,
         most: u32,
-    ) -> Result<ScanResponse, Error> {
+    ) -> Operation<ScanResponse> {
         let (start, end) = match self.reverse {
             true => (self.start.clone(), from.or(self.end.clone())),
             false => (from.unwrap_or(self.start.clone()), self.end.clone()),
         };
         let scan = partition.scan(self.prefix.clone()).start(start).limit(most.min(PAGE_KEYS));
         let scan = end.into_iter().fold(scan, |scan, end| scan.end(end));
-        if self.reverse { scan.reverse() } else { scan }.await
+        if self.reverse { scan.reverse() } else { scan }
     }
 
     /// Applies it to the part of the range that has been read, which ends at `next`.

@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{Error, Fate, Reason};
-use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Operation, Request};
-use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, Read, RequestId, Test, Transaction, Version,
-    Write,
-};
+use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Operation};
+use edgeward_store::{Action, Body, Compare, Condition, RequestId, Test, Transaction, Write};
 use tokio::time::Instant;
 
 use crate::NodeHandle;
 use crate::frontend::caller::Caller;
+use crate::frontend::root::ask_root;
+pub(super) use crate::frontend::root::newest_catalog;
 use crate::frontend::{answers, token};
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -73,25 +72,6 @@ pub(super) async fn change_catalog_as_node(
     let spread = local.wait_for(|local| local.version >= catalog.version);
     let _ = tokio::time::timeout_at(deadline.min(Instant::now() + SPREAD_TIME), spread).await;
     Ok(catalog)
-}
-
-/// The catalog as the root partition has it, and its version there. This node's own may lag, so
-/// only this can show that something does not exist.
-pub(super) async fn newest_catalog(
-    handle: &NodeHandle,
-    deadline: Instant,
-) -> Result<(Catalog, Version), Error> {
-    let read = Read::Get { key: Bytes::from_static(CATALOG_KEY) };
-    Ok(match ask_root(handle, deadline, Operation::Read(read)).await? {
-        Answer::Found(Found { finding: Finding::Item(Some(item)), .. }) => {
-            let unreadable = || Error::new(Reason::Malformed, "this node cannot read the catalog");
-            (Catalog::decode(&item.value).ok_or_else(unreadable)?, item.version)
-        }
-        _ => {
-            let own = handle.catalog();
-            (Catalog { level: own.level, ..Catalog::founding(own.topology.clone()) }, Version(0))
-        }
-    })
 }
 
 async fn try_change(
@@ -160,21 +140,4 @@ async fn save(
         error.set_fate(Fate::Unknown);
     }
     Err(error)
-}
-
-async fn ask_root(
-    handle: &NodeHandle,
-    deadline: Instant,
-    operation: Operation,
-) -> Result<Answer, Error> {
-    let left = deadline.saturating_duration_since(Instant::now());
-    let timeout_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
-    let request = Request {
-        address: Address::root(),
-        origin: handle.me(),
-        player: None,
-        timeout_ms,
-        operation,
-    };
-    handle.call(request).await.result.map_err(|failure| answers::failure(&failure))
 }

@@ -116,8 +116,10 @@ async fn delete(
     let look = Operation::Export { start: Bytes::from_static(&[u8::MAX; 16]), own_copy: false };
     let response = call(look).await;
     let response = match &response.result {
-        // Deleting it again would put its retirement off.
-        Ok(Answer::Exported(it)) if it.page.deleted => return Ok(()),
+        // Deleting it again would put its retirement off, unless that waits for an expiry.
+        Ok(Answer::Exported(it)) if it.page.deleted && it.page.summary.expires_at_ms.is_none() => {
+            return Ok(());
+        }
         Ok(_) => write(Write::DeletePartition).await,
         // It may be half restored, which only a restore can end. The caller's next round deletes it.
         Err(Failure::Unavailable(_)) => {

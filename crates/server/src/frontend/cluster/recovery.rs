@@ -283,8 +283,10 @@ impl Recovery {
         let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
         self.admit_or_system(&request.keyspace, (request.number == 0).then_some(&action)).await?;
         let address = address(&request.keyspace, &request.partition)?;
-        if replaces != Allowed::Unfinished {
-            requests::check_not_dropping(&request.keyspace, &self.catalog)?;
+        if replaces != Allowed::Unfinished
+            && let Err(error) = requests::check_not_dropping(&request.keyspace, &self.catalog)
+        {
+            return Err(self.deny(error).await);
         }
         // The live names that it lacked afterwards would count as finished, or as free.
         if (is_registry(address.name()) || request.keyspace == SYSTEM_KEYSPACE)
