@@ -320,3 +320,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [An import revived a partition that expired just then](an-import-that-revived.md).
 - [A resumed restore left an item in its parcel](an-empty-first-part.md).
 - [Two things that a lost zone takes with it](what-a-lost-zone-takes.md).
+- [A peer connection that hung in a proxy was never replaced](a-connection-that-hung.md).
+- [Only two zones were tried for a detour](untried-detours.md).
+- [Calls of the cluster service outlasted their timeout](cluster-calls-past-their-timeout.md).
+- [A cluster whose addresses had all changed could not start](addresses-that-all-changed.md).
+- [Behind nginx, part of a raw value passed for the whole](a-raw-value-cut-short.md).
+- [A site could be given a name that no SDK can send](sites-that-clients-cannot-name.md).

@@ -199,6 +199,23 @@ impl Client {
         }
     }
 
+    /// As [`Self::ask`], for a call in which a node asks all the others. Each attempt has all the time left.
+    pub async fn ask_at_length<R: Clone, T, F>(
+        &self,
+        message: R,
+        call: impl Fn(ClusterClient, tonic::Request<R>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
+    {
+        let deadline = Instant::now() + self.timeout.min(MAX_TIMEOUT);
+        let call = |node, mut request: tonic::Request<R>| {
+            request.set_timeout(deadline - Instant::now());
+            call(node, request)
+        };
+        self.ask(message, call).await
+    }
+
     /// What the console shows: every node's load, and the busiest and latest moved partitions.
     pub async fn overview(&self) -> Result<Overview, Error> {
         let (node, address) = self.choose(None, None)?;

@@ -626,7 +626,7 @@ fn output_for(signal: Signal, known: &Knowledge, now: Instant, outputs: &mut Out
         Signal::Probe(to, probe) => {
             let (gateways, ends) = (known.gateways(), (view.me().node, to));
             if probe == Probe::All {
-                for via in gateways.third_parties(ends, view.topology(), view.peers()) {
+                for via in gateways.third_parties(ends, view.topology(), view.peers(), now) {
                     outputs.push(Output::Probe(to, Some(Relay::Detour(via))));
                 }
             }

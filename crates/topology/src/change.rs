@@ -52,6 +52,9 @@ impl Topology {
         if self.sites().iter().any(|site| new.site(site.id).name != site.name) {
             return Err(ChangeError::NumberTooLow(self.nodes().last().expect("it has nodes").id));
         }
+        new.sites()[self.sites().len()..]
+            .iter()
+            .try_for_each(|it| crate::check_new_site(&it.name))?;
         new.check_addresses()?;
         assert_eq!(new.cluster_id(), self.cluster_id(), "the checks cover all that it sums up");
         Ok(new)

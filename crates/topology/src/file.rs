@@ -108,6 +108,8 @@ pub enum TopologyError {
     BadPublicUrl(NodeId),
     #[error("{0:?} cannot name a host: use 1 to 255 printable ASCII characters, and no space")]
     BadHost(String),
+    #[error("{0:?} cannot name a site: use printable ASCII, with no space at either end")]
+    BadSite(String),
     #[error("host {host} is in both {} and {}: give each machine its own name", zones[0], zones[1])]
     HostInTwoZones { host: String, zones: [String; 2] },
     #[error("{0} is empty")]
@@ -124,6 +126,12 @@ pub enum TopologyError {
     CannotHold { tolerance: Tolerance, found: usize },
     #[error("{0} would keep a partition's data on over {most} nodes", most = Tolerance::MAX_DATA_MEMBERS)]
     TooManyMembers(Tolerance),
+}
+
+/// Clients send a site's name in a header. Sites that a cluster already has are not checked.
+pub fn check_new_site(name: &str) -> Result<(), TopologyError> {
+    let is_plain = name == name.trim() && name.chars().all(|it| it == ' ' || it.is_ascii_graphic());
+    if is_plain { Ok(()) } else { Err(TopologyError::BadSite(name.into())) }
 }
 
 impl TopologyFile {

@@ -11,7 +11,9 @@ mod tolerance;
 
 pub use address::{Address, AddressError, CLIENT_PORT, JOIN_PORT, METRICS_PORT, PEER_PORT};
 pub use change::ChangeError;
-pub use file::{NodeEntry, NodeState, SiteEntry, TopologyError, TopologyFile, ZoneEntry};
+pub use file::{
+    NodeEntry, NodeState, SiteEntry, TopologyError, TopologyFile, ZoneEntry, check_new_site,
+};
 pub use hosts::{Hosts, check_host, is_learnt_host, learnt_host};
 pub use ids::{HostId, NodeId, SiteId, ZoneId};
 pub use map::{Node, Site, Topology, Zone};

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use edgeward_join::{Applicant, Grant, Listener, Request};
 use edgeward_server::{Authority, Secrets};
 use edgeward_storage::folder;
-use edgeward_topology::{Node, NodeId, Topology};
+use edgeward_topology::{Node, NodeId, Topology, check_new_site};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -45,6 +45,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let (topology, secrets) = (args.topology.read()?, Secrets::new(&args.secrets));
+    topology.sites().iter().try_for_each(|site| check_new_site(&site.name))?;
     let days = args.invitation.certificate_days();
     if let Some(pattern) = &args.here {
         return found_here(topology, &secrets, pattern, &args.ids, days);

@@ -373,3 +373,49 @@ fn no_keyspace_is_made_that_would_survive_more_zones_than_the_directory() {
     let create = "keyspace create wide --f-d 0 --f-z 1";
     check(&cluster, &[(create, 1, "more zones than the directory")]);
 }
+
+#[test]
+fn nodes_that_have_all_moved_meet_by_their_files() {
+    let cluster = founded([1, 3, 1], |_| true);
+    run(&cluster, 0, "edgeward put local/ada gold 100 && edgeward cluster topology");
+    cluster.nodes().iter().for_each(|node| assert!(cluster.terminate(*node).unwrap().success()));
+    let (mut file, addresses) = (cluster.topology().file().clone(), loopback_addresses());
+    file.nodes_mut().for_each(|node| node.peer_address = addresses(node.id).0);
+    fs::write(cluster.topology_path(), file.to_toml()).unwrap();
+    start(&cluster, 0..3);
+    until("a read", || shell(&cluster, "edgeward get local/ada gold").stdout.starts_with(b"100"));
+    check(&cluster, &[("cluster apply $OUT/topology.toml", 0, "Applied.")]);
+}
+
+/// The answer must be the node's own, and not that of a client which has given up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn calls_that_wait_for_a_frozen_node_end_at_their_timeout() {
+    let cluster = founded([1, 4, 1], |_| true);
+    check(&cluster, &[("cluster drain n3", 0, "Drained.")]);
+    cluster.pause(NodeId(3)).unwrap();
+    let address = &cluster.topology().node(NodeId(0)).unwrap().client_address;
+    let (ca, token) = (cluster.ca_path(), cluster.token().unwrap());
+    let curl = format!("curl -s --cacert {} -H 'authorization: Bearer {token}'", ca.display());
+    for (call, body) in [("finalize", "{}"), ("get-reliance", r#"{"nodes":[3]}"#)] {
+        let command =
+            format!("{curl} --json '{body}' 'https://{address}/v1/{call}?timeout_ms=1500'");
+        until("an answer before the frozen node is given up", || {
+            String::from_utf8_lossy(&shell(&cluster, &command).stdout).contains("asked in time")
+        });
+    }
+}
+
+#[test]
+fn no_site_is_given_a_name_that_clients_cannot_send() {
+    let cluster = founded([1, 4, 1], |node| node < 3);
+    let odd = file_of(&cluster, |_| true).replace("z0-s3", "são-paulo");
+    fs::write(cluster.folder().join("odd.toml"), odd).unwrap();
+    let init = "init --topology $OUT/odd.toml --here $OUT/there/{node} --secrets $OUT/keys";
+    for command in [init, "cluster apply $OUT/odd.toml"] {
+        let output = shell(&cluster, &format!("edgeward {command}"));
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("cannot name a site"),
+            "{output:?}"
+        );
+    }
+}

@@ -8,7 +8,7 @@
 //! Gateways are always connected, so a detour goes through them too: to the gateway in a third zone,
 //! from there to that node's gateway in the receiver's zone, and on to the receiver.
 
-use edgeward_schema::Pace;
+use edgeward_schema::{Hearing, Pace};
 use edgeward_topology::{NodeId, Topology, Zone, ZoneId};
 
 use super::detector::Detector;
@@ -124,12 +124,14 @@ impl Gateways {
 
     /// The third parties through which `to` is probed. For a peer in another zone they are the gateways
     /// of the two zones that are least out of the way, and a neighbour, in case only one site's link is
-    /// bad. For a neighbour they are two others, on other sites if there are any.
+    /// bad. Each probe tries one more zone too: that by which `to` is heard, or else one by lot. So every
+    /// zone gets its turn. For a neighbour they are two others, on other sites if there are any.
     pub(crate) fn third_parties(
         &self,
         (me, to): (NodeId, NodeId),
         topology: &Topology,
         peers: &Detector,
+        now: Instant,
     ) -> Vec<NodeId> {
         let (home, place) = home_of(me, topology);
         let Some(theirs) = topology.node(to).map(|node| node.zone) else { return Vec::new() };
@@ -147,7 +149,16 @@ impl Gateways {
         }
         let ways = third_zones(topology, home.id, theirs).into_iter();
         let gateways = ways.filter_map(|(_, zone)| Some(self.way_into(zone)?.gateway));
-        gateways.filter(is_usable).take(2).chain(near.first().copied()).collect()
+        let gateways = Vec::from_iter(gateways.filter(is_usable));
+        let (nearest, others) = gateways.split_at(gateways.len().min(2));
+        let zone = |node| topology.node(node).map(|node| node.zone);
+        let hearing = peers.get(to).map(|peer| peer.link().hearing());
+        let is_heard_by = |it: &&NodeId| matches!(hearing, Some(Hearing::Through(via)) if zone(via) == zone(**it));
+        // Both ends must try a good one at about the same time, which taking turns might never bring about.
+        let lot = (now.0.wrapping_mul(now.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let other =
+            others.iter().find(is_heard_by).or_else(|| others.get(lot.checked_rem(others.len())?));
+        nearest.iter().chain(near.first()).chain(other).copied().collect()
     }
 
     fn way_into(&self, zone: ZoneId) -> Option<Way> {

@@ -110,10 +110,16 @@ impl Caller {
     }
 
     /// Like [`Self::of`], but gives a starting node some time, since no SDK repeats an operator's call.
-    pub(super) async fn once_started<T>(request: &tonic::Request<T>) -> Result<Arc<Self>, Error> {
-        let caller = Self::provisional(request)?;
-        tokio::time::timeout(STARTING_TIME, caller.handle.until_caught_up()).await.ok();
-        Self::of(request)
+    /// Also gives what is left of the call's timeout.
+    pub(super) async fn once_started<T>(
+        request: &tonic::Request<T>,
+    ) -> Result<(Arc<Self>, Duration), Error> {
+        let (caller, timeout) = (Self::provisional(request)?, super::data::timeout(request));
+        let began = tokio::time::Instant::now();
+        tokio::time::timeout(STARTING_TIME.min(timeout), caller.handle.until_caught_up())
+            .await
+            .ok();
+        Ok((Self::of(request)?, timeout.saturating_sub(began.elapsed())))
     }
 
     /// Like [`Self::of`], but does not wait for the node to have its catalog. It is only for what a

@@ -147,7 +147,8 @@ async fn get_key(mut call: Call, grpc: Router) -> Result<Response, Error> {
     let response = if !preconditions.allow_reading(item.version) {
         reply(StatusCode::PRECONDITION_FAILED, line(json::to_json(&got), &caller)?)
     } else if is_raw {
-        item.value.clone().into_response()
+        ([(axum::http::header::CONTENT_LENGTH, item.value.len())], item.value.clone())
+            .into_response()
     } else {
         reply(StatusCode::OK, line(json::to_json(&got), &caller)?)
     };

@@ -2,7 +2,6 @@
 
 use std::io::{self, Cursor};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinHandle;
 
 use super::handshake::Stream;
+use super::pulse::{Pulse, Traffic, Verdict};
 use super::{Arrival, Network, PeerError, Wire, framing};
 use crate::listener::Counted;
 
@@ -30,7 +30,8 @@ pub(super) struct Connection {
     /// Whole frames, of which the start may be sent already. They die with the connection.
     writing: Cursor<Vec<u8>>,
     reader: JoinHandle<()>,
-    used: Arc<AtomicBool>,
+    traffic: Arc<Traffic>,
+    pulse: Pulse,
     _counted: Counted,
 }
 
@@ -42,34 +43,42 @@ impl Connection {
         dialler: NodeId,
     ) -> Self {
         let (reader, writer) = tokio::io::split(stream);
-        let used = Arc::new(AtomicBool::new(true));
+        let traffic = Arc::new(Traffic::default());
         let reader = tokio::spawn({
-            let (network, used) = (network.clone(), used.clone());
+            let (network, traffic) = (network.clone(), traffic.clone());
             async move {
-                if let Err(error) = read(&network, reader, (peer, lane), &used).await {
+                if let Err(error) = read(&network, reader, (peer, lane), &traffic).await {
                     network.report(peer, &error);
                 }
             }
         });
         let _counted = Counted::new(&network.handle.metrics().peer_connections);
         let (opened, writing) = (Instant::now(), Cursor::default());
-        Self { dialler, opened, writer, writing, reader, used, _counted }
+        Self {
+            dialler,
+            opened,
+            writer,
+            writing,
+            reader,
+            traffic,
+            pulse: Pulse::default(),
+            _counted,
+        }
     }
 
     /// Writes all of `queue`, and then waits until the connection ends. It may be cancelled at any
     /// point, and called again with more in the queue.
     pub(super) async fn carry(&mut self, queue: &mut Vec<u8>) {
-        let Self { writer, writing, reader, used, .. } = self;
+        let Self { writer, writing, reader, traffic, .. } = self;
         tokio::select! {
             biased;
-            Err(_) = write(writer, writing, queue, used) => {}
+            Err(_) = write(writer, writing, queue, traffic) => {}
             _ = reader => {}
         }
     }
 
-    /// Whether anything was sent or received since the last call.
-    pub(super) fn was_used(&self) -> bool {
-        self.used.swap(false, Relaxed)
+    pub(super) fn beat(&mut self) -> Verdict {
+        self.pulse.beat(&self.traffic)
     }
 
     /// Closes in the background, while still taking in what the peer has on its way.
@@ -92,13 +101,13 @@ async fn write(
     writer: &mut WriteHalf<Stream>,
     writing: &mut Cursor<Vec<u8>>,
     queue: &mut Vec<u8>,
-    used: &AtomicBool,
+    traffic: &Traffic,
 ) -> io::Result<()> {
     // Empty only once flushed, so that a cancelled flush is taken up again.
     while !(writing.get_ref().is_empty() && queue.is_empty()) {
         if writing.get_ref().is_empty() {
             std::mem::swap(writing.get_mut(), queue);
-            used.store(true, Relaxed);
+            traffic.sent_frames.fetch_or(*writing.get_ref() != framing::RECEIPT, Relaxed);
         }
         writer.write_all_buf(writing).await?;
         writer.flush().await?;
@@ -113,7 +122,7 @@ async fn read<F: Wire>(
     network: &Network<F>,
     mut reader: ReadHalf<Stream>,
     (peer, lane): (NodeId, Lane),
-    used: &AtomicBool,
+    traffic: &Traffic,
 ) -> Result<(), PeerError> {
     let mut buffer = BytesMut::new();
     let mut told_at = Instant::now();
@@ -124,9 +133,13 @@ async fn read<F: Wire>(
         if reader.read_buf(&mut buffer).await? == 0 {
             return if buffer.is_empty() { Ok(()) } else { Err(PeerError::Truncated) };
         }
-        used.store(true, Relaxed);
+        traffic.read_anything.store(true, Relaxed);
         let before = buffer.len();
         let frames = framing::take(&mut buffer, peer)?;
+        if frames.is_empty() && buffer.is_empty() {
+            continue;
+        }
+        traffic.read_frames.store(true, Relaxed);
         let now = Instant::now();
         if was_between_frames {
             told_at = now;

@@ -7,6 +7,8 @@ use edgeward_topology::NodeId;
 use super::PeerError;
 
 const LENGTH_BYTES: usize = 4;
+/// A length of zero, which only shows that the connection works. It is sent from level 3 on.
+pub(super) const RECEIPT: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 
 /// All that the transport knows about a frame.
 pub(crate) trait Wire: Sized + Send + 'static {
@@ -53,11 +55,13 @@ pub(super) fn take<F: Wire>(buffer: &mut BytesMut, peer: NodeId) -> Result<Vec<F
             return Err(PeerError::Oversized(length));
         }
         let Some(bytes) = rest.get(..length) else { break };
-        let frame = F::decode(bytes).map_err(PeerError::Malformed)?;
-        if frame.sender() != peer {
-            return Err(PeerError::Impostor(frame.sender()));
+        if length > 0 {
+            let frame = F::decode(bytes).map_err(PeerError::Malformed)?;
+            if frame.sender() != peer {
+                return Err(PeerError::Impostor(frame.sender()));
+            }
+            frames.push(frame);
         }
-        frames.push(frame);
         buffer.advance(LENGTH_BYTES + length);
     }
     Ok(frames)

@@ -42,7 +42,9 @@ pub(super) async fn dial<F>(
     // Now and then an attempt is patient, in case the path is slower than the topology says.
     let quick = CONNECT_TIMEOUT + 2 * round_trip(network, peer);
     let patience = if failures % 8 == 7 { 5 * quick } else { quick };
-    let tcp = edgeward_dial::connect(&entry.peer_address, patience).await?;
+    // Only a quorum can change the catalog, so nodes that have all moved must meet by their files.
+    let in_file = network.own_topology.node(peer).filter(|_| failures % 5 == 4);
+    let tcp = edgeward_dial::connect(&in_file.unwrap_or(entry).peer_address, patience).await?;
     tune(network, &tcp, peer, lane)?;
     within(HANDSHAKE_TIMEOUT, introduce(network, tcp, hello(network, peer, lane))).await
 }

@@ -8,19 +8,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edgeward_node::Lane;
+use edgeward_node::{Lane, Level};
 use edgeward_topology::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
 use super::handshake::{Stream, dial};
+use super::pulse::{BEAT, Verdict};
 use super::{Network, Wire, framing};
 
 const MOST_FRAMES: usize = 1024;
 const MOST_QUEUED_BYTES: usize = 16 << 20;
-/// A connection is closed after one or two of these without a frame either way.
-const IDLE: Duration = Duration::from_secs(300);
 /// Connections opened within this time of each other are taken to have crossed.
 const CROSSING: Duration = Duration::from_secs(2);
 const REDIAL_STEP: Duration = Duration::from_millis(25);
@@ -132,19 +131,27 @@ impl<F: Wire> Link<F> {
 
     /// Sends frames until there is no connection left.
     async fn keep(&mut self, mut connection: Connection) {
-        let mut idle = pin!(sleep(IDLE));
+        let mut beat = pin!(sleep(BEAT));
         loop {
             tokio::select! {
                 biased;
                 Some(stream) = self.offers.recv() => self.weigh(&mut connection, stream),
                 () = connection.carry(&mut self.queue) => break,
                 Some(frame) = self.frames.recv() => self.enqueue(frame),
-                () = &mut idle => {
-                    if !connection.was_used() {
-                        self.failures = 0;
-                        return connection.retire();
+                () = &mut beat => {
+                    let has_receipts = self.network.handle.catalog().level >= Level::THIRD;
+                    match connection.beat() {
+                        Verdict::Idle => {
+                            self.failures = 0;
+                            return connection.retire();
+                        }
+                        Verdict::Hung if has_receipts => break,
+                        Verdict::OwesReceipt if has_receipts && self.queue.is_empty() => {
+                            self.queue.extend(framing::RECEIPT);
+                        }
+                        Verdict::Hung | Verdict::OwesReceipt | Verdict::Sound => {}
                     }
-                    idle.as_mut().reset(Instant::now() + IDLE);
+                    beat.as_mut().reset(Instant::now() + BEAT);
                 }
             }
         }

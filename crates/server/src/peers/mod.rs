@@ -8,6 +8,7 @@ mod framing;
 mod handshake;
 mod hello;
 mod link;
+mod pulse;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use edgeward_node::{Lane, MemoryBudget};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, Topology};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::TrySendError;
@@ -41,6 +42,8 @@ pub(crate) struct Arrival<F> {
 pub(crate) struct Network<F> {
     handle: NodeHandle,
     cluster: u64,
+    /// What this node's own file says, which may be older or newer than the catalog.
+    own_topology: Topology,
     tls: Option<Tls>,
     runtime: Handle,
     links: Mutex<HashMap<usize, LinkHandle<F>>>,
@@ -88,7 +91,7 @@ impl<F: Wire> Peers<F> {
     /// Connections will run on `runtime`. Without `tls`, peers are taken at their word.
     pub(crate) fn new(
         handle: NodeHandle,
-        cluster: u64,
+        (cluster, own_topology): (u64, Topology),
         tls: Option<Tls>,
         runtime: Handle,
         memory: MemoryBudget,
@@ -100,6 +103,7 @@ impl<F: Wire> Peers<F> {
         let network = Network {
             handle,
             cluster,
+            own_topology,
             tls,
             runtime,
             links,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{Catalog, MAX_FRAME_BYTES, MemoryBudget};
+use edgeward_node::{Catalog, Level, MAX_FRAME_BYTES, MemoryBudget};
 use edgeward_topology::{Topology, TopologyFile};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -59,10 +59,11 @@ impl World {
     }
 
     fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Peers<Note> {
-        let catalog = Arc::new(Catalog::founding(self.topology.clone()));
+        let catalog = Catalog::founding(self.topology.clone());
+        let catalog = Arc::new(Catalog { level: Level::NEWEST, ..catalog });
         Peers::new(
             NodeHandle::new(NodeId(node), catalog).0,
-            cluster,
+            (cluster, self.topology.clone()),
             tls,
             Handle::current(),
             MemoryBudget::USUAL,
@@ -180,6 +181,16 @@ async fn a_peer_that_comes_back_replaces_the_connection_that_it_never_closed() {
     let mut reborn = world.deaf(1);
     reach(&mut reborn, &mut survivor).await;
     reach(&mut survivor, &mut reborn).await;
+}
+
+/// The kernel acknowledges what is sent on the first connection, as that of a hung proxy does.
+#[tokio::test]
+async fn a_connection_that_passes_nothing_on_is_replaced() {
+    let world = World::new();
+    let mut sender = world.listening(0);
+    let _hung = dial_first(&world.deaf(1)).await.unwrap();
+    until(|| sender.network.handle.metrics().peer_connections.get() == 1).await;
+    reach(&mut sender, &mut world.listening(1)).await;
 }
 
 /// No deadline passes here, so only eviction can make room. All connections come from one address.

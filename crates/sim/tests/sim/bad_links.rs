@@ -272,3 +272,19 @@ mod known_issues {
         }
     }
 }
+
+#[test]
+fn any_zone_that_both_ends_reach_serves_as_a_detour() -> Result<(), Violation> {
+    for (far, spared) in [(0, 6), (3, 0), (3, 6), (6, 0), (0, 3), (1, 5)] {
+        let mut cluster = Cluster::start(Plan::calm([7, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        let (far, spared) = (cluster.zone(ZoneId(far)), cluster.zone(ZoneId(spared)));
+        cluster.inflict(Harm::Cut(cluster.all() - far - spared, Way::Both).on(far));
+        cluster.wait(30_000)?;
+        for node in far.iter() {
+            let peers = cluster.node(node).expect("it runs").status().peers;
+            assert!(peers.iter().all(|it| it.is_up), "{node}, by {spared:?}: {peers:?}");
+        }
+    }
+    Ok(())
+}

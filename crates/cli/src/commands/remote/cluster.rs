@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use edgeward_client::api::set_node_state_request::State;
 use edgeward_client::api::{GetRelianceRequest, Reliance, SetNodeStateRequest, TopologyFile};
-use edgeward_client::{Client, Error, Fate};
+use edgeward_client::{Client, ClusterClient, Error, Fate};
 use edgeward_topology::{NodeId, Topology};
 use serde_json::json;
 
@@ -122,7 +122,13 @@ impl Run for Args {
         };
         let nodes = nodes.resolve(&topology)?;
         let request = SetNodeStateRequest { nodes: numbers(&nodes), state: state.into() };
-        let set = client.ask(request, async |mut node, it| node.set_node_state(it).await);
+        let call = async |mut node: ClusterClient, it| node.set_node_state(it).await;
+        let set = async {
+            match request.state() {
+                State::Removed => client.ask_at_length(request, call).await,
+                _ => client.ask(request, call).await,
+            }
+        };
         let catalog_version = client.change(set).await?.catalog_version;
         if output.is_json {
             output.line(json!({ "nodes": numbers(&nodes), "catalog_version": catalog_version }))?;
@@ -143,7 +149,7 @@ pub(crate) async fn reliance(
     past_disks: bool,
 ) -> Result<Reliance, Error> {
     let request = GetRelianceRequest { nodes: numbers(nodes), past_disks };
-    client.ask(request, async |mut node, it| node.get_reliance(it).await).await
+    client.ask_at_length(request, async |mut node, it| node.get_reliance(it).await).await
 }
 
 async fn apply(client: &Client, old: &Topology, toml: String, output: &mut Output) -> Result<()> {

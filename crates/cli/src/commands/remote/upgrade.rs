@@ -17,7 +17,8 @@ const MOST_SOLE_BYTES: u64 = 128 << 20;
 const MOST_SOLE_COPIES: u64 = 10_000;
 
 pub(super) async fn finalize(client: &Client, force: bool, output: &mut Output) -> Result<bool> {
-    let call = client.ask(FinalizeRequest { force }, async |mut node, it| node.finalize(it).await);
+    let call = client
+        .ask_at_length(FinalizeRequest { force }, async |mut node, it| node.finalize(it).await);
     let response = client.change(call).await?;
     let FinalizeResponse { previous_level, level, fenced } = &response;
     let news = match &fenced[..] {

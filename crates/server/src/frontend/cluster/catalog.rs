@@ -13,7 +13,7 @@ use edgeward_store::{Action, Body, Compare, Condition, RequestId, Test, Transact
 use tokio::time::Instant;
 
 use crate::NodeHandle;
-use crate::frontend::caller::Caller;
+use crate::frontend::caller::{Caller, DEFAULT_TIMEOUT};
 use crate::frontend::root::ask_root;
 pub(super) use crate::frontend::root::newest_catalog;
 use crate::frontend::{answers, token};
@@ -45,6 +45,14 @@ pub(super) async fn change_catalog(
         change(catalog)
     };
     change_catalog_as_node(&caller.handle, timeout, if_allowed).await
+}
+
+/// The first step of a long call. A node that cannot reach the root says so while another may still be asked.
+pub(super) async fn begin_with_catalog(
+    caller: &Caller,
+    deadline: Instant,
+) -> Result<Catalog, Error> {
+    change_catalog(caller, DEFAULT_TIMEOUT.min(deadline - Instant::now()), |_| Ok(())).await
 }
 
 /// As [`change_catalog`], for a change that no client has asked for.

@@ -9,9 +9,10 @@ use std::time::Duration;
 use edgeward_api::{self as api, Error, NodeStatus, Reason};
 use edgeward_node::{Catalog, Level};
 use edgeward_topology::{NodeId, Topology};
+use tokio::time::{Instant, timeout_at};
 
-use super::catalog::change_catalog;
-use super::reliance::{gather_statuses, peers_up};
+use super::catalog::{begin_with_catalog, change_catalog};
+use super::reliance::{gather_statuses, out_of_time, peers_up};
 use crate::frontend::answers::number;
 use crate::frontend::caller::Caller;
 use crate::frontend::other_nodes::OtherNodes;
@@ -23,8 +24,10 @@ pub(super) async fn finalize(
     force: bool,
 ) -> Result<api::FinalizeResponse, Error> {
     caller.admin(None, "finalize an upgrade")?;
-    let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
-    let statuses = gather_statuses(&catalog, &caller.handle, others).await;
+    let deadline = Instant::now() + timeout;
+    let catalog = begin_with_catalog(caller, deadline).await?;
+    let statuses = timeout_at(deadline, gather_statuses(&catalog, &caller.handle, others)).await;
+    let statuses = statuses.map_err(|_| out_of_time())?;
     let newest = statuses.values().filter_map(|it| Level::new(it.newest_level)).max();
     let previous_level = catalog.level.number();
     let Some(level) = newest.filter(|it| *it > catalog.level) else {
@@ -36,7 +39,7 @@ pub(super) async fn finalize(
         catalog.level = catalog.level.max(level);
         Ok(())
     };
-    let level = change_catalog(caller, timeout, raise).await?.level.number();
+    let level = change_catalog(caller, deadline - Instant::now(), raise).await?.level.number();
     tracing::info!(level, ?fenced, "raised the cluster's level");
     let fenced = fenced.into_iter().map(number).collect();
     Ok(api::FinalizeResponse { previous_level, level, fenced })

@@ -6,8 +6,9 @@ use edgeward_api::set_node_state_request::State;
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::Catalog;
 use edgeward_topology::{ChangeError, NodeId, NodeState, Topology, TopologyFile};
+use tokio::time::Instant;
 
-use super::catalog::change_catalog;
+use super::catalog::{begin_with_catalog, change_catalog};
 use super::reliance::{Subject, survey};
 use crate::frontend::caller::Caller;
 use crate::frontend::other_nodes::OtherNodes;
@@ -59,8 +60,9 @@ pub(super) async fn set_state(
         State::Removed => NodeState::Removed,
         State::Unspecified => return Err(Error::new(Reason::Malformed, "no state was given")),
     };
+    let deadline = Instant::now() + timeout;
     let surveyed = match state {
-        NodeState::Removed => Some(check_drained(caller, others, timeout, &nodes).await?),
+        NodeState::Removed => Some(check_drained(caller, others, deadline, &nodes).await?),
         NodeState::Active | NodeState::Draining => None,
     };
     let set = |catalog: &mut Catalog| {
@@ -76,7 +78,7 @@ pub(super) async fn set_state(
         catalog.topology = new;
         Ok(())
     };
-    Ok(file(&change_catalog(caller, timeout, set).await?))
+    Ok(file(&change_catalog(caller, deadline - Instant::now(), set).await?))
 }
 
 pub(super) async fn reliance(
@@ -88,7 +90,8 @@ pub(super) async fn reliance(
     // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
     caller.check_keyspace(api::Access::Admin, None)?;
     let nodes = nodes(&request.nodes)?;
-    let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
+    let deadline = Instant::now() + timeout;
+    let catalog = begin_with_catalog(caller, deadline).await?;
     let subject = if request.past_disks {
         catalog.topology.with_state(&nodes, NodeState::Draining).map_err(refusal)?;
         Subject::PastDisks(&nodes)
@@ -96,21 +99,22 @@ pub(super) async fn reliance(
         catalog.topology.with_state(&nodes, NodeState::Removed).map_err(refusal)?;
         Subject::Draining(&nodes)
     };
-    survey(subject, &catalog, &caller.handle, others).await
+    survey(subject, &catalog, (&caller.handle, others), deadline).await
 }
 
 /// Returns the catalog's layout version for which it holds.
 async fn check_drained(
     caller: &Caller,
     others: &OtherNodes,
-    timeout: Duration,
+    deadline: Instant,
     nodes: &[NodeId],
 ) -> Result<u64, Error> {
-    let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
+    let catalog = begin_with_catalog(caller, deadline).await?;
     let drained = catalog.topology.with_state(nodes, NodeState::Draining).map_err(refusal)?;
     check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
     catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;
-    match survey(Subject::Draining(nodes), &catalog, &caller.handle, others).await?.obstacle {
+    let survey = survey(Subject::Draining(nodes), &catalog, (&caller.handle, others), deadline);
+    match survey.await?.obstacle {
         None => Ok(catalog.layout_version),
         Some(why) => {
             Err(Error::new(Reason::UnsafeChange, format!("the drain has not finished: {why}")))

@@ -79,7 +79,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::ListKeyspacesRequest>,
     ) -> Answer<api::ListKeyspacesResponse> {
-        let caller = Caller::once_started(&request).await?;
+        let (caller, _) = Caller::once_started(&request).await?;
         let catalog = caller.handle.catalog();
         let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
         let readable = all.filter(|it| caller.check_keyspace(Access::Read, Some(&it.name)).is_ok());
@@ -87,11 +87,12 @@ impl Cluster for Service {
     }
 
     async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
-        let (caller, name) = (Caller::once_started(&request).await?, &request.get_ref().name);
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        let name = &request.get_ref().name;
         caller.admin(Some(name), &format!("create keyspace {name:.64}"))?;
         let keyspace = keyspace(request.get_ref())?;
         let add = |catalog: &mut Catalog| add_keyspace(catalog, name, &keyspace);
-        change_catalog(&caller, timeout(&request), add).await?;
+        change_catalog(&caller, timeout, add).await?;
         Ok(Response::new(describe(name, &keyspace)))
     }
 
@@ -99,7 +100,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::DropKeyspaceRequest>,
     ) -> Answer<api::DropKeyspaceResponse> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         Ok(Response::new(dropping::step(&caller, timeout, request.get_ref()).await?))
     }
 
@@ -107,13 +108,13 @@ impl Cluster for Service {
         &self,
         request: Request<api::ListSigningKeysRequest>,
     ) -> Answer<api::ListSigningKeysResponse> {
-        let caller = Caller::once_started(&request).await?;
-        let keys = signing_keys::list(&caller, &self.keys, timeout(&request)).await?;
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        let keys = signing_keys::list(&caller, &self.keys, timeout).await?;
         Ok(Response::new(api::ListSigningKeysResponse { keys }))
     }
 
     async fn add_signing_key(&self, request: Request<api::SigningKey>) -> Answer<api::SigningKey> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         Ok(Response::new(signing_keys::add(&caller, &self.keys, timeout, request.get_ref()).await?))
     }
 
@@ -121,7 +122,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::RetireSigningKeyRequest>,
     ) -> Answer<api::SigningKey> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         let retire = signing_keys::retire(&caller, &self.keys, timeout, request.get_ref());
         Ok(Response::new(retire.await?))
     }
@@ -130,11 +131,12 @@ impl Cluster for Service {
         &self,
         request: Request<api::RevokeTokenRequest>,
     ) -> Answer<api::RevokeTokenResponse> {
-        let (caller, id) = (Caller::once_started(&request).await?, &request.get_ref().id);
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        let id = &request.get_ref().id;
         // The ID is logged only once it has proved not to be a secret that was given by mistake.
         caller.admin(None, "revoke token")?;
         let revoke = |catalog: &mut Catalog| token::revoke(catalog, id, caller.handle.unix_ms());
-        change_catalog(&caller, timeout(&request), revoke).await?;
+        change_catalog(&caller, timeout, revoke).await?;
         tracing::info!(token = id, "revoked a token");
         Ok(Response::new(api::RevokeTokenResponse {}))
     }
@@ -143,23 +145,24 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetTopologyFileRequest>,
     ) -> Answer<api::TopologyFile> {
-        let caller = Caller::once_started(&request).await?;
-        Ok(Response::new(membership::read(&caller, timeout(&request)).await?))
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        Ok(Response::new(membership::read(&caller, timeout).await?))
     }
 
     async fn apply_topology_file(
         &self,
         request: Request<api::TopologyFile>,
     ) -> Answer<api::TopologyFile> {
-        let (caller, file) = (Caller::once_started(&request).await?, request.get_ref());
-        Ok(Response::new(membership::apply(&caller, timeout(&request), file).await?))
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        let file = request.get_ref();
+        Ok(Response::new(membership::apply(&caller, timeout, file).await?))
     }
 
     async fn set_node_state(
         &self,
         request: Request<api::SetNodeStateRequest>,
     ) -> Answer<api::TopologyFile> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         let set = membership::set_state(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(set.await?))
     }
@@ -174,7 +177,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::InstallCertificateRequest>,
     ) -> Answer<api::InstallCertificateResponse> {
-        let caller = Caller::once_started(&request).await?;
+        let (caller, _) = Caller::once_started(&request).await?;
         Ok(Response::new(renewal::install(&caller, self.tls.clone(), request.into_inner()).await?))
     }
 
@@ -190,7 +193,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetRelianceRequest>,
     ) -> Answer<api::Reliance> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         let survey = membership::reliance(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(survey.await?))
     }
@@ -199,8 +202,9 @@ impl Cluster for Service {
         &self,
         request: Request<api::FinalizeRequest>,
     ) -> Answer<api::FinalizeResponse> {
-        let (caller, force) = (Caller::once_started(&request).await?, request.get_ref().force);
-        let finalize = finalize::finalize(&caller, &self.others, timeout(&request), force);
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        let force = request.get_ref().force;
+        let finalize = finalize::finalize(&caller, &self.others, timeout, force);
         Ok(Response::new(finalize.await?))
     }
 
@@ -279,7 +283,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::RefoundDirectoryRequest>,
     ) -> Answer<api::RefoundDirectoryResponse> {
-        let (caller, timeout) = (Caller::once_started(&request).await?, timeout(&request));
+        let (caller, timeout) = Caller::once_started(&request).await?;
         Ok(Response::new(refounding::refound(&caller, timeout, request.get_ref()).await?))
     }
 
