@@ -247,6 +247,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A match forged by a trade](a-match-forged-by-a-trade.md)
 - [Checks counted on a member that could not carry its group](a-member-that-could-not-carry.md)
 - [A repeat after a drop](a-repeat-after-a-drop.md)
+- [Small surprises in the clients](small-surprises-in-clients.md)
+- [A sweep destroyed an item that had left a match](a-sweep-after-a-match.md)
 - [A drop waited for the expiry of a deleted partition](a-drop-that-waited-for-an-expiry.md)
 - [Snapshots waited, and left things out](snapshots-that-waited.md)
 - [Clients behind a balancer lost service](behind-a-balancer.md)

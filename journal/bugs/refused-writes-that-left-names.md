@@ -11,3 +11,9 @@
 **Test.** `first_writes::a_refused_write_leaves_no_name` in the simulator.
 
 **Cost.** The first write of each partition is tried once more, in memory.
+
+## `ls` still listed the name
+
+It did so until the result expired, as for any deleted partition. The directory knows that a partition began as deleted, but not whether it has been written since.
+So `ls` has the node [ask](../../crates/server/src/frontend/cluster/unwritten.rs) each such partition, for up to half of a page's time. One that does not answer is listed.
+Test: `ls_leaves_out_a_name_whose_only_transaction_failed`. It costs `ls` a read of each partition that began with a failed write or a trade. Backups, drops and the console list as before.

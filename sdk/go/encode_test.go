@@ -53,3 +53,10 @@ func TestNestedLengthsAreRightAtEverySizeOfTheirPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestThenKeepsEarlierActionsAndATimeToLiveIsRoundedUp(t *testing.T) {
+	steps := Do(Delete("a")).Then(PutFor("b", nil, time.Microsecond))
+	encoded, err := encodeTransact(nil, Partition{keyspace: "local", name: "p"}, "id", steps)
+	expectCall(t, encoded, err, `transact { keyspace: "local" partition: "p" request_id: "id"
+		actions: [{delete {key: "a"}}, {put {key: "b" ttl_ms: 1}}] }`)
+}

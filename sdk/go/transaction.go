@@ -1,6 +1,7 @@
 package edgeward
 
 import (
+	"slices"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -54,8 +55,11 @@ const (
 // If begins a transaction with its conditions.
 func If(conditions ...Condition) Transaction { return Transaction{Conditions: conditions} }
 
-// Then gives the transaction with these actions.
+// Then gives the transaction with these actions after any that it has.
 func (t Transaction) Then(actions ...Action) Transaction {
+	if len(t.Actions) > 0 {
+		actions = slices.Concat(t.Actions, actions)
+	}
 	return Transaction{Conditions: t.Conditions, Actions: actions}
 }
 
@@ -125,8 +129,11 @@ func Get(key string) Action {
 	return Action{kind: actionGet, key: key}
 }
 
-// millis takes a time that has already passed as no time at all, rather than as nearly for ever.
+// millis rounds up. It takes a time that has already passed as no time at all, rather than as nearly for ever.
 func millis(ttl time.Duration) *uint64 {
 	ms := uint64(max(ttl.Milliseconds(), 0))
+	if ttl%time.Millisecond > 0 {
+		ms++
+	}
 	return &ms
 }

@@ -155,8 +155,9 @@ func (p Partition) SweepTickets(ctx context.Context) (swept int, err error) {
 		if unlessFinished(err) != nil || item.Found && item.Version == ticket.Version {
 			return err
 		}
-		if parcel, err := source.Get(ctx, parcels+id); unlessFinished(err) != nil || parcel.Found {
-			return err
+		// A source that has finished may have had the parcel, and its reader can still deliver it.
+		if parcel, err := source.Get(ctx, parcels+id); err != nil || parcel.Found {
+			return unlessFinished(err)
 		}
 		if _, err := p.Delete(ctx, tickets+id); err != nil {
 			return err

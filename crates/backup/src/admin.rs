@@ -281,26 +281,37 @@ impl Admin {
         keyspace: &str,
         prefix: Bytes,
     ) -> Result<(Vec<Entry>, Vec<Bytes>)> {
-        let listing = self.list_with_prefix(keyspace, prefix, &BTreeSet::new()).await?;
+        self.partitions_with(ListPartitionsRequest {
+            keyspace: keyspace.into(),
+            prefix,
+            ..Default::default()
+        })
+        .await
+    }
+
+    /// Like [`Self::partitions`], with any request for a first page.
+    pub async fn partitions_with(
+        &self,
+        request: ListPartitionsRequest,
+    ) -> Result<(Vec<Entry>, Vec<Bytes>)> {
+        let listing = self.list_with(request, &BTreeSet::new()).await?;
         Ok((listing.entries, listing.unread))
     }
 
     /// Every partition in order, the registries included. Those that are `skipped` count as unread.
     pub(crate) async fn list(&self, keyspace: &str, skipped: &BTreeSet<Bytes>) -> Result<Listing> {
-        let mut listing = self.list_with_prefix(keyspace, Bytes::new(), skipped).await?;
+        let request = ListPartitionsRequest { keyspace: keyspace.into(), ..Default::default() };
+        let mut listing = self.list_with(request, skipped).await?;
         listing.entries.extend_from_slice(&listing.registries);
         listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
         Ok(listing)
     }
 
-    async fn list_with_prefix(
+    async fn list_with(
         &self,
-        keyspace: &str,
-        prefix: Bytes,
+        request: ListPartitionsRequest,
         skipped: &BTreeSet<Bytes>,
     ) -> Result<Listing> {
-        let request =
-            ListPartitionsRequest { keyspace: keyspace.into(), prefix, ..Default::default() };
         let listing = self.list_pages(request.clone()).await;
         let mut listing =
             listing.map_err(|error| anyhow!("cannot list the partitions: {error}"))?;

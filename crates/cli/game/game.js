@@ -12,15 +12,15 @@ request_id_from_future:52,request_id_expired:53,changes_gone:54,finished:55};var
 calls??[])s.message(1,()=>Y(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function ht(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.key),s.bytes(4,e.value),s.uint64(5,e.version),s}function Y(s,e){return s.uint(1,e.tag),
 s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>Ms(s,e.get)),"put"in e&&s.message(4,()=>Ss(s,e.put)),"delete"in e&&s.
-message(5,()=>Es(s,e.delete)),"scan"in e&&s.message(6,()=>_s(s,e.scan)),"transact"in e&&s.message(7,()=>ut(s,e.transact)),
+message(5,()=>_s(s,e.delete)),"scan"in e&&s.message(6,()=>Es(s,e.scan)),"transact"in e&&s.message(7,()=>ut(s,e.transact)),
 "outcome"in e&&s.message(8,()=>ks(s,e.outcome)),"watch"in e&&s.message(9,()=>bs(s,e.watch)),"createPartition"in e&&s.message(
 10,()=>vs(s,e.createPartition)),"deletePartition"in e&&s.message(11,()=>As(s,e.deletePartition)),"expirePartition"in e&&
 s.message(12,()=>Rs(s,e.expirePartition)),"locate"in e&&s.message(13,()=>Ts(s,e.locate)),"move"in e&&s.message(14,()=>Is(
 s,e.move)),"pin"in e&&s.message(15,()=>Ls(s,e.pin)),"count"in e&&s.message(20,()=>Cs(s,e.count)),"issuePartition"in e&&s.
 message(17,()=>qs(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Ps(s,e.trade)),s.bool(16,e.trace),s}function Ms(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.key),s}function Ss(s,e){return s.text(1,e.keyspace),s.bytes(
-2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Es(s,e){return s.
-text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function _s(s,e){return s.text(1,e.keyspace),
+2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function _s(s,e){return s.
+text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Es(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.limit),s.bool(7,e.reverse),
 s}function ut(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(
 4,()=>Ns(s,t));for(let t of e.actions??[])s.message(5,()=>dt(s,t));return s}function ks(s,e){return s.text(1,e.keyspace),
@@ -36,10 +36,10 @@ e.lifetimeMs);for(let t of e.actions??[])s.message(6,()=>dt(s,t));return s}funct
 parts??[])s.message(2,()=>ut(s,t));return s}function Ns(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.
 bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),
 s}function dt(s,e){return"put"in e&&s.message(1,()=>Os(s,e.put)),"delete"in e&&s.message(2,()=>Bs(s,e.delete)),"add"in e&&
-s.message(3,()=>$s(s,e.add)),"get"in e&&s.message(4,()=>Us(s,e.get)),"max"in e&&s.message(5,()=>Ds(s,e.max)),"deleteRang\
+s.message(3,()=>$s(s,e.add)),"get"in e&&s.message(4,()=>Ds(s,e.get)),"max"in e&&s.message(5,()=>Us(s,e.max)),"deleteRang\
 e"in e&&s.message(6,()=>Hs(s,e.deleteRange)),s}function Os(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),
-s}function Bs(s,e){return s.bytes(1,e.key),s}function $s(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function Us(s,e){
-return s.bytes(1,e.key),s}function Ds(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function Hs(s,e){return s.bytes(
+s}function Bs(s,e){return s.bytes(1,e.key),s}function $s(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),s}function Ds(s,e){
+return s.bytes(1,e.key),s}function Us(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function Hs(s,e){return s.bytes(
 1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function ft(s){let e={replies:[],catalogVersion:0,
 avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,part:O,lastPart:O,error:void 0};
 for(let t;t=s.next();)t===1?e.replies.push(s.message(zs)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.
@@ -118,7 +118,7 @@ abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="
 "unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(new p(e))}get#o(){return this.
 serial*Ie+this.#i%Ie}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Ce=s=>({test:"exists",key:s,exists:!0}),qe=s=>({test:"exists",key:s,exists:!1});function wt(s,e,t){return{test:"vers\
 ion",key:s,is:e,operand:t}}function J(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var Pe=s=>({kind:"remove",key:s}),yt=(s,e)=>({kind:"ad\
-d",key:s,delta:e});var Q=0,ln=1,U=2,pn=5,gn=10,xt=4096,mn=1<<18,wn=/[\ud800-\udfff]/u,R=class{#e=new Uint8Array(xt);#t=0;get length(){return this.#t}uint(e,t){
+d",key:s,delta:e});var Q=0,ln=1,D=2,pn=5,gn=10,xt=4096,mn=1<<18,wn=/[\ud800-\udfff]/u,R=class{#e=new Uint8Array(xt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
 ore`);return this.#i(e,Q),this.#n(t),this}uint32(e,t){return t===void 0?this:this.uint(e,Math.min(t,4294967295))}bool(e,t){
 return t===void 0?this:this.uint(e,t?1:0)}uint64(e,t){if(t===void 0)return this;if(BigInt.asUintN(64,t)!==t)throw new RangeError(
@@ -129,14 +129,14 @@ uint64(e,n<<1n^n>>63n)}text(e,t){if(typeof t!="string")throw new TypeError(`expe
 test(t))return this.bytes(e,t);throw new p(x("malformed",`${JSON.stringify(t)} is not valid Unicode`))}optionalBytes(e,t){
 return t===void 0?this:this.bytes(e,t)}bytes(e,t){if(typeof t=="string"&&this.#s(e,t))return this;let n=it(t);if(!ArrayBuffer.
 isView(n)||n.BYTES_PER_ELEMENT!==1)throw new TypeError(`expected a string or a Uint8Array, and got ${typeof t}`);return this.#i(
-e,U),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
-this.#i(e,U);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
+e,D),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
+this.#i(e,D);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
 copyWithin(n+r,n,n+i)),this.#t=n-1,this.#n(i),this.#t+=i,this}take(){let e=this.#e.slice(0,this.#t);return this.clear(),
 e}clear(){this.#t=0,this.#e.length>mn&&(this.#e=new Uint8Array(xt))}#s(e,t){if(t.length>127)return!1;let n=this.#t;this.#i(
-e,U),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
+e,D),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
 this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*gn),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},Ne=new R;function D(s){return Ne.clear(),s(Ne),Ne.take()}var C=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},Ne=new R;function U(s){return Ne.clear(),s(Ne),Ne.take()}var C=class{#e;#t=0;#s;#i=-1;#n=Q;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
 e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
@@ -144,42 +144,42 @@ throw new RangeError("an integer is too long")}bool(){return this.uint()!==0}uin
 isSafeInteger(t)?BigInt(t):this.#e.subarray(e,this.#t).reduceRight((i,r)=>i<<7n|BigInt(r&127),0n)}sint64(){let e=this.uint64();
 return e>>1n^-(e&1n)}bytes(){return this.#e.slice(this.#o(this.uint()),this.#t)}text(){return S(this.#e.subarray(this.#o(
 this.uint()),this.#t))}message(e){let t=this.#s,n=this.#o(this.uint()),i=this.#t;this.#t=n,this.#s=i;let r=e(this);return this.#t=
-i,this.#s=t,r}packed(e){if(this.#n!==U)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===Q)this.
-uint();else if(this.#n===U)this.#o(this.uint());else if(this.#n===ln)this.#o(8);else if(this.#n===pn)this.#o(4);else throw new RangeError(
+i,this.#s=t,r}packed(e){if(this.#n!==D)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===Q)this.
+uint();else if(this.#n===D)this.#o(this.uint());else if(this.#n===ln)this.#o(8);else if(this.#n===pn)this.#o(4);else throw new RangeError(
 "a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
-e,this.#t-e}};function Oe({keyspace:s,name:e,key:t,value:n,version:i}){return D(r=>ht(r,{keyspace:s,partition:e,key:t,value:n??"",version:i}))}
+e,this.#t-e}};function Oe({keyspace:s,name:e,key:t,value:n,version:i}){return U(r=>ht(r,{keyspace:s,partition:e,key:t,value:n??"",version:i}))}
 function Mt(s){let{partition:e,...t}=lt(new C(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",yn={missing:"the item is not in the source, or changed while the transfer bega\
 n",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination's key came\
  into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, so the item\
- may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},_=class extends Error{name="\
+ may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},E=class extends Error{name="\
 TransferError";reason;constructor(e,t){super(yn[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},ee=class{id;source;destination;key;value;constructor(e,t,n,i,r){
 this.id=e,this.source=t,this.destination=n,this.key=i,this.value=r}async finish({as:e=this.key,...t}={}){let n=ie(t),i=H+
 this.id,r=[Ce(i),qe(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
-rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new _("blocked");if(await te(this.source.delete(ne+this.id,n)).
-catch(se("interrupted")),!a)throw new _("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
-se("not_begun"));if(!i)throw new _("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
+rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new E("blocked");if(await te(this.source.delete(ne+this.id,n)).
+catch(se("interrupted")),!a)throw new E("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
+se("not_begun"));if(!i)throw new E("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
 s.newRequestId(),S(n.as??e.key),ie(n)],a=Uint8Array.from(e.value),c=Oe({...s,key:e.key,version:e.version});if(!(await t.
-transact([J(H+i,c)],{...o,when:[qe(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let h=Oe({...t,key:r,value:a}),
-f=[Ce(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,h)],{...o,when:f})).
-applied)return new ee(i,s,t,r,a)}catch(d){if(!(d instanceof p))throw d;if(d.fate==="unknown")throw new _("interrupted",d);
-l=new _("not_begun",d)}throw await t.delete(H+i,o).catch(()=>{}),l}async function Et(s,e){let t=[];for await(let{id:n,record:i}of kt(
-s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function _t(s,e){let t=ie(e),n=0;for await(let{id:i,
-record:r}of kt(s,H,t)){let o=s.sibling(r);(await te(o.get(r.key,t)))?.version!==r.version&&(await te(o.get(ne+i,t))||(await s.
-delete(H+i,t),n++))}return n}async function*kt(s,e,t){for await(let{key:n,value:i}of s.scan({...ie(t),prefix:e})){let r;
-try{r=Mt(i)}catch{throw new p(x("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),record:r}}}
-var ie=({signal:s,timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function te(s){return s.catch(e=>W(e,"fini\
-shed")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new _(s,e):e}}var Mn=8e3,Sn=200,En=1e3,_n=3;async function*$e(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:Mn});
-for(;;){let{through:o,changes:a}=await At(s,n,r);(i===void 0||o>i)&&(i=o),yield{through:i,changes:a}}}async function Ue(s,e,t=n=>n()){
+transact([J(H+i,c)],{...o,when:[qe(r)]}).catch(se("not_begun"))).applied)throw new E("occupied");let h=Oe({...t,key:r,value:a}),
+f=[Ce(e.key),wt(e.key,"==",e.version)],l=new E("missing");try{if((await s.transact([Pe(e.key),J(ne+i,h)],{...o,when:f})).
+applied)return new ee(i,s,t,r,a)}catch(d){if(!(d instanceof p))throw d;if(d.fate==="unknown")throw new E("interrupted",d);
+l=new E("not_begun",d)}throw await t.delete(H+i,o).catch(()=>{}),l}async function _t(s,e){let t=[];for await(let{id:n,record:i}of kt(
+s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function Et(s,e){let t=ie(e),n=0;for await(let{id:i,
+record:r}of kt(s,H,t)){let o=s.sibling(r);if((await te(o.get(r.key,t)))?.version===r.version)continue;let c=o.get(ne+i,t).
+then(u=>!u);await te(c)&&(await s.delete(H+i,t),n++)}return n}async function*kt(s,e,t){for await(let{key:n,value:i}of s.
+scan({...ie(t),prefix:e})){let r;try{r=Mt(i)}catch{throw new p(x("malformed",`${n} in ${s} is not a transfer's record`))}
+yield{id:n.slice(e.length),record:r}}}var ie=({signal:s,timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function te(s){
+return s.catch(e=>W(e,"finished")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new E(s,e):e}}var Mn=8e3,Sn=200,_n=1e3,En=3;async function*$e(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:Mn});
+for(;;){let{through:o,changes:a}=await At(s,n,r);(i===void 0||o>i)&&(i=o),yield{through:i,changes:a}}}async function De(s,e,t=n=>n()){
 let{prefix:n,signal:i}=e,r=new Map,o=u=>t(()=>s.step(n,u,{signal:i})),a,c;do{await o();let u=await t(()=>s.page({prefix:n,
-start:c},En,i));for(let h of u.items)r.set(h.key,h);for(a??=u.version;a<u.version;){let{through:h,changes:f}=await o(a);
+start:c},_n,i));for(let h of u.items)r.set(h.key,h);for(a??=u.version;a<u.version;){let{through:h,changes:f}=await o(a);
 vt(r,f),h>a&&(a=h)}c=u.next}while(c!==void 0);return{version:a,items:r}}async function*bt(s,e){let{signal:t}=e;for(let n=1;;n++)
-try{let i=await Ue(s,e,r=>At(s,t,r));n=0,yield i;for await(let{through:r,changes:o}of $e(s,{...e,after:i.version}))o.length!==
-0&&(i={version:r,items:vt(new Map(i.items),o)},yield i)}catch(i){if(!W(i,"changes_gone")||n===_n)throw i}}function vt(s,e){
+try{let i=await De(s,e,r=>At(s,t,r));n=0,yield i;for await(let{through:r,changes:o}of $e(s,{...e,after:i.version}))o.length!==
+0&&(i={version:r,items:vt(new Map(i.items),o)},yield i)}catch(i){if(!W(i,"changes_gone")||n===En)throw i}}function vt(s,e){
 for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="deleted"?s.delete(t.key):s.clear();return s}
 async function At(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof p&&n.fate!=="refused")||n.reason==="abo\
 rted")throw n}await s.pause(Sn,e)}}var bn=(8<<20)-128,vn=65472,An={"==":A.equal,"!=":A.not_equal,"<":A.less,"<=":A.less_or_equal,">":A.greater,">=":A.greater_or_equal};
-function w(s){let e=D(t=>Y(t,s));if(e.length>bn)throw new p(x("request_too_large",`${e.length} bytes are too many`));return e}
-var Rt=({keyspace:s,name:e},t)=>w({get:{keyspace:s,partition:e,key:t}}),De=({keyspace:s,name:e},t,n,i)=>w({scan:{keyspace:s,
+function w(s){let e=U(t=>Y(t,s));if(e.length>bn)throw new p(x("request_too_large",`${e.length} bytes are too many`));return e}
+var Rt=({keyspace:s,name:e},t)=>w({get:{keyspace:s,partition:e,key:t}}),Ue=({keyspace:s,name:e},t,n,i)=>w({scan:{keyspace:s,
 partition:e,limit:n,reverse:i,...ze(t)}}),Tt=({keyspace:s,name:e},t)=>w({count:{keyspace:s,partition:e,...ze(t)}}),It=({
 keyspace:s,name:e},t)=>w({outcome:{keyspace:s,partition:e,requestId:t}}),Lt=({keyspace:s,name:e},t="",n)=>w({watch:{keyspace:s,
 partition:e,prefix:t,after:n}}),Ct=({keyspace:s,name:e},t,n,i,r)=>w({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,
@@ -190,10 +190,10 @@ when??[]).map(Kt),actions:(n.do??[]).map(Fe)}));return Ge(t.reduce((n,i)=>n+1+i.
 {trade:{requestId:s,parts:t}})}function Ot({keyspace:s,name:e},t,n,i,r){Ge(r.length);let[o,a]=[re(i),r.map(Fe)];return w(
 {issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Bt=({keyspace:s,name:e},t)=>w({deletePartition:{
 keyspace:s,partition:e,requestId:t}}),$t=({keyspace:s,name:e},t,n)=>w({expirePartition:{keyspace:s,partition:e,requestId:t,
-ttlMs:re(n)}}),Ut=({keyspace:s,name:e},t)=>w({createPartition:{keyspace:s,partition:e,site:t}}),Dt=({keyspace:s,name:e})=>w(
+ttlMs:re(n)}}),Dt=({keyspace:s,name:e},t)=>w({createPartition:{keyspace:s,partition:e,site:t}}),Ut=({keyspace:s,name:e})=>w(
 {locate:{keyspace:s,partition:e}}),He=()=>1+Math.floor(Math.random()*2**52),Ht=({keyspace:s,name:e},t)=>w({move:{keyspace:s,
 partition:e,site:t,moveId:He()}}),zt=({keyspace:s,name:e},t)=>w({pin:{keyspace:s,partition:e,site:t,moveId:He()}}),Ft=({
-keyspace:s,name:e})=>w({pin:{keyspace:s,partition:e,moveId:He()}}),Gt=(s,e,t)=>D(n=>ct(n,{token:s,site:e,inParts:t}));function jt(s,{
+keyspace:s,name:e})=>w({pin:{keyspace:s,partition:e,moveId:He()}}),Gt=(s,e,t)=>U(n=>ct(n,{token:s,site:e,inParts:t}));function jt(s,{
 tag:e,timeoutMs:t,request:n,isTraced:i}){s.message(at,r=>Y(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var Yt=s=>ve(s,
 {ping:!0}),Wt=(s,e)=>ve(s,{demand:e}),ze=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function Kt(s){let{
 key:e}=s;if(s.test==="exists")return{key:e,exists:s.exists};let t=An[s.is];if(t===void 0)throw new RangeError(`${s.is} i\
@@ -207,18 +207,18 @@ throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}
 return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",Rt(this,e),
 t)}scan(e={}){return this.#s(z(e))}async*#s(e){let{limit:t=1/0,start:n,end:i}=e;for(;t>0;){let r=Math.min(t,Tn),{items:o,
 next:a}=await this.page({...e,start:n,end:i,limit:r});if(yield*o,a===void 0)return;t-=o.length,e.reverse?i=a:n=a}}async page(e={}){
-let t=De(this,e,e.limit,e.reverse);return this.#n("read",t,e)}async count(e={}){return(await this.#n("read",Tt(this,e),e)).
+let t=Ue(this,e,e.limit,e.reverse);return this.#n("read",t,e)}async count(e={}){return(await this.#n("read",Tt(this,e),e)).
 count}async put(e,t,n){return this.#r(n,i=>Ct(this,i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>qt(this,i,
 e));return n.applied&&n.results[0]===!0}async add(e,t,n){return(await this.transact([yt(e,t)],n)).results[0]}async transact(e,t){
 return this.#r(t,n=>Pt(this,n,t?.when??[],e))}async outcome(e,t){let n=It(this,e),{written:i,rejected:r}=await this.#n("\
 read",n,t);return r?{applied:!1,rejection:new p(r)}:i}async destroy(e){return this.#r(e,t=>Bt(this,t))}async expireIn(e,t){
 return this.#r(t,n=>$t(this,n,e??void 0))}watch(e){return In(this.updates(e))}updates(e={}){return $e(this.#i,z(e))}snapshot(e={}){
-return Ue(this.#i,z(e))}mirror(e={}){return bt(this.#i,z(e))}async create(e=this.#e.dispatcher.identity.site,t){return this.#n(
-"placement",Ut(this,e),t)}async locate(e){return this.#n("read",Dt(this),e)}async moveTo(e,t){return this.#n("placement",
+return De(this.#i,z(e))}mirror(e={}){return bt(this.#i,z(e))}async create(e=this.#e.dispatcher.identity.site,t){return this.#n(
+"placement",Dt(this,e),t)}async locate(e){return this.#n("read",Ut(this),e)}async moveTo(e,t){return this.#n("placement",
 Ht(this,e),t)}async pin(e,t){return this.#n("placement",zt(this,e),t)}async unpin(e){return this.#n("placement",Ft(this),
-e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return Et(
-this,e)}sweepTickets(e={}){return _t(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
-newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",De(this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("\
+e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return _t(
+this,e)}sweepTickets(e={}){return Et(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
+newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",Ue(this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("\
 watch",Lt(this,e,t),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,
 i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>$(o,n)):r}};function z(s){let e=d=>d instanceof
 Uint8Array?S(d):d,{prefix:t,start:n,end:i,as:r,reverse:o,limit:a,after:c,signal:u,timeoutMs:h,onTrace:f}=s;return{...{prefix:e(
@@ -256,17 +256,17 @@ sites.includes(o)),u=a.filter(d=>d.zone===c?.name),h=u.find(d=>d===n)??u[0];if(!
 p)||e.signal?.aborted)throw d;return g=>({...g,nodes:new Map(g.nodes).set(h.id,{...h,url:i})})}}var Bn={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
 Bn[e]+1;return t&&this.#e--,t}};var $n={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
-Un=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
+Dn=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
 this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#a*1e-4}isStarved(e){
 return e<this.#h}isInSlowMessage(e){return e-(this.#c??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
 e+this.#d(n,"batch"))}onHeard(e,t,n){if(this.#c=t==="part"?this.#c??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
 e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#h=e+5e3),t!=="part"&&(this.#o=Math.
-max(e-this.#r,Un*this.#o),this.#r=e),this.#s=e+this.#d(n,t),this.#n=void 0,this.#a=0,this.#t=M.None}takePing(e){return this.#n||
+max(e-this.#r,Dn*this.#o),this.#r=e),this.#s=e+this.#d(n,t),this.#n=void 0,this.#a=0,this.#t=M.None}takePing(e){return this.#n||
 e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},!0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=
 Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=M.None;return i>=2e3+r?o=M.Dead:i>=120+r?o=M.Silent:i>=4+this.#e/
 2&&(o=M.Stalled),o>this.#t?this.#t=o:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#d(e,t){if(t===
-"part")return 100;let{least:n,most:i}=$n[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Dn=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Hn=ss(I),zn=ss(ot),ue=class{#e;read(e){
-let t=ts(e);if(!t.part)return t;let n=(this.#e??=new R).raw(t.part.bytes);if(n.length>Dn)throw new RangeError("a batch i\
+"part")return 100;let{least:n,most:i}=$n[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Un=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Hn=ss(I),zn=ss(ot),ue=class{#e;read(e){
+let t=ts(e);if(!t.part)return t;let n=(this.#e??=new R).raw(t.part.bytes);if(n.length>Un)throw new RangeError("a batch i\
 s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new C(s)),{callLimit:t,destinationLimit:n,
 maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:u,receiving:h}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
 minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(Fn),advice:f,catalogVersion:c,pong:u,receiving:h};return e.part.length>
@@ -274,19 +274,19 @@ minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(Fn),advice:f,catalogVersion
 l}function Fn(s){let e={tag:s.tag,response:Gn(s)};s.successor!==void 0&&(e.successor=s.successor),s.error&&(e.error=We(s.
 error));for(let t of s.trace){let[n,i]=[e.stages??={},V[t.stage]??"unknown"];n[i]=(n[i]??0)+t.micros/1e3}return e}function Gn(s){
 if(s.write)return Ye(s.write);if(s.get){let{version:e,leader:t,item:n}=s.get;return{version:e,leader:t,item:n&&de(n)}}if(s.
-scan)return{...s.scan,items:s.scan.items.map(de)};if(s.watch)return{...s.watch,changes:s.watch.changes.map(Yn)};if(s.outcome){
+scan)return{...s.scan,items:s.scan.items.map(de)};if(s.watch)return{...s.watch,changes:s.watch.changes.map(Wn)};if(s.outcome){
 let{leader:e,written:t,rejected:n}=s.outcome;return{leader:e,written:t&&Ye(t),rejected:n&&We(n)}}if(s.location){let{version:e,
 leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?
-Kn(s.issued):s.count}var We=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:Hn.get(s)??"unspecified",fate:zn.
-get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0});function de({key:s,value:e,version:t,expiresAtMs:n}){return new K(
-s,e,t,n===void 0?void 0:new Date(n))}function Ye({version:s,leader:e,failedCondition:t,results:n}){return t===void 0?{applied:!0,
-version:s,leader:e,results:n.map(jn)}:{applied:!1,version:s,leader:e,failedCondition:t}}var jn=s=>s.existed??s.sum??s.max??
-s.deletedRange??(s.got?.item&&de(s.got.item)),Yn=({version:s,edits:e})=>({version:s,edits:e.map(t=>Wn(t,s))});function Wn({
-kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case j.put:return{kind:"put",key:e,item:de({key:e,value:t,version:r,
-expiresAtMs:i})};case j.deleted:return{kind:"deleted",key:e,expired:n};case j.partition_deleted:return{kind:"partition_d\
-eleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Kn({partition:s,endsAtMs:e,
-write:t}){let n=t&&Ye(t);if(!n?.applied)throw new RangeError("a new partition comes without its first write");return{...n,
-name:s,endsAt:new Date(e)}}var fe=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
+Vn(s.issued):s.count}var We=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:Hn.get(s)??"unspecified",fate:zn.
+get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),jn=864e13;function de({key:s,value:e,version:t,expiresAtMs:n}){
+return new K(s,e,t,n===void 0?void 0:new Date(Math.min(n,jn)))}function Ye({version:s,leader:e,failedCondition:t,results:n}){
+return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Yn)}:{applied:!1,version:s,leader:e,failedCondition:t}}var Yn=s=>s.
+existed??s.sum??s.max??s.deletedRange??(s.got?.item&&de(s.got.item)),Wn=({version:s,edits:e})=>({version:s,edits:e.map(t=>Kn(
+t,s))});function Kn({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case j.put:return{kind:"put",key:e,item:de(
+{key:e,value:t,version:r,expiresAtMs:i})};case j.deleted:return{kind:"deleted",key:e,expired:n};case j.partition_deleted:
+return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Vn({
+partition:s,endsAtMs:e,write:t}){let n=t&&Ye(t);if(!n?.applied)throw new RangeError("a new partition comes without its f\
+irst write");return{...n,name:s,endsAt:new Date(e)}}var fe=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
 this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},P=class{#e;#t=new Map;#s=new fe;#i=0;#n=0;constructor(e){this.#e=e}get size(){
 return this.#i}push(e){let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){
 let e=this.#r();if(e===void 0)return;let t=this.#s.shift(),n=this.#t.get(t);n.delete(e),this.#i--;let[i]=n,r=this.#r(),o=i&&
@@ -302,7 +302,7 @@ clear(i);return t}};var pe=class{#e=new Map;#t=new Map;get holdsNone(){return th
 t}countAwaited(e,t){let n=this.#s(e)+t;n>0?this.#e.set(e,n):this.#e.delete(e)}hold(e){let t=this.#t.get(e.destination)??
 new P(n=>n.route.name);this.#t.set(e.destination,t),t.push(e)}release(e){for(let[t,n]of this.#t)if(!(this.#s(t)>=e))return this.#t.
 delete(t),n.size>1&&this.#t.set(t,n),n.shift()}delete(e){let t=this.#t.get(e.destination);t?.delete(e),t?.size===0&&this.#t.
-delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Vn=65536,Xn=262144,Zn=20,ns={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},y={Good:0,Slow:1,
+delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Xn=65536,Zn=262144,Jn=20,ns={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},y={Good:0,Slow:1,
 Avoided:2,Unreachable:3},ge=class{node;keepalive;#e;#t;#s=new R;#i=new pe;#n=new P(e=>e.route.name);#r=new Set;#o=0;#a=ns;#h=0;#c=0;#u=-1/0;constructor(e,t,n,i){
 this.node=e,this.keepalive=n,this.#e=t,this.#t=i}get standing(){return this.#a===ns||this.keepalive.suspicion>=M.Silent?
 y.Unreachable:this.#a.avoid?y.Avoided:this.#a.slow?y.Slow:y.Good}get isStalled(){return this.keepalive.suspicion!==M.None}get isInExcess(){
@@ -313,22 +313,22 @@ return t&&Yt(this.#M(0)),t}noteNewCall(){this.#c++}offer(e,t){let n=this.#y(e,t)
 n)return this.#x(e,t);t.place="held",t.node=this.node,n?this.#i.hold(t):this.#n.push(t),this.#t.set(t,t.cutoff),this.keepalive.
 onSent(e,0,"calls")}sendHeld(e){for(;this.#l;){let n=this.#a.minTimeMs===0&&this.#n.size>0&&this.#d?this.#n.shift():this.#i.
 release(this.#f);if(!n)return;this.#y(e,n)?this.#x(e,n):this.#n.push(n)}}findExcess(e){return!this.isInExcess||e<this.#u?
-[]:(this.#u=e+Zn,this.#g(t=>e-t.waitingSince>this.#a.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.
+[]:(this.#u=e+Jn,this.#g(t=>e-t.waitingSince>this.#a.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.
 delete(e)),this.#r.delete(e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="watch"&&this.#o--)}close(){this.#s.clear()}get#d(){
-return this.#f===1/0}get#f(){return this.standing>y.Slow||this.#e.bufferedAmount>=Xn?0:this.#h<this.#a.callLimit?1/0:Math.
+return this.#f===1/0}get#f(){return this.standing>y.Slow||this.#e.bufferedAmount>=Zn?0:this.#h<this.#a.callLimit?1/0:Math.
 min(this.#a.destinationLimit,(this.#r.size-this.#o)/2)}get#l(){return!this.#i.holdsNone||this.#n.size>0}get#w(){return this.#r.
 size>this.#o||this.#l?"calls":this.#a.avoid||this.#a.slow?"recovery":this.#o>0?"watches":"nothing"}#y(e,t){return this.#a.
 minTimeMs===0||t.hasTimeLeft(e,this.#a.minTimeMs)}#g(e){return this.#n.leading(e).concat(this.#i.leading(e))}#x(e,t){let n=t.
 beginAttempt(e,this.node,this.keepalive.roundTripMs);jt(this.#M(n.request.length),n),this.#h++,this.#r.add(t),this.#i.countAwaited(
 t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.length,this.#w),this.#t.set(t,t.overdueAt(
-e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Vn&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
-this.#s}#S(){this.#s.length>0&&this.#e.send(Wt(this.#s,this.#c).take())}};var T=2,Jn=3,Qn=3e3,ei=20,ti=500,si=100,is=3,Ke=s=>s.stream?.standing??y.Unreachable,me=s=>Ke(s)<=y.Slow,we=class{#e;#t;#s=new Map;#i=[];#n=T;#r=[];#o=0;#a;#h=new Map;constructor(e,t){
-this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=ni(t,n,c=>r(c)?-1:this.#e.random());
+e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Xn&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
+this.#s}#S(){this.#s.length>0&&this.#e.send(Wt(this.#s,this.#c).take())}};var T=2,Qn=3,ei=3e3,ti=20,si=500,ni=100,is=3,Ke=s=>s.stream?.standing??y.Unreachable,me=s=>Ke(s)<=y.Slow,we=class{#e;#t;#s=new Map;#i=[];#n=T;#r=[];#o=0;#a;#h=new Map;constructor(e,t){
+this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=ii(t,n,c=>r(c)?-1:this.#e.random());
 this.#s=new Map,this.#h=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:u},h)=>({links:c.map(l=>{let d=r(l)?i.get(l.id):{node:l,
 tier:h,since:e,failures:0};return d.tier=h,this.#s.set(l.id,d),d}),roundTripMs:u})),this.#c(Math.min(this.#n,o.length)),
 this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#l(e,c))}closeAll(e){return this.#c(T),
 this.#o=e,this.#a=void 0,[...this.#s.values()].flatMap(t=>this.#l(e,t))}close(e,t,n){let i=this.#s.get(t),{failures:r}=i,
-[o]=this.#l(e,i),a=Math.min(ei*2**r,ti);i.since=e+v(this.#e,a),i.failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.
+[o]=this.#l(e,i),a=Math.min(ti*2**r,si);i.since=e+v(this.#e,a),i.failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.
 get(e)?.stream}get streams(){return this.#r.map(e=>e.stream).filter(e=>e!==void 0)}get bestStanding(){return Math.min(y.
 Unreachable,...this.#r.map(Ke))}get isSettled(){let e=this.#r;return e.some(me)&&!e.some(t=>t.socket&&!t.stream)}get siteLeader(){
 return this.#a}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<T&&me(t))return"direct";let n=this.#h.get(e);return n?`zone ${n.
@@ -338,8 +338,8 @@ n)?.node.site,o,a=1/0,c=h=>{if(!me(h)||i?.(h.stream)===!1)return!1;let f=(h.node
 Slow?2:0)+(h.node.site===r?1:0);return f<a&&(o=h.stream,a=f),f===0},u=t===void 0?void 0:this.#s.get(t);if(u&&u.tier<T&&c(
 u))return o;for(let{links:h}of this.#i.slice(0,this.#n))if(h.some((f,l)=>c(h[(e+l)%h.length])))break;return o}maintain(e,t){
 this.#u(e);for(let n of this.#r)if(!n.socket)e>=n.since&&this.#d(e,n);else if(!n.stream){if(n.since=Math.min(e,n.since+t),
-e-n.since<Qn)continue;this.close(e,n.node.id,m("unreachable",`${n.node.url} did not answer`))}}#c(e){this.#n=e,this.#r=this.#i.
-slice(0,e).flatMap(t=>t.links)}#u(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(me));if(n<0){let i=si+
+e-n.since<ei)continue;this.close(e,n.node.id,m("unreachable",`${n.node.url} did not answer`))}}#c(e){this.#n=e,this.#r=this.#i.
+slice(0,e).flatMap(t=>t.links)}#u(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(me));if(n<0){let i=ni+
 is*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#c(this.#n+1),this.#o=
 e)}else if(this.#n>Math.max(T,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#l(e,i);this.#c(this.#n-
 1)}}#d(e,t){let{id:n,url:i}=t.node,r=l=>this.close(this.#e.now(),n,l),o=l=>r(m("unreachable",`${i}: ${l}`)),a=l=>(...d)=>{
@@ -348,15 +348,15 @@ g)}if(!d)return u();if(d.error)return r(d.error);this.#t.onHeard(t.stream??=this
 /^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>f.send(this.#t.hello())),onBytes:a(u),onMessage:a(h),onClose:a(o)})}catch(l){
 return o(l)}t.socket=f,t.since=e}#f(e,t){let n=this.#e.now(),i=(n-e.since)/(2*is),r=new he(n,Math.max(this.#i[e.tier].roundTripMs,
 i));return e.failures=0,new ge(e.node.id,t,r,this.#t.timers)}#l(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
-stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function ni(s,e,t){let n=s.zones.find(a=>a.sites.includes(
+stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function ii(s,e,t){let n=s.zones.find(a=>a.sites.includes(
 e));if(!n)throw new p(x("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
 values()].filter(u=>u.zone===a),roundTripMs:n.roundTripsMs[c]??0})),[r]=i.splice(s.zones.indexOf(n),1),o=i.map(({nodes:a,
-roundTripMs:c})=>({nodes:a.map(h=>({node:h,lot:t(h)})).sort((h,f)=>h.lot-f.lot).slice(0,Jn).map(({node:h})=>h),roundTripMs:c}));
+roundTripMs:c})=>({nodes:a.map(h=>({node:h,lot:t(h)})).sort((h,f)=>h.lot-f.lot).slice(0,Qn).map(({node:h})=>h),roundTripMs:c}));
 return[{...r,nodes:r.nodes.filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>a.site!==e)},...o.sort((a,c)=>a.roundTripMs-
 c.roundTripMs)]}var ye=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
 this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#o(e,t){this.#s?.(),this.#i=e+
 t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
-let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var rs=100,ii=2e3,ri=1<<18,os=x("closed","the client is closed"),xe=class{stats={calls:0,retries:0,hedges:0,overloads:0,
+let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var rs=100,ri=2e3,oi=1<<18,os=x("closed","the client is closed"),xe=class{stats={calls:0,retries:0,hedges:0,overloads:0,
 silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#h=new Map;#c;#u=m("unreachable","no node is serving");#d={version:0,
 node:-1};#f=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#c=n,this.#t=i,this.#i=new le(r),this.#r=new ce(r),this.#s=
 new we(e,{timers:this.#i,hello:()=>Gt(this.#c.token,this.#c.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#L(
@@ -365,9 +365,9 @@ return this.#s.isSettled}get newestCatalog(){return this.#d}get nearestNode(){re
 void 0)?.node}start(e){let t=this.#e.now(),n=new Z(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(os):this.#o.size>=
 this.#t?n.fail(m("overloaded","this client has too many calls under way")):(this.#o.set(n.serial,n),n.kind!=="watch"&&this.#n.
 hold(t),this.#g(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#p(e).abandon(t)}noteLeader(e,t,n=t){this.#h.
-size>=ri&&this.#h.clear(),this.#h.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#_(t,
+size>=oi&&this.#h.clear(),this.#h.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#E(t,
 this.#s.setTopology(t,e,this.#c.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.now(),i=this.#s.setTopology(
-n,t,e.site);this.#c=e,this.#_(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=m("not_servin\
+n,t,e.site);this.#c=e,this.#E(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=m("not_servin\
 g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==y.Avoided||!t.isIdle||this.#s.close(this.#e.
 now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,os);this.#s.closeAll(this.#e.now())}#l(e,t,n){
 if(this.#r.onTick(e),n)for(let r of this.#i.takeDue(e))this.#v(e,r);let i=e<this.#f||this.#s.isZoneStarved(e);for(let r of this.#s.
@@ -377,40 +377,40 @@ kind==="watch")return"watch";let t=this.#h.get(e.route.name);return t===void 0?"
 t.destination=`${this.#y(t)}/${t.route.keyspace}`;let n=this.#w(t)??this.#s.siteLeader,i=this.#s.choose(t.route.hash,n,t.
 leaving);if(!i){t.place="parked",this.#a.add(t),this.#i.set(t,t.cutoff);return}return i.isStalled&&i.hasRoom&&(i=this.#M(
 e,t,i.node,"stallHedge")??i),i.offer(e,t),i}#x(e){let t=[...this.#a,...this.#s.streams.flatMap(i=>i.movable(e))];t.sort(
-(i,r)=>i.waitingSince-r.waitingSince);let n=t.filter(i=>e<i.cutoff);for(let i of t)e<i.cutoff?this.#m(i):this.#E(i);for(let i of n)
+(i,r)=>i.waitingSince-r.waitingSince);let n=t.filter(i=>e<i.cutoff);for(let i of t)e<i.cutoff?this.#m(i):this.#_(i);for(let i of n)
 this.#g(e,i)}#M(e,t,n,i){if(!t.mayHedge(e)||e<this.#f)return;let r=a=>!a.isStalled&&a.hasRoom,o=this.#s.choose(t.route.hash,
 this.#w(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,o}#S(e,t,n){let i=this.#M(e,t,t.node,
-n);return i?(this.#m(t),t.waitingSince=e,i.offer(e,t),!0):!1}#k(e,t){let n=t.retryNeed;e>=t.cutoff?this.#E(t):!n||this.#r.
+n);return i?(this.#m(t),t.waitingSince=e,i.offer(e,t),!0):!1}#k(e,t){let n=t.retryNeed;e>=t.cutoff?this.#_(t):!n||this.#r.
 spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#g(e,t)):this.#i.set(t,Math.min(e+v(this.#e,
-rs),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#p(e).fail(Le(e.node))):e.place==="parked"&&this.#s.bestStanding===
+rs),t.cutoff))}#_(e){e.place==="held"?(this.stats.overloads++,this.#p(e).fail(Le(e.node))):e.place==="parked"&&this.#s.bestStanding===
 y.Avoided?this.#p(e).fail(m("not_serving","every node has asked to be avoided")):e.hasError?this.#p(e).fail(this.#u):(this.#m(
 e),this.#i.set(e,e.deadline))}#v(e,t){if(e<this.#f&&t.renew(e)&&t.place!=="resting")return this.#i.set(t,t.place==="sent"?
-t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){let n=m("timed_out",`no\
+t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#_(t);if(e>=t.deadline){let n=m("timed_out",`no\
  answer came from n${t.node} in time`),i=t.place==="sent"?n:this.#u;this.#p(t).fail(i)}else if(t.place==="resting")this.#k(
 e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+v(this.#e,rs);this.#i.set(t,t.mayHedge(n)?n:t.deadline)}}#A(e,t){let n=this.#e.
 now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#d.version&&(this.#d={version:t.catalogVersion,node:e.
 node});for(let r of t.replies)this.#R(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(
-n))&&(this.#f=n+ii),e.standing!==i&&this.#x(n)}#R(e,t,n){let i=this.#o.get(mt(n.tag));if(!i)return;let r=i.onReply(e,t.node,
+n))&&(this.#f=n+ri),e.standing!==i&&this.#x(n)}#R(e,t,n){let i=this.#o.get(mt(n.tag));if(!i)return;let r=i.onReply(e,t.node,
 n),o=(n.response??n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,o,n.successor),n.response)return this.#r.onSuccess(
 r&&i.wasRetried),this.#p(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"unknown",message:"no response"};
 a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#T(e,i,t,a)}#T(e,t,n,i){this.#m(t);let r=i.
 reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_from_future"||r&&n.isInExcess;
 r&&(this.stats.overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??0)+v(this.#e,t.backoffMs);
-o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;for(let u of t.
-findExcess(e))this.#E(u);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===M.Stalled){let u=r?t.awaited.filter(h=>h.mayHedgeStall):
+o||a>=t.cutoff?this.#_(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;for(let u of t.
+findExcess(e))this.#_(u);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===M.Stalled){let u=r?t.awaited.filter(h=>h.mayHedgeStall):
 [];for(let h of u)this.#S(e,h,"stallHedge")}else if(c!==void 0){if(this.#u=m("unreachable",`n${a} went silent`),c===M.Dead)
 return this.#s.close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#L(e,t){if(e&&(t.reason==="malformed"||t.reason===
-"request_too_large")&&(t=m("unreachable",t.message)),this.#u=t,this.#_(this.#e.now(),e?[e]:[]),t.fate==="refused"&&this.#s.
-bestStanding>y.Slow)for(let n of this.#a)this.#p(n).fail(t)}#_(e,t){if(t.length!==0){for(let n of t.flatMap(i=>i.held))n.
+"request_too_large")&&(t=m("unreachable",t.message)),this.#u=t,this.#E(this.#e.now(),e?[e]:[]),t.fate==="refused"&&this.#s.
+bestStanding>y.Slow)for(let n of this.#a)this.#p(n).fail(t)}#E(e,t){if(t.length!==0){for(let n of t.flatMap(i=>i.held))n.
 place="parked",this.#a.add(n);this.#b(e,t.flatMap(n=>n.awaited))}}#b(e,t){for(let n of t)this.#m(n);for(let n of t)this.#k(
 e,n);this.#x(e)}#m(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.stream(e.node)?.forget(e),e.place===
 "sent"&&(e.leaving=e.node),e.place="resting"}#p(e){return this.#m(e),this.#i.clear(e),this.#o.delete(e.serial),e.kind!==
-"watch"&&this.#n.release(),e}};var N=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),oi=10,Me=new Uint8Array(256*oi),Ve=Me.length;function as(s){
+"watch"&&this.#n.release(),e}};var N=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),ai=10,Me=new Uint8Array(256*ai),Ve=Me.length;function as(s){
 Ve===Me.length&&(crypto.getRandomValues(Me),Ve=0);let e=()=>Me[Ve++],t=()=>N[e()]+N[e()],n=Math.floor(s).toString(16).padStart(
-12,"0"),i=N[112|e()&15]+N[e()],r=N[128|e()&63]+N[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var ai=5e3,ci=2e5,hi=250,ui=500,cs=10,hs=3,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
-let{addresses:i,signal:r,timeoutMs:o=ai}=t,a=t.token.trim(),c={urls:Jt(i),token:a,timeoutMs:o,signal:r,urlOf:n},u=await F(
-e,c),h=t.site??u.node?.site??"",f=await es(e,c,u,h),l=f(u.topology),d=new s(e,c,f,l,{...t,token:a,site:h}),g=e.now()+hi;
-for(;!d.dispatcher.isSettled&&e.now()<g;)await q(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ci,now:c=Date.
+12,"0"),i=N[112|e()&15]+N[e()],r=N[128|e()&63]+N[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var ci=5e3,hi=2e5,ui=250,di=500,cs=10,hs=3,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
+let{addresses:i,signal:r,timeoutMs:o=ci}=t,a=t.token.trim(),c={urls:Jt(i),token:a,timeoutMs:o,signal:r,urlOf:n},u=await F(
+e,c),h=t.site??u.node?.site??"",f=await es(e,c,u,h),l=f(u.topology),d=new s(e,c,f,l,{...t,token:a,site:h}),g=e.now()+ui;
+for(;!d.dispatcher.isSettled&&e.now()<g;)await q(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=hi,now:c=Date.
 now}){this.dispatcher=new xe(e,i,{token:r,site:o},a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},
 this.#s=n,this.#i=c,this.#o=i,this.#c()}get topology(){return this.#o}newRequestId(){return as(this.#i())}call(e,t,n,{signal:i,
 timeoutMs:r=this.timeoutMs,onTrace:o,isPatient:a=e==="watch"}={},c){return new Promise((u,h)=>{if(!(r>0&&r<1/0))throw new RangeError(
@@ -419,33 +419,33 @@ onTrace:o,resolve:u,reject:h};i?this.#a(f,i):this.dispatcher.start(f)})}pause(e,
 this.#n.abort(),this.dispatcher.close()}#a(e,t){let n=this.#r.get(t)??this.#h(t),i=()=>this.dispatcher.abandon(r,B(t));n.
 add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#h(e){
 let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#c(){let{signal:e}=this.#n;
-for(let t=0;!e.aborted;){await q(this.#e,ui,e);let{newestCatalog:n,nearestNode:i,identity:r}=this.dispatcher;t=i===void 0?
+for(let t=0;!e.aborted;){await q(this.#e,di,e);let{newestCatalog:n,nearestNode:i,identity:r}=this.dispatcher;t=i===void 0?
 t+1:0,t%hs===hs-1&&this.dispatcher.redialAvoided();let a=t%cs===cs-1;if(n.version<=this.#o.catalogVersion&&!a)continue;let u=[
 ...[n.node,i??-1].map(h=>this.#o.nodes.get(h)).flatMap(h=>h?.url??[]),...this.#t.urls];try{let h={...this.#t,urls:u,token:r.
 token},f=this.#s((await F(this.#e,h)).topology);if(e.aborted||f.catalogVersion<=this.#o.catalogVersion)continue;this.dispatcher.
-setTopology(f),this.#o=f}catch(h){if(!(h instanceof p))throw h}}}};var di={...Xt,hearsBytes:!1,async get(s,e,t){let n={authorization:`Bearer ${e}`};return(await fetch(s,{headers:n,signal:t,
+setTopology(f),this.#o=f}catch(h){if(!(h instanceof p))throw h}}}};var fi={...Xt,hearsBytes:!1,async get(s,e,t){let n={authorization:`Bearer ${e}`};return(await fetch(s,{headers:n,signal:t,
 cache:"no-store"})).text()},open(s,e,{onOpen:t,onMessage:n,onClose:i}){let r=new WebSocket(s,e),o=". Is the node up, and\
  this page's origin in its --allow-origin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",t()},r.onmessage=({data:a})=>n(
 new Uint8Array(a)),r.onclose=({code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function us(s){let e=(t,n)=>n??
-`https://${t}`;return new ae(await Se.open(di,s,e))}var E=s=>document.getElementById(s),fi=s=>new Promise(e=>setTimeout(e,s)),ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),Ze=s=>JSON.
-parse(s.text),Je=s=>{E("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>Je(s));addEventListener(
+`https://${t}`;return new ae(await Se.open(fi,s,e))}var _=s=>document.getElementById(s),li=s=>new Promise(e=>setTimeout(e,s)),ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),Ze=s=>JSON.
+parse(s.text),Je=s=>{_("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>Je(s));addEventListener(
 "error",({error:s})=>Je(s));async function fs(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
-s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:G,token:li,addresses:pi}=await fs(
-"/game/join"),be=await us({addresses:pi,token:li,site:"paris"}),ls=be.partition("local","game/world"),ps=s=>be.partition(
-"local",`game/player/${s}`),Qe=ps(G),gs=[...document.querySelectorAll("section")],k={x:5,y:20+Math.random()*60},Ee={...k},
-Xe=new Map,ke=[],_e,ms=(s,e)=>Qe.put(`input/${s}`,e);function gi(){let s=Math.min(1,.9/ds(k,Ee));k.x+=(Ee.x-k.x)*s,k.y+=
-(Ee.y-k.y)*s,et(G,"player me",k).textContent=G,be.setSite(gs[Math.min(2,Math.floor(k.x/100*3))].dataset.site)}async function mi(){
-let s=performance.now();({leader:_e}=await Qe.put("input/position",JSON.stringify(k),{ttlMs:1e4}));let e=be.topology.nodes.
-get(_e??-1);E("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,E("leader").textContent=`n${_e} in ${e?.site}`,
-E("trouble").textContent="";for(let t of gs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of Xe.
-values())ds(k,Ze(t))<2&&await ms(t.key,G)}async function wi(){for await(let{items:s}of ls.mirror({prefix:"lantern/"})){for(let e of Xe.
-keys())s.has(e)||ws(e);for(let[e,t]of s)et(e,"lantern",Ze(t));Xe=s}}async function yi(){for await(let{items:s}of Qe.mirror(
-{prefix:"lantern/"}))ke=[...s.keys()],E("lanterns").textContent=String(ke.length)}async function xi(){let s=new Set([G]);
-for await(let{items:e}of ls.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),Mi(n).
-finally(()=>s.delete(n)))}}async function Mi(s){for await(let{items:e}of ps(s).mirror({prefix:"input/position"})){let t=e.
+s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:G,token:pi,addresses:gi}=await fs(
+"/game/join"),be=await us({addresses:gi,token:pi,site:"paris"}),ls=be.partition("local","game/world"),ps=s=>be.partition(
+"local",`game/player/${s}`),Qe=ps(G),gs=[...document.querySelectorAll("section")],k={x:5,y:20+Math.random()*60},_e={...k},
+Xe=new Map,ke=[],Ee,ms=(s,e)=>Qe.put(`input/${s}`,e);function mi(){let s=Math.min(1,.9/ds(k,_e));k.x+=(_e.x-k.x)*s,k.y+=
+(_e.y-k.y)*s,et(G,"player me",k).textContent=G,be.setSite(gs[Math.min(2,Math.floor(k.x/100*3))].dataset.site)}async function wi(){
+let s=performance.now();({leader:Ee}=await Qe.put("input/position",JSON.stringify(k),{ttlMs:1e4}));let e=be.topology.nodes.
+get(Ee??-1);_("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,_("leader").textContent=`n${Ee} in ${e?.site}`,
+_("trouble").textContent="";for(let t of gs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of Xe.
+values())ds(k,Ze(t))<2&&await ms(t.key,G)}async function yi(){for await(let{items:s}of ls.mirror({prefix:"lantern/"})){for(let e of Xe.
+keys())s.has(e)||ws(e);for(let[e,t]of s)et(e,"lantern",Ze(t));Xe=s}}async function xi(){for await(let{items:s}of Qe.mirror(
+{prefix:"lantern/"}))ke=[...s.keys()],_("lanterns").textContent=String(ke.length)}async function Mi(){let s=new Set([G]);
+for await(let{items:e}of ls.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),Si(n).
+finally(()=>s.delete(n)))}}async function Si(s){for await(let{items:e}of ps(s).mirror({prefix:"input/position"})){let t=e.
 get("input/position");if(!t)return ws(s);let n=et(s,"player",Ze(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),ke[0]&&
-ms(ke[0],s)}}}function et(s,e,{x:t,y:n}){let i=E(s)??E("map").appendChild(document.createElement("div"));return Object.assign(
+ms(ke[0],s)}}}function et(s,e,{x:t,y:n}){let i=_(s)??_("map").appendChild(document.createElement("div"));return Object.assign(
 i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function ws(s){document.getElementById(s)?.remove()}
-E("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=E("map").getBoundingClientRect();Ee={x:(s-
-t)/i*100,y:(e-n)/r*100}};E("kill").onclick=()=>fs(`/demo/kill/node/${_e}`);E("again").setAttribute("href",location.href);
-setInterval(gi,30);for(let s of[wi,yi,xi])s();for(;;)await Promise.all([mi().catch(Je),fi(100)]);
+_("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=_("map").getBoundingClientRect();_e={x:(s-
+t)/i*100,y:(e-n)/r*100}};_("kill").onclick=()=>fs(`/demo/kill/node/${Ee}`);_("again").setAttribute("href",location.href);
+setInterval(mi,30);for(let s of[yi,xi,Mi])s();for(;;)await Promise.all([wi().catch(Je),li(100)]);

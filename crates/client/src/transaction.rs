@@ -113,5 +113,15 @@ impl Transaction {
 }
 
 pub(crate) fn millis(duration: Duration) -> u64 {
-    duration.as_millis().try_into().unwrap_or(u64::MAX)
+    duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_to_live_is_rounded_up() {
+        assert_eq!([0, 1, 1000, 1001].map(|it| millis(Duration::from_micros(it))), [0, 1, 1, 2]);
+    }
 }

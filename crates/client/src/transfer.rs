@@ -130,9 +130,10 @@ impl Partition {
             let source = self.client().partition(ticket.keyspace, ticket.partition);
             // In this order: once the version is gone no parcel can appear, as it never comes back.
             let item = unless_finished(source.get(ticket.key).await)?.and_then(|it| it.item);
+            // A source that has finished may have had the parcel, and its reader can still deliver it.
             if item.is_none_or(|item| item.version != ticket.version)
                 && unless_finished(source.get(format!("{PARCELS}{id}")).await)?
-                    .is_none_or(|it| it.item.is_none())
+                    .is_some_and(|it| it.item.is_none())
             {
                 self.delete(format!("{TICKETS}{id}")).await?;
                 swept += 1;

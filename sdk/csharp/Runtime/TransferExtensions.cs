@@ -88,13 +88,17 @@ namespace Edgeward
                 Partition source = ticket.OtherEnd;
                 Item item = await Transfer.UnlessFinished(source.GetAsync(ticket.Key, cancellationToken)).ConfigureAwait(false);
                 if (item?.Version == ticket.Version) continue;
-                Item parcel = await Transfer.UnlessFinished(source.GetAsync(Transfer.Parcels + ticket.Id, cancellationToken)).ConfigureAwait(false);
-                if (parcel != null) continue;
+
+                // A source that has finished may have had the parcel, and its reader can still deliver it.
+                if (!await Transfer.UnlessFinished(LacksAsync(source, Transfer.Parcels + ticket.Id, cancellationToken)).ConfigureAwait(false)) continue;
                 await destination.DeleteAsync(Transfer.Tickets + ticket.Id, null, cancellationToken).ConfigureAwait(false);
                 swept++;
             }
             return swept;
         }
+
+        private static async Task<bool> LacksAsync(Partition partition, string key, CancellationToken cancellationToken) =>
+            await partition.GetAsync(key, cancellationToken).ConfigureAwait(false) == null;
 
         private static async Task<T> BeforeLeaving<T>(Task<T> call)
         {

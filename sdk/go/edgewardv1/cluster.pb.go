@@ -2761,9 +2761,12 @@ type ListPartitionsRequest struct {
 	Skipped []uint32 `protobuf:"varint,6,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
 	// In place of `keyspace`: every keyspace that the caller may read. Each listing reads the whole
 	// directory, so this costs no more than one keyspace does. It gives no fences and no epitaphs.
-	AllKeyspaces  bool `protobuf:"varint,7,opt,name=all_keyspaces,json=allKeyspaces,proto3" json:"all_keyspaces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllKeyspaces bool `protobuf:"varint,7,opt,name=all_keyspaces,json=allKeyspaces,proto3" json:"all_keyspaces,omitempty"`
+	// Leaves out the partitions that hold nothing but the results of failed writes. Each partition that
+	// began with such a write, or with a trade, is asked. One that does not answer in time is listed.
+	WithoutUnwritten bool `protobuf:"varint,8,opt,name=without_unwritten,json=withoutUnwritten,proto3" json:"without_unwritten,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPartitionsRequest) Reset() {
@@ -2841,6 +2844,13 @@ func (x *ListPartitionsRequest) GetSkipped() []uint32 {
 func (x *ListPartitionsRequest) GetAllKeyspaces() bool {
 	if x != nil {
 		return x.AllKeyspaces
+	}
+	return false
+}
+
+func (x *ListPartitionsRequest) GetWithoutUnwritten() bool {
+	if x != nil {
+		return x.WithoutUnwritten
 	}
 	return false
 }
@@ -6277,7 +6287,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x10FinalizeResponse\x12%\n" +
 	"\x0eprevious_level\x18\x01 \x01(\rR\rpreviousLevel\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x16\n" +
-	"\x06fenced\x18\x03 \x03(\rR\x06fenced\"\xe4\x01\n" +
+	"\x06fenced\x18\x03 \x03(\rR\x06fenced\"\x91\x02\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
@@ -6287,7 +6297,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
 	"\askipped\x18\x06 \x03(\rR\askipped\x12#\n" +
-	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\"\xbc\x06\n" +
+	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\x12+\n" +
+	"\x11without_unwritten\x18\b \x01(\bR\x10withoutUnwritten\"\xbc\x06\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +

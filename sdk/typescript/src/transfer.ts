@@ -163,7 +163,9 @@ export async function sweep(destination: Partition, given: CallOptions): Promise
     // In this order: once the version is gone no parcel can appear, as it never comes back.
     const item = await unlessFinished(source.get(record.key, options));
     if (item?.version === record.version) continue;
-    if (await unlessFinished(source.get(PARCELS + id, options))) continue;
+    // A source that has finished may have had the parcel, and its reader can still deliver it.
+    const lacksParcel = source.get(PARCELS + id, options).then((parcel) => !parcel);
+    if (!(await unlessFinished(lacksParcel))) continue;
     await destination.delete(TICKETS + id, options);
     swept++;
   }

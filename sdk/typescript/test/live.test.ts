@@ -415,3 +415,9 @@ test("connecting passes over a dead address, and says why it fails", async (t) =
   });
   await assert.rejects(connect({ ...options, signal: AbortSignal.abort() }), { reason: "aborted" });
 });
+
+test("an expiry beyond the last date is given as that date", async () => {
+  const partition = local("far-expiry");
+  await partition.put("k", "v", { ttlMs: 9e15 });
+  assert.equal((await partition.get("k"))?.expiresAt?.getTime(), 8.64e15);
+});

@@ -92,20 +92,6 @@ def watch_misses_end():
     return why == "finished" and not watch.changes(), f"a watch after version 1 of 3 got {len(watch.changes())} changes, and then {why}"
 
 
-def refused_creates():
-    """Calls that are refused leave partitions. Control: they are refused on arrival, for an empty key."""
-    with Rig(1) as rig:
-        actions = [put("")] if CONTROL else [put("round", "one"), {"add": {"key": "round", "delta": 1}}]
-        replies = [
-            issue(rig, prefix="match", actions=actions),
-            rig.call(0, "transact", keyspace="local", partition="typo", actions=actions),
-            rig.call(0, "put", keyspace="local", partition="fast-clock", key="" if CONTROL else "k", request_id=new_id(now_ms() + 600_000)),
-        ]
-        assert all(map(reason, replies))
-        names = rig.cli("ls", "local")[1].split()
-    return bool(names), f"calls that failed as {list(map(reason, replies))} left {names}"
-
-
 def finished_moves():
     """A finished match is pinned elsewhere. Control: it is not."""
     with Rig(2) as rig:

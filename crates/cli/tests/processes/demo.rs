@@ -77,6 +77,11 @@ fn the_demo_works_as_it_says_and_keeps_its_data() {
     assert!(first.follow_advice(|_| true).contains("seattle"));
     assert!(first.check_leaves_nothing_after(Signal::INT));
 
+    let mut moved = Command::new(BINARY);
+    moved.args(["demo", "--host", host, "--port", "8700", "--keep"]).arg(folder.path());
+    let said = moved.env("XDG_STATE_HOME", folder.path()).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("another --host, --port"));
+
     // Not even its log says that this node has run before.
     std::fs::remove_dir_all(folder.path().join("n4")).unwrap();
     let second = Demo::start(folder.path(), host);

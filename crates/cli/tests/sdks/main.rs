@@ -15,6 +15,7 @@ mod repeats;
 mod rolling;
 mod seeds;
 mod slow;
+mod sweeps;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};

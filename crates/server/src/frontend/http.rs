@@ -138,7 +138,11 @@ async fn scan_keys(call: Call, grpc: Router) -> Result<Response, Error> {
 
 async fn get_key(mut call: Call, grpc: Router) -> Result<Response, Error> {
     let preconditions = Preconditions::read(&call.headers, false)?;
-    let is_raw = call.fields.remove("raw").is_some();
+    let is_raw = match call.fields.remove("raw").as_ref().map(Json::as_str) {
+        None | Some(Some("false" | "0")) => false,
+        Some(Some("" | "true" | "1")) => true,
+        Some(_) => return Err(Error::new(Reason::Malformed, "raw: expected true or false")),
+    };
     let caller = call.caller.clone();
     let got: GetResponse = call.make_unary(grpc, "get").await?;
     let Some(item) = &got.item else {
@@ -233,7 +237,9 @@ impl Call {
             let millis = timeout.as_str().map_or(timeout.to_string().parse(), str::parse::<u32>);
             let malformed =
                 |_| Error::new(Reason::Malformed, "timeout_ms: expected a 32-bit count");
-            request = request.header("grpc-timeout", format!("{}m", millis.map_err(malformed)?));
+            if let millis @ 1.. = millis.map_err(malformed)? {
+                request = request.header("grpc-timeout", format!("{millis}m"));
+            }
         }
         let request = request.extension(self.caller).body(frame(&message).into());
         drop(message);

@@ -21,6 +21,9 @@ async fn keys_have_addresses() {
     // A proxy that speaks HTTP/1.0 has nothing else by which to tell a fragment from the whole.
     assert_eq!(raw.headers()["content-length"], "4");
     assert_eq!(raw.collect().await.unwrap().to_bytes(), "rope");
+    let plain =
+        server.send("GET", "/v1/kv/local/player%2Fada/bag/%FF?raw=false", &server.token, "").await;
+    assert!(plain.collect().await.unwrap().to_bytes().starts_with(b"{"));
     assert_eq!(server.http("DELETE", "/v1/kv/local/player%2Fada/bag/%FF", "").await.0, 200);
     assert_eq!(server.http("GET", "/v1/kv/local/player%2Fada/bag/%FF", "").await.0, 404);
 }

@@ -37,6 +37,8 @@ pub struct Listing {
     pub lost_with: Option<String>,
     /// Whether that was an issued name with nothing to restore, which has therefore finished.
     pub is_abandoned: bool,
+    /// If it began as deleted, for a write that might change nothing: the version at which it did.
+    pub tentative_at: Option<Version>,
     first_version: Version,
 }
 
@@ -144,6 +146,8 @@ impl Listing {
             members: members.filter(|member| member.node != NodeId::NOBODY).collect(),
             lost_with: descriptor.lost_with.map(str::to_owned),
             is_abandoned: descriptor.is_abandoned,
+            tentative_at: (descriptor.is_tentative && descriptor.lost_with.is_none())
+                .then_some(descriptor.version),
             first_version: descriptor.version,
         })
     }

@@ -132,12 +132,15 @@ const failure = ({ reason, fate, message, leader, retryAfterMs }: wire.Error): F
   retryAfterMs: retryAfterMs || undefined,
 });
 
+/** No `Date` can be later. */
+const LAST_DATE_MS = 8.64e15;
+
 function item({ key, value, version, expiresAtMs }: wire.Item): Item {
   return new Item(
     key,
     value,
     version,
-    expiresAtMs === undefined ? undefined : new Date(expiresAtMs),
+    expiresAtMs === undefined ? undefined : new Date(Math.min(expiresAtMs, LAST_DATE_MS)),
   );
 }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use edgeward_link::Rules;
 use edgeward_local::{Cluster, Demo, Spec};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
@@ -116,8 +116,19 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
         zone.sites.iter_mut().zip(sites).for_each(|(site, name)| site.name = name.into());
     }
     let node_args = args.pages.set_up(&mut file, &args.host.to_string());
+    let topology = Topology::new(file)?;
+    // The nodes would go by their saved catalog, and never find each other.
+    if let Ok(earlier) = std::fs::read_to_string(folder.join("topology.toml")) {
+        let addresses =
+            |it: &Topology| Vec::from_iter(it.nodes().map(|it| it.client_address.clone()));
+        ensure!(
+            addresses(&Topology::parse(&earlier)?) == addresses(&topology),
+            "{} was made by another command, or with another --host, --port or --nodes-per-site",
+            folder.display()
+        );
+    }
     println!("Starting {} nodes in 3 zones...", 9 * args.nodes_per_site);
-    let spec = Spec::new(std::env::current_exe()?, folder, Topology::new(file)?);
+    let spec = Spec::new(std::env::current_exe()?, folder, topology);
     let cluster = Cluster::create(Spec { rules: Some(Rules::default()), node_args, ..spec })?;
     cluster.start_all()?;
     cluster

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use edgeward_backup::{Admin, Pace};
 use edgeward_client::api::list_partitions_response::Entry;
-use edgeward_client::api::{Keyspace, ListKeyspacesResponse, ListPartitionsResponse};
+use edgeward_client::api::{
+    Keyspace, ListKeyspacesResponse, ListPartitionsRequest, ListPartitionsResponse,
+};
 
 use super::output::{Output, printable};
 use super::{Run, bytes};
@@ -104,7 +106,13 @@ impl Run for Ls {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let admin = Admin::new(options.connect().await?, Pace::default(), |_, _| {});
         let prefix = bytes(self.prefix.unwrap_or_default());
-        let (entries, unread) = admin.partitions(&self.keyspace, prefix).await?;
+        let request = ListPartitionsRequest {
+            keyspace: self.keyspace,
+            prefix,
+            without_unwritten: true,
+            ..Default::default()
+        };
+        let (entries, unread) = admin.partitions_with(request).await?;
         for name in &unread {
             eprintln!(
                 "warning: {} cannot be read, so the names that it lists are left out",

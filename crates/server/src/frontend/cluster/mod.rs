@@ -17,6 +17,7 @@ mod returns;
 mod signing_keys;
 mod status;
 mod unreplicated;
+mod unwritten;
 mod vouching;
 
 use std::sync::Arc;

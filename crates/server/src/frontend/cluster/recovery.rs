@@ -30,6 +30,7 @@ use tokio::time::Instant;
 use super::catalog::{change_catalog, newest_catalog};
 use super::directory_cursor::DirectoryCursor;
 use super::directory_reader::{DirectoryReader, Page};
+use super::unwritten;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
 
@@ -54,16 +55,14 @@ impl Recovery {
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
+        let (halfway, mut tentative) = (Instant::now() + self.timeout / 2, Vec::new());
         let keyspaces = self.keyspaces_to_list(&request).await?;
         let api::ListPartitionsRequest { keyspace, prefix, registry, with_ended, .. } = request;
         if keyspaces.is_empty() {
             return Ok(api::ListPartitionsResponse::default());
         }
-        if !registry.is_empty() && !is_registry(&registry) {
-            return Err(Error::new(Reason::BadName, "this is not the name of a registry"));
-        }
         // A registry is read like a directory that has one partition.
-        let registry = (!registry.is_empty()).then(|| address(&keyspace, &registry)).transpose()?;
+        let registry = registry_address(&keyspace, &registry)?;
         let count =
             if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
         let mut cursor = DirectoryCursor::decode(&request.page_token, count)?;
@@ -102,7 +101,12 @@ impl Recovery {
                         continue;
                     }
                     name if is_registry(name) => &mut registries,
-                    name if name.starts_with(&prefix) => &mut entries,
+                    name if name.starts_with(&prefix) => {
+                        let first = listing.tentative_at.filter(|_| request.without_unwritten);
+                        tentative
+                            .extend(first.map(|it| (entries.len(), listing.address.clone(), it)));
+                        &mut entries
+                    }
                     _ => continue,
                 };
                 list.push(self.entry(listing, request.all_keyspaces));
@@ -110,19 +114,22 @@ impl Recovery {
             // Decoding a whole page at once would hold up other clients for some milliseconds.
             tokio::task::yield_now().await;
         }
+        for at in unwritten::find(&self.caller.handle, tentative, halfway).await.into_iter().rev() {
+            entries.swap_remove(at);
+        }
         entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
-        let (next_page_token, open_fences) = (cursor.encode(), self.fences(&keyspace, false));
-        let fenced_zones = self.catalog.fences.iter().map(|fence| fence.zone.clone()).collect();
-        Ok(api::ListPartitionsResponse {
-            entries,
-            next_page_token,
-            open_fences,
-            registries,
-            fenced_zones,
-            agreed_ms,
-            epitaphs,
-            settled_fences: self.fences(&keyspace, true),
-        })
+        let next_page_token = cursor.encode();
+        let rest = api::ListPartitionsResponse { agreed_ms, ..self.fences_listed(&keyspace) };
+        Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
+    }
+
+    fn fences_listed(&self, keyspace: &str) -> api::ListPartitionsResponse {
+        api::ListPartitionsResponse {
+            open_fences: self.fences(keyspace, false),
+            fenced_zones: self.catalog.fences.iter().map(|fence| fence.zone.clone()).collect(),
+            settled_fences: self.fences(keyspace, true),
+            ..Default::default()
+        }
     }
 
     async fn scan(
@@ -657,6 +664,13 @@ pub(super) fn is_listed(listing: &Listing, with_ended: bool, agreed_ms: Option<u
         true => listing.lost_with.is_some() && !is_over && (with_ended || !listing.is_abandoned),
         false => with_ended || !is_over,
     }
+}
+
+fn registry_address(keyspace: &str, name: &Bytes) -> Result<Option<Address>, Error> {
+    if !name.is_empty() && !is_registry(name) {
+        return Err(Error::new(Reason::BadName, "this is not the name of a registry"));
+    }
+    (!name.is_empty()).then(|| address(keyspace, name)).transpose()
 }
 
 fn epitaph(item: &Item, keyspace: &str) -> Option<api::inspect_partitions_response::Record> {
