@@ -35,7 +35,7 @@ spec:
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
-        # The default changes every file at each start, and a node takes such files for a copy.
+        # The default changes every file at each start.
         fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: node
