@@ -101,9 +101,11 @@ fn a_drop_does_not_wait_for_the_expiry_of_a_deleted_partition() {
 
 #[test]
 fn a_timeout_of_zero_is_the_default_one_over_http_as_on_a_stream() {
-    let cluster = TestCluster::running(1, &[]);
+    let cluster = TestCluster::running(2, &[]);
     let node = &cluster.topology().nodes().next().unwrap().client_address;
     let curl = r#"curl -s --cacert "$EDGEWARD_CA" -H "Authorization: Bearer $EDGEWARD_TOKEN""#;
+    // No answer from the other zone can come at once.
+    let curl = format!("{curl} -H 'edgeward-site: z1-s0'");
     let put = format!("{curl} -X PUT -d v 'https://{node}/v1/kv/local/p/k?timeout_ms=0'");
     crate::support::until("it to apply", || run(&cluster, 0, &put).contains(r#""applied":true"#));
 }
@@ -112,7 +114,9 @@ fn a_timeout_of_zero_is_the_default_one_over_http_as_on_a_stream() {
 fn ls_leaves_out_a_name_whose_only_transaction_failed() {
     let cluster = TestCluster::running(1, &[]);
     for name in ["typo", "mended"] {
-        run(&cluster, 1, &format!("edgeward txn local/{name} 'put round one' 'add round 1'"));
+        // Its exit code depends on whether a hedge is still unanswered.
+        let txn = format!("! edgeward txn local/{name} 'put round one' 'add round 1'");
+        assert!(run(&cluster, 0, &txn).contains("not a decimal integer"));
     }
     run(&cluster, 0, "edgeward put local/mended round 1");
     assert_eq!(run(&cluster, 0, "edgeward ls local").trim(), "mended");
