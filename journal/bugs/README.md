@@ -222,6 +222,8 @@ Calls that did not end, and watches that stopped.
 - [A request bounced between the ends of a handoff](bouncing-request.md), for as long as that was late.
 - [A node that was slow to answer held up every drain and removal](late-status.md).
 - [A node that is added at a quiet site takes no leaders](a-new-node-at-a-quiet-site.md), although the runbook promises it a share.
+- [A busy partition was handed off with a gap](a-handoff-with-a-gap.md): its transferee lacked slots that the leader no longer had.
+- [Slow disks in one zone stopped the others](slow-zones.md): and with slow disks everywhere, each attempt undid the last.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 

@@ -26,6 +26,7 @@ use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
+use crate::slow_disks::is_sync_due;
 use crate::strain::Strain;
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::NOTABLE_DISK_WAIT;
@@ -35,6 +36,8 @@ use crate::view::{Knowledge, View, is_shut_out};
 const OBSERVERS: usize = 8;
 /// How often the watermarks of peers are logged, unless they show a new boot.
 const LOG_WATERMARKS_EVERY: Duration = ms(1000);
+/// By so many of its nodes a zone is seen to be slow no longer.
+const SLOW_ZONE_MONITORED: usize = 5;
 
 /// What is true of one node's process: who is alive, the catalog, the time, and its own health.
 ///
@@ -363,6 +366,29 @@ impl Cluster {
                 self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
             }
         }
+    }
+
+    /// Judges the zones' disks, and returns whether one has begun or ceased to be slow. This node's own
+    /// log `is_synced` if it has nothing under way.
+    pub fn review_slow_disks(&mut self, is_synced: bool) -> bool {
+        let view = self.view();
+        let Some(next) = view.slow_disks().reviewed(view) else { return false };
+        let (catalog, own) = (view.catalog().clone(), view.load(view.me().node));
+        let has_changed = !next.slow_zones().eq(view.slow_disks().slow_zones());
+        if is_synced && is_sync_due(own) && view.health() == Health::Well {
+            self.outputs.log(LogRecord::Watermarks(Vec::new()));
+        }
+        let zones = || next.slow_zones().map(|zone| catalog.topology.zone(zone));
+        // No partition has them monitored any more, and one quick node must not speak for them all.
+        for node in zones().flat_map(|zone| zone.nodes.iter().take(SLOW_ZONE_MONITORED)) {
+            self.monitor(*node, Pace::Slow);
+        }
+        if has_changed {
+            let zones = zones().map(|zone| zone.name.clone()).collect();
+            self.outputs.push(Output::Event(Event::SlowZones { zones }));
+        }
+        self.known.set_slow_disks(next);
+        has_changed
     }
 
     /// The peers that have gone down, come up or restarted since the last call.

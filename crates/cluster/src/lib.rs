@@ -40,6 +40,7 @@ mod rollback;
 mod runs;
 mod scarcity;
 mod settings;
+mod slow_disks;
 mod strain;
 mod time;
 pub mod timeouts;
@@ -72,6 +73,7 @@ pub use report::{
 };
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
+pub use slow_disks::{SlowDisks, vote_wait};
 pub use strain::Strain;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{View, facts, is_crowding_repairs, is_shut_out, puts_repairs_first};

@@ -36,6 +36,8 @@ pub enum Event {
     PeerChanged { peer: NodeId, up: bool },
     /// A node has become much slower than the rest of its zone, or this one has recovered.
     Slow { node: NodeId, is_slow: bool },
+    /// The zones whose disks are slow are now these.
+    SlowZones { zones: Vec<String> },
     /// While this node served, its peers took another disk for its own.
     Contested,
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority

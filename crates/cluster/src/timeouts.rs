@@ -58,8 +58,16 @@ pub const DARK_PARTITION: Duration = SLOW_HEARTBEAT;
 pub const FALSE_ALARM: Duration = HEARTBEAT.saturating_mul(10);
 /// How long the nodes of other zones have to say where a partition is.
 pub const ANY_ZONE: Duration = HEARTBEAT.saturating_mul(10);
-/// The timeout of a request that a node itself makes, to the directory or the root.
-pub const OWN_REQUEST_MS: u32 = 3 * SLOW_HEARTBEAT.as_millis() as u32;
+
+/// The timeout of a request that a node itself makes, while a vote may take `sync_wait`.
+pub fn own_request_ms(sync_wait: Duration) -> u32 {
+    (SLOW_HEARTBEAT * 3 + sync_wait * 2).as_millis() as u32
+}
+
+/// How long a creation has to be confirmed. It waits for the directory twice, for an election and for a floor.
+pub fn creation(sync_wait: Duration) -> Duration {
+    SLOW_HEARTBEAT * 10 + sync_wait * 10
+}
 
 /// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
 /// starved machine, so they are spaced out by some of the `margin` that their receiver allows.

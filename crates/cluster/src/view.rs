@@ -16,6 +16,7 @@ use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
+use crate::slow_disks::SlowDisks;
 use crate::time::{Instant, Now};
 use crate::timeouts::STEP_ASIDE;
 use crate::watermarks::Watermarks;
@@ -39,6 +40,7 @@ pub(crate) struct Knowledge {
     lifecycle: Lifecycle,
     time: AgreedTime,
     peers: Detector,
+    slow_disks: SlowDisks,
     gateways: Gateways,
     watermarks: Watermarks,
     runs: Runs,
@@ -263,6 +265,12 @@ impl<'a> View<'a> {
         self.peers().slowness(node).since().is_some()
     }
 
+    /// What is known of the zones whose disks are all slow.
+    #[inline]
+    pub fn slow_disks(self) -> &'a SlowDisks {
+        &self.known.slow_disks
+    }
+
     /// Whether this node is stopping or slow, and so must hand off all that it leads in a hurry.
     pub fn is_stepping_aside(self) -> bool {
         *self.phase() == Phase::Leaving || self.is_slow(self.me().node)
@@ -361,6 +369,7 @@ impl Knowledge {
             lifecycle: Lifecycle::new(),
             time: AgreedTime::new(me.node, now),
             peers: Detector::new(me, now.instant),
+            slow_disks: SlowDisks::default(),
             gateways: Gateways::default(),
             watermarks,
             runs: Runs::new(run_id),
@@ -421,6 +430,10 @@ impl Knowledge {
 
     pub(crate) fn peers_mut(&mut self) -> &mut Detector {
         &mut self.peers
+    }
+
+    pub(crate) fn set_slow_disks(&mut self, slow_disks: SlowDisks) {
+        self.slow_disks = slow_disks;
     }
 
     pub(crate) fn gateways(&self) -> &Gateways {

@@ -173,6 +173,7 @@ impl Metrics {
             | Event::DiskIsCurrent
             | Event::CatalogChanged
             | Event::Slow { .. }
+            | Event::SlowZones { .. }
             | Event::Contested => {}
         }
     }

@@ -64,12 +64,14 @@ impl ResponseTime {
 
     /// Adds a sample of the time that a vote would take. Over `late_after`, it counts as late.
     pub(super) fn record(&mut self, sample: Duration, late_after: Duration, now: Instant) {
+        // `late_after` comes from means, so both must be of samples with the same cap.
+        let sample = sample.min(WINDOW);
         let gap = now - std::mem::replace(&mut self.sampled_at, now);
         let weight = gap.min(sample + HEARTBEAT).min(WINDOW / 8).div_duration_f32(WINDOW);
         // The mean rises faster than it falls. When all peers slow down at once, the standard that they
         // are held to must rise before any of them has become an outlier.
         let step = if sample > self.mean { (8.0 * weight).min(1.0) } else { weight };
-        self.mean = self.mean.mul_f32(1.0 - step) + sample.min(WINDOW).mul_f32(step);
+        self.mean = self.mean.mul_f32(1.0 - step) + sample.mul_f32(step);
         self.late_share += (f32::from(sample > late_after) - self.late_share) * weight;
         self.is_outlier = self.late_share > OUTLIER_SHARE / if self.is_outlier { 5.0 } else { 1.0 };
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_cluster::{Event, View};
+use edgeward_cluster::{Event, View, timeouts};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::{Descriptor, is_directory_tombstone};
@@ -14,13 +14,11 @@ use crate::partitions::Partitions;
 use crate::requests::DirectoryRequest;
 use crate::traffic::Traffic;
 
-/// A creation has this long to be confirmed. Taking it back sooner would be as safe, but on a slow
-/// day each attempt might undo the one before.
-const CONFIRM_WITHIN_MS: u64 = 10_000;
-
 /// Whether the entry is of a creation that has had its time, or that a wrong clock has dated.
+/// Taking it back sooner would be as safe, but each attempt might then undo the one before.
 pub(super) fn is_overdue(entry: &Entry, view: View) -> bool {
-    entry.created_ms().is_some_and(|created| created.abs_diff(view.agreed_ms()) > CONFIRM_WITHIN_MS)
+    let within_ms = timeouts::creation(view.slow_disks().sync_wait()).as_millis() as u64;
+    entry.created_ms().is_some_and(|created| created.abs_diff(view.agreed_ms()) > within_ms)
 }
 
 /// Puts the directory tombstone that it returns, unless the creation has been confirmed meanwhile.

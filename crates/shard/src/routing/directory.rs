@@ -6,6 +6,7 @@
 
 use edgeward_cluster::View;
 use edgeward_cluster::timeouts;
+use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::issued::IssuedName;
@@ -96,6 +97,18 @@ pub(super) fn send(
     send_to((address, origin), kind, about.id(), operation, traffic, view);
 }
 
+/// Sends the write that creates a partition for `asker`. Giving it up before the asker's deadline would only
+/// leave an entry for the next attempt to find.
+pub(super) fn create(asker: RequestKey, operation: Operation, traffic: &mut Traffic, view: View) {
+    let asker = &traffic.requests()[asker];
+    let (about, left) = (&asker.request().address, asker.deadline() - view.now());
+    let Some(address) = home(about, view.topology()) else { return };
+    let mut request =
+        own_request((address, origin_in(birth_zone(about, view), view)), operation, view);
+    request.timeout_ms = request.timeout_ms.max(left.as_millis() as u32);
+    submit(ReplyTo::Router(DirectoryRequest::Put, about.id()), request, traffic, view);
+}
+
 /// Where a request is to count as coming from. A registry is created in its `zone`, and stays there
 /// whoever asks it.
 pub(super) fn origin_in(zone: Option<&Zone>, view: View) -> NodeId {
@@ -104,16 +117,23 @@ pub(super) fn origin_in(zone: Option<&Zone>, view: View) -> NodeId {
 }
 
 pub(super) fn send_to(
-    (address, origin): (Address, NodeId),
+    route: (Address, NodeId),
     kind: DirectoryRequest,
     about: PartitionId,
     operation: Operation,
     traffic: &mut Traffic,
     view: View,
 ) {
+    submit(ReplyTo::Router(kind, about), own_request(route, operation, view), traffic, view);
+}
+
+fn own_request((address, origin): (Address, NodeId), operation: Operation, view: View) -> Request {
+    let timeout_ms = timeouts::own_request_ms(view.slow_disks().sync_wait());
+    Request { address, origin, player: None, timeout_ms, operation }
+}
+
+fn submit(reply_to: ReplyTo, request: Request, traffic: &mut Traffic, view: View) {
     traffic.totals_mut().directory_requests += 1;
-    let request =
-        Request { address, origin, player: None, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
-    let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about), request, view.now());
+    let key = traffic.requests_mut().insert(reply_to, request, view.now());
     traffic.requests_mut().reroute(key);
 }

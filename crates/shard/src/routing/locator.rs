@@ -581,7 +581,7 @@ impl Locator {
                     _ => update.body_unless_watched(id, search.watched.conditions(id)),
                 };
                 let write = Operation::Write { id: update.request_id(), body };
-                directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
+                directory::create(key, write, traffic, view);
                 search.stage = Stage::Putting(update, Some(key));
                 // The put is all that a request to create the partition asks for.
                 let asker = &mut traffic.requests_mut()[key];

@@ -144,7 +144,7 @@ impl Recheck {
             address,
             origin,
             player: None,
-            timeout_ms: timeouts::OWN_REQUEST_MS,
+            timeout_ms: timeouts::own_request_ms(view.slow_disks().sync_wait()),
             operation,
         };
         let key = traffic.requests_mut().insert(reply_to, request, view.now());

@@ -227,7 +227,12 @@ fn send(
     // An inquiry must leave its fence, even if it has to create the decider for that.
     let origin = if step == TradeStep::Inquire { view.me().node } else { NodeId::NOBODY };
     let operation = Operation::Write { id, body: Body::of_trade(None, step) };
-    let request =
-        Request { address, origin, player: None, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
+    let request = Request {
+        address,
+        origin,
+        player: None,
+        timeout_ms: timeouts::own_request_ms(view.slow_disks().sync_wait()),
+        operation,
+    };
     traffic.requests_mut().ask_for_trade(asker, request, view.now());
 }

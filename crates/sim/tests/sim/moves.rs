@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use edgeward_node::{Failure, Operation};
-use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Plan, Step, Violation, Way};
+use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Plan, Players, Rare, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 fn first_of(cluster: &Cluster, zone: u16) -> NodeId {
@@ -172,4 +172,26 @@ fn recording_a_moves_id_costs_no_round_trip() -> Result<(), Violation> {
     let (with, without) = (time_to_move(NonZeroU64::new(1))?, time_to_move(None)?);
     assert!(with <= without + 5, "{with} ms with an ID, and {without} ms without");
     Ok(())
+}
+
+/// The transferee has no room for all that is written during its snapshot, and the leader keeps less still.
+#[test]
+fn a_move_that_the_log_outruns_needs_no_election() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.partitions[0].is_large = true;
+    (plan.settings.snapshot_bytes_per_second, plan.settings.placement.follow) = (1_000_000, false);
+    plan.settings.limits.inline_pages = 1;
+    let log = &mut plan.settings.limits.log;
+    (log.above_hole_bytes, log.retained_slots) = (300, 4);
+    let mut cluster = Cluster::start(plan)?;
+    let (from, to) = (first_of(&cluster, 0), first_of(&cluster, 1));
+    cluster.fill(0, cluster.site_of(from))?;
+    cluster.settle()?;
+    let elections = cluster.tally().get(Rare::Reelected);
+    cluster.start_move(0, to);
+    cluster
+        .play(&[Players { partition: 0, site: cluster.site_of(from), per_minute: 3000 }], 5000)?;
+    cluster.wait(15_000)?;
+    assert_eq!((cluster.leader(0), cluster.tally().get(Rare::Reelected)), (Some(to), elections));
+    cluster.finish()
 }
