@@ -224,6 +224,10 @@ Calls that did not end, and watches that stopped.
 - [A node that is added at a quiet site takes no leaders](a-new-node-at-a-quiet-site.md), although the runbook promises it a share.
 - [A busy partition was handed off with a gap](a-handoff-with-a-gap.md): its transferee lacked slots that the leader no longer had.
 - [Slow disks in one zone stopped the others](slow-zones.md): and with slow disks everywhere, each attempt undid the last.
+- [Each retry waited for a commit of its own](retries-that-began-again.md): so none was answered while commits took longer than the timeout.
+- [A thawed node answered a quarter of a timeout late](a-quarter-after-a-freeze.md): that much always remained.
+- [A partition did not follow a writer whose node was starved](a-writer-on-a-starved-node.md): no other site of that zone was tried.
+- [A write gave up before a late detour was found](a-late-detour.md): a zone was taken for dark after a second, however starved the relays were.
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 

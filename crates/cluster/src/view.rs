@@ -276,6 +276,15 @@ impl<'a> View<'a> {
         *self.phase() == Phase::Leaving || self.is_slow(self.me().node)
     }
 
+    /// Whether every way round a bad link leads through a node that is short of CPU. A zone that seems dark
+    /// may then be reached after all.
+    pub fn may_find_detours_late(self) -> bool {
+        let heard = self.peers().monitored().filter(|it| it.is_up && !self.is_near(it.node));
+        let mut relays =
+            heard.map(|it| it.node).filter(|it| !self.peers().is_undecided(*it)).peekable();
+        relays.peek().is_some() && relays.all(|it| self.is_short_of_cpu(it))
+    }
+
     /// See [`Detector::is_dark`].
     pub fn is_dark(self, zone: ZoneId) -> bool {
         self.peers().is_dark(zone)

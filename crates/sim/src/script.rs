@@ -222,6 +222,18 @@ impl Cluster {
         self.ask(node, partition, put)
     }
 
+    /// Like [`Self::ask`], with a timeout of its own.
+    pub fn ask_within(
+        &mut self,
+        timeout_ms: u32,
+        node: NodeId,
+        partition: usize,
+        operation: Operation,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        let call = Call::new(Some(partition), operation, self.site_of(node));
+        self.await_call(Call { via: Some(node), timeout_ms, ..call })
+    }
+
     /// Puts a new value, which must succeed before long.
     pub fn put(&mut self, partition: usize) -> Result<(), Violation> {
         self.insist(Some(partition), |cluster| cluster.draw_put(partition)).map(drop)
@@ -542,6 +554,10 @@ impl Cluster {
         operation: Operation,
     ) -> Result<Result<Answer, Failure>, Violation> {
         let call = Call { via: Some(node), ..Call::new(partition, operation, self.site_of(node)) };
+        self.await_call(call)
+    }
+
+    fn await_call(&mut self, call: Call) -> Result<Result<Answer, Failure>, Violation> {
         let patience = 2 * Micros::from(call.timeout_ms) * MS;
         // A moment later, or the history would take it to overlap the call before.
         let number = self.begin_call(call, 1);

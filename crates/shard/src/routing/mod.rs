@@ -430,7 +430,11 @@ impl Router {
         if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
             // Waiting costs no message, whereas each retry after a refusal asks the directory again.
             let until = view.now() + timeouts::HEARTBEAT;
-            if until < pending.arrived_at() + timeouts::DARK_PARTITION.min(pending.timeout() / 2) {
+            let patience = match view.may_find_detours_late() {
+                true => pending.timeout() / 8 * 7,
+                false => timeouts::DARK_PARTITION.min(pending.timeout() / 2),
+            };
+            if until < pending.arrived_at() + patience {
                 return pending.set_place(Place::Resting { until });
             }
             return traffic.fail(key, unavailable([&hint.configuration].into_iter(), view), view);

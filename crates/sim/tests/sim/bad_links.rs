@@ -233,6 +233,7 @@ fn a_detour_is_agreed_however_far_apart_its_ends_probe() -> Result<(), Violation
 /// Writes from the next zone. The only way round is by a third, whose nodes get one turn a second.
 fn write_beside_a_starved_zone(
     cut_after_ms: Option<u64>,
+    timeout_ms: u32,
 ) -> Result<Result<Answer, Failure>, Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
     plan.settings.placement.follow = false;
@@ -250,14 +251,24 @@ fn write_beside_a_starved_zone(
         let (near, far) = zones(&cluster);
         cluster.inflict(Harm::Cut(far, Way::Both).on(near));
     }
-    let answer = cluster.try_put(NodeId(3), 0)?;
+    let put = cluster.draw_put(0);
+    let answer = cluster.ask_within(timeout_ms, NodeId(3), 0, put)?;
     cluster.heal();
     cluster.finish().map(|()| answer)
 }
 
 #[test]
 fn a_starved_zone_fails_no_write_between_two_others() -> Result<(), Violation> {
-    write_beside_a_starved_zone(None)?.expect("it needs no detour");
+    write_beside_a_starved_zone(None, 2000)?.expect("it needs no detour");
+    Ok(())
+}
+
+#[test]
+fn a_write_that_has_the_time_waits_for_a_way_round_that_is_short_of_cpu() -> Result<(), Violation> {
+    for phase_ms in (0..1000).step_by(100) {
+        let answer = write_beside_a_starved_zone(Some(phase_ms), 20_000)?;
+        assert!(answer.is_ok(), "{answer:?} with a cut after {phase_ms} ms");
+    }
     Ok(())
 }
 
@@ -268,7 +279,9 @@ mod known_issues {
     #[should_panic(expected = "the detour came too late")]
     fn a_cut_link_fails_no_write_although_the_way_round_is_short_of_cpu() {
         for phase_ms in (0..1000).step_by(100) {
-            write_beside_a_starved_zone(Some(phase_ms)).unwrap().expect("the detour came too late");
+            write_beside_a_starved_zone(Some(phase_ms), 2000)
+                .unwrap()
+                .expect("the detour came too late");
         }
     }
 }

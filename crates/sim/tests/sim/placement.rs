@@ -257,13 +257,8 @@ fn a_partition_follows_its_writer_to_a_zone_whose_nodes_are_well() -> Result<(),
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it has not followed its writer for two minutes")]
-    fn a_partition_follows_its_writer_to_a_zone_although_the_writers_node_is_short_of_cpu() {
-        let has_followed = follows_its_writer(Some(100)).unwrap();
-        assert!(has_followed, "it has not followed its writer for two minutes");
-    }
+#[test]
+fn a_partition_follows_its_writer_to_a_zone_although_the_writers_node_is_short_of_cpu() {
+    let has_followed = follows_its_writer(Some(100)).unwrap();
+    assert!(has_followed, "it has not followed its writer for two minutes");
 }

@@ -87,3 +87,23 @@ fn when_all_disks_are_slow_nothing_moves_and_partitions_are_created() -> Result<
     cluster.heal();
     cluster.finish()
 }
+
+#[test]
+fn a_retry_gets_the_answer_of_the_attempt_that_timed_out() -> Result<(), Violation> {
+    let mut cluster = start(1, &[Tolerance::LOCAL])?;
+    cluster.put(0)?;
+    cluster.inflict(Harm::DiskTime(3000).on(cluster.all()));
+    cluster.start_putting(NodeId(0), 0);
+    cluster.wait(10_000)?;
+    // The first attempt is still being synced, or has been applied.
+    for pause_ms in [100, 7000] {
+        let (put, mut attempts) = (cluster.draw_put(0), 0);
+        while cluster.ask_within(1400, NodeId(0), 0, put.clone())?.is_err() {
+            attempts += 1;
+            assert!(attempts < 6, "each attempt begins again, {pause_ms} ms after the last");
+            cluster.wait(pause_ms)?;
+        }
+    }
+    cluster.heal();
+    cluster.finish()
+}
