@@ -13,7 +13,8 @@ So the bystander's disk had kept it waiting for over a second, as [disks on such
 Holding the request until the disk moves would break P40, and keep a client from a node that could serve it. Passing it on would need a way of routing that touches none of the node's own replicas, not even the directory's,
 since they may not vote. We did not try that.
 
-**Tests.** `rolling::known_issues` has a story for each, which first runs with no stall and must then fail nothing.
+**Tests.** `rolling` has a story for each, which first runs with no stall and must then fail nothing.
+They were expected failures that forbade the refusal which P40 requires. They now allow it only from the stalled node, only while it has stepped aside, and demand that its neighbour serves then.
 
 ## Over a minute to be whole
 

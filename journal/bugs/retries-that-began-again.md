@@ -14,5 +14,5 @@
 
 ## What is left
 
-In the case `short-match`, 11 of 12 calls now succeed, but after 12 to 15 s, which is too late. The registry and then the match must sync in turn, and each sync first waits for the one under way.
+In the case `short-match`, 11 of 12 calls now succeed, but after 12 to 15 s, which is too late. Before, two of six were in time and the rest never succeeded. The registry and then the match must sync in turn, and each sync first waits for the one under way.
 Only a birth with fewer syncs, or in another zone, would be in time. Neither is built.

@@ -1,8 +1,8 @@
 //! What nodes report about the cluster's health, which `edgeward status --check` adds up.
 
 use edgeward_node::Status;
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 fn statuses(cluster: &Cluster) -> impl Iterator<Item = Status> {
     cluster.all().iter().filter_map(|node| cluster.node(node)).map(|node| node.status())
@@ -241,4 +241,32 @@ fn troubles_a_minute_after_a_stall() -> Result<u64, Violation> {
 fn a_zone_that_is_short_of_cpu_is_whole_a_minute_after_a_stall() {
     let troubles = troubles_a_minute_after_a_stall().unwrap();
     assert!(troubles == 0, "{troubles} partitions are not whole after a minute");
+}
+
+/// A zone can hear but not send, from so long after the nodes first start.
+fn founded_with_a_mute_zone(after_ms: u64) -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::new(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]), None);
+    cluster.wait(after_ms)?;
+    let zone = cluster.zone(ZoneId(0));
+    cluster.inflict(Harm::Cut(cluster.all() - zone, Way::Out).on(zone));
+    cluster.wait(2000).map(|()| cluster)
+}
+
+#[test]
+fn the_root_serves_if_a_zone_falls_mute_just_after_the_founding_or_returns() -> Result<(), Violation>
+{
+    founded_with_a_mute_zone(200)?.set_keyspace("new", Some(Tolerance::LOCAL))?;
+    let mut cluster = founded_with_a_mute_zone(50)?;
+    cluster.heal();
+    cluster.set_keyspace("new", Some(Tolerance::LOCAL))
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the root still fails")]
+    fn the_root_serves_if_a_zone_falls_mute_during_the_founding() {
+        founded_with_a_mute_zone(50).unwrap().set_keyspace("new", Some(Tolerance::LOCAL)).unwrap();
+    }
 }
