@@ -109,3 +109,9 @@ Our guess is that the *clients'* machine, or its one tunnel to the others, stood
 
 To find out, we had the SDK note each attempt, its own pauses, and any answer that came after it had given up. That build then passed twice: with 120 nodes on 13 machines, and with all 240 on 28 others.
 So we learned nothing. Next, that trace should go into the lab's violation itself, and one machine of a small run should be starved on purpose, its network included.
+
+## The fourth time
+
+We ran `chaos` on one core, and a `zone-loss` of 16 nodes on four. The hypervisor took half of the cores' time, and both clusters were overloaded from the start, so **nothing was traced**.
+In the second, each of the five unanswered calls that were printed had been sent to three nodes, and the load itself ran 2 to 7 s behind.
+Such a call reports the client's last connection error, which named a dead node. So `unreachable` in a report does not say where a call went.
