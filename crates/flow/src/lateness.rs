@@ -46,7 +46,7 @@ impl Lateness {
     pub fn time_left_ms(&self, timeout_ms: u32) -> u32 {
         let late_ms = u32::try_from(self.late_us / 1000).unwrap_or(u32::MAX);
         let left_ms = timeout_ms - late_ms.saturating_mul(2).min(timeout_ms / 4 * 3);
-        let is_reading_backlog = self.updated_us < self.peaked_us + BACKLOG_US;
+        let is_reading_backlog = self.updated_us.abs_diff(self.peaked_us) < BACKLOG_US;
         let waited_ms = if is_reading_backlog { late_ms } else { 0 };
         left_ms.min(timeout_ms.saturating_sub(waited_ms).max(LAST_CHANCE_MS))
     }
