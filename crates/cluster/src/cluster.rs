@@ -20,17 +20,17 @@ use crate::losses::losses;
 use crate::marks::Marks;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
-use crate::peers::{PeerChange, Probe, Relay, Route, Signal, stalls_often};
+use crate::peers::{PeerChange, Probe, Relay, Route, Signal, set_slow_disks, stalls_often};
 use crate::placement::{Busyness, is_busy, partners};
 use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
-use crate::slow_disks::is_sync_due;
 use crate::strain::Strain;
+use crate::sync_waits::{is_sync_due, late_zones};
 use crate::time::{Instant, Now, ms};
 use crate::timeouts::NOTABLE_DISK_WAIT;
-use crate::view::{Knowledge, View, is_shut_out};
+use crate::view::{Knowledge, View, is_shut_out, zone_disks};
 
 /// How many nodes of its zone monitor each node closely, besides those that share partitions with it.
 const OBSERVERS: usize = 8;
@@ -372,9 +372,11 @@ impl Cluster {
     /// log `is_synced` if it has nothing under way.
     pub fn review_slow_disks(&mut self, is_synced: bool) -> bool {
         let view = self.view();
-        let Some(next) = view.slow_disks().reviewed(view) else { return false };
+        let Some(next) = zone_disks(view).reviewed(view.now(), || late_zones(view)) else {
+            return false;
+        };
         let (catalog, own) = (view.catalog().clone(), view.load(view.me().node));
-        let has_changed = !next.slow_zones().eq(view.slow_disks().slow_zones());
+        let has_changed = !next.slow_zones().eq(zone_disks(view).slow_zones());
         if is_synced && is_sync_due(own) && view.health() == Health::Well {
             self.outputs.log(LogRecord::Watermarks(Vec::new()));
         }
@@ -387,7 +389,7 @@ impl Cluster {
             let zones = zones().map(|zone| zone.name.clone()).collect();
             self.outputs.push(Output::Event(Event::SlowZones { zones }));
         }
-        self.known.set_slow_disks(next);
+        set_slow_disks(self.known.peers_mut(), next);
         has_changed
     }
 

@@ -42,6 +42,7 @@ mod scarcity;
 mod settings;
 mod slow_disks;
 mod strain;
+mod sync_waits;
 mod time;
 pub mod timeouts;
 mod view;
@@ -73,7 +74,11 @@ pub use report::{
 };
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
-pub use slow_disks::{SlowDisks, vote_wait};
+pub use slow_disks::SlowDisks;
 pub use strain::Strain;
+pub use sync_waits::vote_wait;
 pub use time::{Instant, Now, TICK, ms};
-pub use view::{View, facts, is_crowding_repairs, is_shut_out, puts_repairs_first};
+pub use view::{
+    View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late, puts_repairs_first,
+    zone_disks,
+};

@@ -6,13 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use edgeward_paxos::Member;
-use edgeward_schema::Load;
 use edgeward_topology::ZoneId;
 
 use crate::time::{Instant, ms};
 use crate::timeouts::{NOTABLE_DISK_WAIT, STALL};
-use crate::view::View;
 
 const REVIEW_EVERY: Duration = ms(250);
 /// A disk that is slower has stalled, and its node steps aside.
@@ -75,10 +72,14 @@ impl SlowDisks {
     }
 
     /// Takes in the latest headers, if that is due.
-    pub(crate) fn reviewed(&self, view: View) -> Option<Self> {
-        let elapsed = Some(view.now() - self.reviewed_at).filter(|it| *it >= REVIEW_EVERY)?;
+    pub(crate) fn reviewed(
+        &self,
+        now: Instant,
+        late_zones: impl FnOnce() -> BTreeMap<ZoneId, Duration>,
+    ) -> Option<Self> {
+        let elapsed = Some(now - self.reviewed_at).filter(|it| *it >= REVIEW_EVERY)?;
         // A node that stood still has seen nothing of that time.
-        let (elapsed, waits) = (elapsed.min(STALL), late_zones(view));
+        let (elapsed, waits) = (elapsed.min(STALL), late_zones());
         let mut zones = self.zones.clone();
         waits.keys().for_each(|zone| _ = zones.entry(*zone).or_default());
         zones.retain(|zone, record| {
@@ -90,7 +91,7 @@ impl SlowDisks {
         // A wait is of one sync or of two, so the longest fades slowly.
         let sync_wait =
             waits.into_values().fold(self.sync_wait.saturating_sub(elapsed / 4), Ord::max);
-        Some(Self { zones, sync_wait: sync_wait.min(LONGEST_SYNC_WAIT), reviewed_at: view.now() })
+        Some(Self { zones, sync_wait: sync_wait.min(LONGEST_SYNC_WAIT), reviewed_at: now })
     }
 }
 
@@ -102,40 +103,4 @@ impl Arrears {
         };
         self.has_failed = self.time >= standard.after || self.has_failed && !self.time.is_zero();
     }
-}
-
-/// How long most of `members` take to sync a vote. It is zero unless that is notable.
-pub fn vote_wait(members: &[Member], view: View) -> Duration {
-    if view.slow_disks().sync_wait().is_zero() {
-        return Duration::ZERO;
-    }
-    let voters = members.iter().filter(|member| view.is_up(**member));
-    let mut waits = Vec::from_iter(voters.map(|member| wait_of(view.load(member.node))));
-    waits.sort_unstable();
-    waits.get(members.len() / 2).copied().filter(|it| *it > NOTABLE_DISK_WAIT).unwrap_or_default()
-}
-
-/// Whether an idle node must sync, since it would otherwise go on reporting a late sync for ever.
-pub(crate) fn is_sync_due(own: Load) -> bool {
-    wait_of(own) > NOTABLE_DISK_WAIT && ms(own.since_sync_ms.into()) >= STALL
-}
-
-fn wait_of(load: Load) -> Duration {
-    Duration::from_micros(load.sync_wait.longest_us.into()).max(ms(load.disk_wait_ms.into()))
-}
-
-/// The wait that most of a zone's nodes report, where that is notable. An outlier says nothing of its zone.
-fn late_zones(view: View) -> BTreeMap<ZoneId, Duration> {
-    let waits = || {
-        let peers = view.peers().monitored().filter(|it| it.is_up).map(|it| it.node);
-        let nodes = peers.chain([view.me().node]).filter(|node| !view.is_slow(*node));
-        nodes.filter_map(|node| Some((view.zone_of(node)?, wait_of(view.load(node)))))
-    };
-    if waits().all(|(_, wait)| wait <= NOTABLE_DISK_WAIT) {
-        return BTreeMap::new();
-    }
-    let mut waits = Vec::from_iter(waits());
-    waits.sort_unstable();
-    let medians = waits.chunk_by(|a, b| a.0 == b.0).map(|zone| zone[(zone.len() - 1) / 2]);
-    medians.filter(|(_, wait)| *wait > NOTABLE_DISK_WAIT).collect()
 }

@@ -12,7 +12,7 @@ use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
 use crate::marks::Marks;
 use crate::output::Outputs;
-use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness};
+use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness, slow_disks};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
@@ -40,7 +40,6 @@ pub(crate) struct Knowledge {
     lifecycle: Lifecycle,
     time: AgreedTime,
     peers: Detector,
-    slow_disks: SlowDisks,
     gateways: Gateways,
     watermarks: Watermarks,
     runs: Runs,
@@ -265,24 +264,9 @@ impl<'a> View<'a> {
         self.peers().slowness(node).since().is_some()
     }
 
-    /// What is known of the zones whose disks are all slow.
-    #[inline]
-    pub fn slow_disks(self) -> &'a SlowDisks {
-        &self.known.slow_disks
-    }
-
     /// Whether this node is stopping or slow, and so must hand off all that it leads in a hurry.
     pub fn is_stepping_aside(self) -> bool {
         *self.phase() == Phase::Leaving || self.is_slow(self.me().node)
-    }
-
-    /// Whether every way round a bad link leads through a node that is short of CPU. A zone that seems dark
-    /// may then be reached after all.
-    pub fn may_find_detours_late(self) -> bool {
-        let heard = self.peers().monitored().filter(|it| it.is_up && !self.is_near(it.node));
-        let mut relays =
-            heard.map(|it| it.node).filter(|it| !self.peers().is_undecided(*it)).peekable();
-        relays.peek().is_some() && relays.all(|it| self.is_short_of_cpu(it))
     }
 
     /// See [`Detector::is_dark`].
@@ -360,6 +344,21 @@ pub fn is_crowding_repairs(view: View) -> bool {
     puts_repairs_first(view) && view.peers().own_pauses().is_among_starved()
 }
 
+/// Whether every way round a bad link leads through a node that is short of CPU. A zone that seems dark
+/// may then be reached after all.
+pub fn may_find_detours_late(view: View) -> bool {
+    let heard = view.peers().monitored().filter(|it| it.is_up && !view.is_near(it.node));
+    let mut relays =
+        heard.map(|it| it.node).filter(|it| !view.peers().is_undecided(*it)).peekable();
+    relays.peek().is_some() && relays.all(|it| view.is_short_of_cpu(it))
+}
+
+/// What is known of the zones whose disks are all slow.
+#[inline]
+pub fn zone_disks(view: View<'_>) -> &SlowDisks {
+    slow_disks(view.peers())
+}
+
 impl Knowledge {
     pub(crate) fn new(
         settings: Settings,
@@ -378,7 +377,6 @@ impl Knowledge {
             lifecycle: Lifecycle::new(),
             time: AgreedTime::new(me.node, now),
             peers: Detector::new(me, now.instant),
-            slow_disks: SlowDisks::default(),
             gateways: Gateways::default(),
             watermarks,
             runs: Runs::new(run_id),
@@ -439,10 +437,6 @@ impl Knowledge {
 
     pub(crate) fn peers_mut(&mut self) -> &mut Detector {
         &mut self.peers
-    }
-
-    pub(crate) fn set_slow_disks(&mut self, slow_disks: SlowDisks) {
-        self.slow_disks = slow_disks;
     }
 
     pub(crate) fn gateways(&self) -> &Gateways {

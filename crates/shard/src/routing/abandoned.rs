@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_cluster::{Event, View, timeouts};
+use edgeward_cluster::{Event, View, timeouts, zone_disks};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::{Descriptor, is_directory_tombstone};
@@ -17,7 +17,7 @@ use crate::traffic::Traffic;
 /// Whether the entry is of a creation that has had its time, or that a wrong clock has dated.
 /// Taking it back sooner would be as safe, but each attempt might then undo the one before.
 pub(super) fn is_overdue(entry: &Entry, view: View) -> bool {
-    let within_ms = timeouts::creation(view.slow_disks().sync_wait()).as_millis() as u64;
+    let within_ms = timeouts::creation(zone_disks(view).sync_wait()).as_millis() as u64;
     entry.created_ms().is_some_and(|created| created.abs_diff(view.agreed_ms()) > within_ms)
 }
 

@@ -4,8 +4,8 @@
 //! This module only sends them. The root partition holds the entries of the directory's own partitions.
 //! For an issued name, the registry of its birth zone stands in for the directory.
 
-use edgeward_cluster::View;
 use edgeward_cluster::timeouts;
+use edgeward_cluster::{View, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
@@ -128,7 +128,7 @@ pub(super) fn send_to(
 }
 
 fn own_request((address, origin): (Address, NodeId), operation: Operation, view: View) -> Request {
-    let timeout_ms = timeouts::own_request_ms(view.slow_disks().sync_wait());
+    let timeout_ms = timeouts::own_request_ms(zone_disks(view).sync_wait());
     Request { address, origin, player: None, timeout_ms, operation }
 }
 

@@ -22,7 +22,8 @@ mod recheck;
 mod sweeps;
 
 use edgeward_cluster::{
-    Instant, TICK, View, first_successor, puts_repairs_first, successors, timeouts, unavailable,
+    Instant, TICK, View, first_successor, may_find_detours_late, puts_repairs_first, successors,
+    timeouts, unavailable,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
@@ -430,7 +431,7 @@ impl Router {
         if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
             // Waiting costs no message, whereas each retry after a refusal asks the directory again.
             let until = view.now() + timeouts::HEARTBEAT;
-            let patience = match view.may_find_detours_late() {
+            let patience = match may_find_detours_late(view) {
                 true => pending.timeout() / 8 * 7,
                 false => timeouts::DARK_PARTITION.min(pending.timeout() / 2),
             };

@@ -5,8 +5,8 @@
 //! The same goes for "it is being dropped", on which a [drop's write](super::drops) depends.
 
 use bytes::Bytes;
-use edgeward_cluster::View;
 use edgeward_cluster::timeouts;
+use edgeward_cluster::{View, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
@@ -144,7 +144,7 @@ impl Recheck {
             address,
             origin,
             player: None,
-            timeout_ms: timeouts::own_request_ms(view.slow_disks().sync_wait()),
+            timeout_ms: timeouts::own_request_ms(zone_disks(view).sync_wait()),
             operation,
         };
         let key = traffic.requests_mut().insert(reply_to, request, view.now());

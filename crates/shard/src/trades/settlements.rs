@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_cluster::{View, timeouts};
+use edgeward_cluster::{View, timeouts, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Answer, Failure, Level, Operation, Request, Response};
@@ -231,7 +231,7 @@ fn send(
         address,
         origin,
         player: None,
-        timeout_ms: timeouts::own_request_ms(view.slow_disks().sync_wait()),
+        timeout_ms: timeouts::own_request_ms(zone_disks(view).sync_wait()),
         operation,
     };
     traffic.requests_mut().ask_for_trade(asker, request, view.now());
