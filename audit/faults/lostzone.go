@@ -94,6 +94,13 @@ func (r *recovery) bringBack() {
 	r.Returning = record.Now()
 	r.thaw()
 	r.Cluster.StartStopped()
+	if !r.releasing.Swap(true) {
+		go func() {
+			for ; r.releasing.Load(); time.Sleep(time.Second) {
+				_, _ = r.Cluster.Operate(20*time.Second, "forks", "release", "--to", r.Cluster.Path("forks"))
+			}
+		}()
+	}
 }
 
 func (r *recovery) save(command ...string) error {

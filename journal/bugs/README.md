@@ -334,3 +334,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A cluster whose addresses had all changed could not start](addresses-that-all-changed.md).
 - [Behind nginx, part of a raw value passed for the whole](a-raw-value-cut-short.md).
 - [A site could be given a name that no SDK can send](sites-that-clients-cannot-name.md).
+- [A zone that was given up deleted the only copies of confirmed writes](a-given-up-zone-deleted-its-copies.md).
+- [Partitions that were written off served again when their disks came back](written-off-disks-return.md).
+- [A restore dropped the pins of a drained site in silence](a-drained-sites-pins.md).
+- [A stalled restore overwrote a later keyspace of the same name](a-restore-across-a-drop.md).
+- [A recovery did not wait for a zone that had once been given up](a-zone-excused-for-ever.md).

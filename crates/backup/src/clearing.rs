@@ -71,7 +71,9 @@ impl Clearing {
     /// Returns how many partitions this run has deleted.
     pub(crate) async fn carry_out(&self, admin: &Admin, loader: &Loader<'_>) -> Result<usize> {
         let Some(request) = &self.request else { return Ok(0) };
-        if !self.doomed.is_empty() {
+        if let Some(first) = self.doomed.first() {
+            // This fails if they were listed in a later keyspace of that name, as a match's deletion would not.
+            loader.has_loaded_any(std::slice::from_ref(first)).await?;
             admin.track_restore(request.clone()).await?;
         }
         let delete = async |name: &Bytes| {

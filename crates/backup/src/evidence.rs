@@ -417,7 +417,10 @@ impl Findings {
         evidence.is_led |= record.leading;
         evidence.replicas.add(node, &record);
         evidence.held.extend(record.members.first().map(|_| floor.0));
-        evidence.remnants.extend(Remnant::of(node, &record).map(|it| (floor.0, it)));
+        // A fork outlasts its generation.
+        let generation =
+            |it: Remnant| if record.applied > 0 { floor.0.min(it.stamp.0) } else { floor.0 };
+        evidence.remnants.extend(Remnant::of(node, &record).map(|it| (generation(it), it)));
         let intents = record.live_intents.iter().zip(&record.members).skip(1);
         evidence
             .intents
@@ -672,6 +675,17 @@ mod tests {
             ([damaged(9, 9), damaged(9, 9), sound(0, 0)], true, "nobody can fill the new member"),
         ] {
             assert_eq!(judge(replicas).is_some(), is_lost, "{why}");
+        }
+    }
+
+    #[test]
+    fn the_fork_of_an_earlier_generation_is_no_remnant() {
+        let ballot = |generation| Some(Ballot { generation, ..Ballot::default() });
+        for (generation, is_remnant) in [(0, false), (2, true)] {
+            let remnant = Some(Copy { committed: 3, version: 3, stamp: ballot(generation) });
+            let mut findings = Findings::default();
+            findings.add(0, Record { remnant, applied: 4, floor: ballot(2), ..Record::default() });
+            assert_eq!(findings.partitions[&Bytes::new()].remnant(2).is_some(), is_remnant);
         }
     }
 }

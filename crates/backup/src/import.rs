@@ -273,7 +273,7 @@ async fn set_up(
         sites.create(partition, &site).await?;
     }
     let pin = usable(&line.pinned);
-    if line.expiry().is_none() && pin.is_none() {
+    if line.expiry().is_none() && line.pinned.is_none() {
         return Ok(false);
     }
     let is_pinned = match partition.locate().await {
@@ -284,6 +284,8 @@ async fn set_up(
     };
     if let Some(site) = pin.filter(|_| !is_pinned) {
         sites.pin(admin, partition, &site).await?;
+    } else if let Some(site) = line.pinned.as_ref().filter(|_| !is_pinned) {
+        sites.pass_over(admin, partition.name(), site);
     }
     Ok(true)
 }

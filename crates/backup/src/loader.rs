@@ -64,6 +64,7 @@ pub(crate) struct Loader<'a> {
     /// What a copy has in place of the backup's values.
     pub(crate) redirected: Records,
     pub(crate) is_copy: bool,
+    pub(crate) keyspace_birth: Option<u64>,
     /// Whether a first part is never the last, so that it can [`Self::close`] its partition.
     pub(crate) closes_first: bool,
     /// Those that this run has closed, and not yet loaded.
@@ -97,6 +98,7 @@ impl<'a> Loader<'a> {
             least_version,
             redirected,
             is_copy: false,
+            keyspace_birth: None,
             closes_first: false,
             closed: RefCell::default(),
             pins,
@@ -212,6 +214,7 @@ impl<'a> Loader<'a> {
             partition: image.name.clone(),
             site: self.site_for(image),
             mark: self.mark,
+            keyspace_birth: self.keyspace_birth,
             replaces: self.replaces.into(),
             source: Some(PartitionSummary {
                 version,
@@ -288,6 +291,8 @@ impl<'a> Loader<'a> {
             if pin == Some(&part.site) {
                 let partition = self.admin.client.partition(self.keyspace, image.name.clone());
                 self.pins.pin(self.admin, &partition, &part.site).await?;
+            } else if let Some(site) = pin.filter(|_| self.sites.is_empty()) {
+                self.pins.pass_over(self.admin, &image.name, site);
             }
             (part.number, part.items) = (part.number + 1, Vec::new());
             part.provisional_ttls_ms.clear();

@@ -2,7 +2,8 @@
 //!
 //! If their zone is gone, a fence comes first and is settled after the last write-off, so that a zone
 //! which returns in the middle cannot find a partition still in the directory, and go on serving it.
-//! If only their disks are gone there is no fence. In either case, every node that answers drops what
+//! If only their disks are gone the zone goes on serving, so its fence is settled from the start. It follows the
+//! write-offs, and comes before any restore, since those disks may come back too. In either case, every node that answers drops what
 //! it has of them before anything is restored, so that the old members can elect nobody later. One that is lost
 //! only by damage could come back by itself, so its damaged replicas first give their states up for good.
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use edgeward_client::Reason;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest, is_registry, registry_of};
@@ -236,7 +238,7 @@ impl Recovery<'_> {
     async fn sites(&self, admin: &Admin, survey: &Survey) -> Result<Vec<String>> {
         let (topology, zone) = (admin.client.topology(), survey.zone());
         let was_given_up =
-            survey.lost.is_empty() && survey.inquiry.fenced_zones.iter().any(|it| it == zone);
+            survey.lost.is_empty() && (survey.is_fence_open || survey.is_fence_settled);
         if survey.cause() == Cause::Disks && !was_given_up {
             return Ok(self.sites.clone());
         }
@@ -285,6 +287,10 @@ impl Recovery<'_> {
         names.retain(|name| !survey.is_over(name));
         names.extend_from_slice(&survey.awaiting);
         let registries: Vec<_> = names.iter().filter(|name| is_registry(name)).cloned().collect();
+        let are_disks_gone = !(is_fenced || names.is_empty() && survey.over.is_empty());
+        if are_disks_gone && !registries.is_empty() {
+            fence(admin, inquiry, true).await?;
+        }
         for name in registries {
             // Planned again, now that nothing more can move out of the zone, or be born.
             let mut deadline = None;
@@ -305,7 +311,7 @@ impl Recovery<'_> {
                 .await?;
             names.extend(plan.lost.into_iter().map(|(name, _)| name));
         }
-        if survey.is_fence_open || is_fenced && needs_fence {
+        if survey.is_fence_open || is_fenced && needs_fence || are_disks_gone {
             fence(admin, inquiry, true).await?;
         }
         Ok(names.into_iter().collect())
@@ -464,6 +470,10 @@ pub(crate) async fn announce_end(
 async fn fence(admin: &Admin, inquiry: &Inquiry, settled: bool) -> Result<u64> {
     let (keyspace, zone) = (inquiry.keyspace.clone(), inquiry.zone.clone());
     let request = FenceZoneRequest { keyspace, zone, settled };
-    let fenced = admin.change(async |mut it| it.fence_zone(request.clone()).await).await;
-    Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.catalog_version)
+    match admin.change(async |mut it| it.fence_zone(request.clone()).await).await {
+        Ok(fenced) => Ok(fenced.catalog_version),
+        // 559070fa fences no keyspace that survives a zone.
+        Err(error) if settled && error.reason() == Reason::CannotPlace => Ok(0),
+        Err(error) => bail!("cannot fence the zone: {error}"),
+    }
 }

@@ -60,7 +60,8 @@ impl Target {
         (loader.is_copy, loader.closes_first) = (self.keyspace != backup.manifest.keyspace, true);
         // The tombstones of a keyspace that was dropped still have its marks.
         let request = TrackRestoreRequest { keyspace: self.keyspace.clone(), ..Default::default() };
-        loader.mark = self.mark(backup) ^ admin.track_restore(request).await?.keyspace_birth;
+        let birth = admin.track_restore(request).await?.keyspace_birth;
+        (loader.mark, loader.keyspace_birth) = (self.mark(backup) ^ birth, Some(birth));
         Ok(loader)
     }
 }

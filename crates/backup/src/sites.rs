@@ -45,11 +45,18 @@ impl Sites {
             pinned => pinned,
         };
         if self.is_down_for(pin, partition, site).await? {
-            let name = partition.name().escape_ascii().to_string();
+            self.pass_over(admin, partition.name(), site);
+        }
+        Ok(())
+    }
+
+    /// Reports a pin that is not set, unless this cluster has no such site.
+    pub(crate) fn pass_over(&self, admin: &Admin, name: &[u8], site: &str) {
+        if admin.client.topology().zones.iter().flat_map(|it| &it.sites).any(|it| it.name == site) {
+            let name = name.escape_ascii().to_string();
             (admin.on_unpinned)(&name, site);
             self.unpinned.borrow_mut().insert(name, site.into());
         }
-        Ok(())
     }
 
     pub(crate) fn finish(self) -> Unpinned {

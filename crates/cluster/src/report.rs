@@ -45,6 +45,8 @@ pub enum Event {
     Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
     /// This node's replica holds commits that the partition's later leaders lack, and keeps them.
     Forked { address: Address },
+    /// The same, because it was written off with its zone.
+    GivenUp { address: Address },
     /// This node's replica has given up a damaged state, and waits for a snapshot.
     Damaged { partition: PartitionId, why: String },
     /// This node will give up its disk as soon as no group needs it.

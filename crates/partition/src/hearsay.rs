@@ -19,8 +19,9 @@ pub(crate) fn spare_last_copy(input: &Input, core: &Core, env: &mut Env) {
     env.outbox().spare_copy(Some((core.id(), floor.ballot)));
 }
 
+/// The floor that `input` brings at second hand.
 #[inline]
-fn floor_in<'a>(input: &'a Input) -> Option<&'a Floor> {
+pub(crate) fn floor_in<'a>(input: &'a Input) -> Option<&'a Floor> {
     Some(match input {
         Input::Intents(intents) => intents.floor(),
         Input::Report(_, report) => report.intents().floor(),

@@ -30,6 +30,7 @@ pub(crate) fn apply(core: &mut Core, env: &mut Env) -> Option<Option<Scratch>> {
     if (is_led || log.matched() <= log.applied())
         || (core.content().is_damaged() || core.content().has_orphaned_head())
         || is_directory_tombstone(&core.intents().floor().configuration)
+            && !core.replica().acceptor().is_forked()
     {
         return Some(None);
     }

@@ -27,6 +27,8 @@ pub const CATALOG_KEY: &[u8] = b"catalog";
 const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 /// With a zone's name after it, the extra which says that the zone has run since it was last fenced.
 const RETURNED: &str = "returned/";
+/// Its value, if the zone has only had disks given up.
+const NEVER_LEFT: &str = "never left";
 /// With a keyspace's name after it, the extra which says until when its new partitions keep their changes.
 const KEEP_CHANGES: &str = "keep-changes/";
 /// With a keyspace's name after it, the extra which says that it is being dropped.
@@ -147,10 +149,31 @@ impl Catalog {
         self.fences.push(Fence { zone, keyspace, catalog_version: self.version + 1, is_settled });
     }
 
+    /// Has the zone's leaders ask the directory again, as a settled fence does, without giving the zone up.
+    /// Disks that were taken for lost may come back.
+    pub fn fence_disks(&mut self, zone: &str, keyspace: &str) {
+        let key = format!("{RETURNED}{zone}");
+        let is_first = self.fences.iter().all(|fence| fence.zone != zone);
+        let returned = is_first.then_some(NEVER_LEFT.into()).or(self.extras.get(&key).cloned());
+        self.fence(zone, keyspace, true);
+        self.extras.extend(returned.map(|it| (key, it)));
+    }
+
+    /// The fences of the zones that have ever been given up.
+    pub fn zone_fences(&self) -> impl Iterator<Item = &Fence> {
+        let returned = |fence: &Fence| self.extras.get(&format!("{RETURNED}{}", fence.zone));
+        self.fences.iter().filter(move |fence| returned(fence).is_none_or(|it| it != NEVER_LEFT))
+    }
+
     /// Whether an operator has declared the zone lost, and none of its nodes has said otherwise since.
     pub fn is_given_up(&self, zone: &str) -> bool {
         self.fences.iter().any(|fence| fence.zone == zone)
             && !self.extras.contains_key(&format!("{RETURNED}{zone}"))
+    }
+
+    /// Those zones, once for each of their fences.
+    pub fn given_up(&self) -> impl Iterator<Item = &str> {
+        self.fences.iter().map(|fence| fence.zone.as_str()).filter(|zone| self.is_given_up(zone))
     }
 
     /// A node of the zone knows of its fences, and runs. The fences stay.

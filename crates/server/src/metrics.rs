@@ -166,6 +166,7 @@ impl Metrics {
             Event::DiskWentBack { .. } => _ = self.disks_gone_back.inc(),
             Event::Arrived { .. }
             | Event::Forked { .. }
+            | Event::GivenUp { .. }
             | Event::CreationCancelled { .. }
             | Event::DiskCondemned { .. }
             | Event::AwaitingKeepers { .. }

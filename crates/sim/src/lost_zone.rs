@@ -51,6 +51,19 @@ impl Cluster {
         Ok(replaced.len())
     }
 
+    /// Takes the operator's last step, for the copies that the zone has kept of partitions that were replaced.
+    pub(crate) fn release_given_up(&mut self) {
+        for partition in Vec::from_iter(self.checks.replaced.versions.keys().copied()) {
+            for node in (self.zone(GONE) & self.well()).iter() {
+                let replica =
+                    self.node(node).and_then(|it| it.replica(self.addresses[partition].id()));
+                if replica.is_some_and(|it| it.acceptor().has_outlived_its_generation()) {
+                    self.start_asking(node, partition, Operation::ReleaseFork);
+                }
+            }
+        }
+    }
+
     fn lose_zone(&mut self) -> Result<(), Violation> {
         let (inside, outside) = (self.zone(GONE), self.survivors());
         self.create_keyspaces()?;

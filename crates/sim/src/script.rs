@@ -381,6 +381,7 @@ impl Cluster {
                 }
             }
             self.vouch_for_stranded_disks()?;
+            self.release_given_up();
             self.wait(100)?;
             if self.tally.get(Rare::ChunkedSnapshot) > chunks {
                 excused_until = self.agenda.now() + SETTLE_AFTER_SNAPSHOTS;

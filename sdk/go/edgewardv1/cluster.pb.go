@@ -2867,7 +2867,7 @@ type ListPartitionsResponse struct {
 	OpenFences []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
 	// The partitions that hold the entries of issued names, one for each zone that has issued any.
 	Registries []*ListPartitionsResponse_Entry `protobuf:"bytes,4,rep,name=registries,proto3" json:"registries,omitempty"`
-	// The zones that have ever been fenced, for any keyspace.
+	// The zones that have been fenced, for any keyspace, and have not come back.
 	FencedZones []string `protobuf:"bytes,5,rep,name=fenced_zones,json=fencedZones,proto3" json:"fenced_zones,omitempty"`
 	// The agreed time, if the node has one.
 	AgreedMs *uint64 `protobuf:"varint,6,opt,name=agreed_ms,json=agreedMs,proto3,oneof" json:"agreed_ms,omitempty"`
@@ -4099,7 +4099,9 @@ type RestorePartitionRequest struct {
 	// A registry, or a partition of the directory, is given these in place of items.
 	Entries []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// In the last part, as `ExportPartitionResponse` gave it. It needs level 3, and write access to the trades' keyspaces.
-	Unsettled     []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// As `TrackRestoreResponse` gave it. A later keyspace of that name refuses the part.
+	KeyspaceBirth *uint64 `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4216,6 +4218,13 @@ func (x *RestorePartitionRequest) GetUnsettled() []byte {
 		return x.Unsettled
 	}
 	return nil
+}
+
+func (x *RestorePartitionRequest) GetKeyspaceBirth() uint64 {
+	if x != nil && x.KeyspaceBirth != nil {
+		return *x.KeyspaceBirth
+	}
+	return 0
 }
 
 // What a registry or a directory that is being rebuilt is to hold for one name.
@@ -4684,10 +4693,11 @@ func (x *InspectPartitionsResponse) GetHomes() []uint32 {
 // Fences a zone, or says that its lost partitions have all been written off.
 type FenceZoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It must be one that does not survive the loss of a zone.
+	// Unless `settled` is set, it must be one that does not survive the loss of a zone.
 	Keyspace string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	Zone     string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	// If set, the zone may serve again those partitions that the directory still names.
+	// With no open fence before it, that does not give the zone up.
 	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6440,7 +6450,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x14TrackRestoreResponse\x12%\n" +
 	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
 	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\x12\x12\n" +
-	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xa8\x05\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xe7\x05\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -6454,14 +6464,16 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x13provisional_ttls_ms\x18\n" +
 	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
 	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x12\x1c\n" +
-	"\tunsettled\x18\f \x01(\fR\tunsettled\x1aD\n" +
+	"\tunsettled\x18\f \x01(\fR\tunsettled\x12*\n" +
+	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02\"\xef\x01\n" +
+	"\x11REPLACES_ANYTHING\x10\x02B\x11\n" +
+	"\x0f_keyspace_birth\"\xef\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rencoded_floor\x18\x02 \x01(\fR\fencodedFloor\x12\x1b\n" +
@@ -6862,6 +6874,7 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[49].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[75].OneofWrappers = []any{}

@@ -536,10 +536,13 @@ fn serve_in(
     }
 }
 
-/// It knows that the leader lacks confirmed writes. But an operator could mend nothing without the system's partitions.
+/// It knows that the leader lacks confirmed writes. But an operator could mend nothing without the system's partitions,
+/// and a later generation owes nothing to this one.
 fn refuses_as_forked(partition: &Partition) -> bool {
     let acceptor = partition.replica().acceptor();
-    acceptor.is_forked() && Descriptor::of(acceptor.intents().floor()).keyspace != SYSTEM_KEYSPACE
+    acceptor.is_forked()
+        && !acceptor.has_outlived_its_generation()
+        && Descriptor::of(acceptor.intents().floor()).keyspace != SYSTEM_KEYSPACE
 }
 
 /// Redirects can go round in a circle. A leader that has handed off names its transferee, which names

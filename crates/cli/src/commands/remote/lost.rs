@@ -256,7 +256,7 @@ fn report(
         eprintln!(
             "warning: if zone {zone} comes back, it stops serving the old partitions as soon as it \
              reaches another zone. Until then it may serve them to clients that can reach it, and \
-             whatever they write there is lost."
+             whatever they write there is only in the old copies, which `edgeward forks release` saves."
         );
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use edgeward_client::api::ListPartitionsRequest;
 use edgeward_client::{Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_link::{Cut, Rules};
 use edgeward_topology::ZoneId;
@@ -80,6 +81,7 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     for node in cluster.zone("z2") {
         cluster.until_metric(node, "tombstones", |count| count >= 3.0);
     }
+    cluster.run_to_last("forks release --to backups");
     assert_eq!(text(&new_kept, "gold").await.unwrap(), "7");
     let again = cluster.run(&restore);
     assert_eq!(again, json!({ "restored": [], "restored_earlier": ["idle", "kept", "young"] }));
@@ -97,6 +99,40 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     regional.finish().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_zone_confirmed_after_it_was_given_up_is_kept_until_an_operator_has_saved_it() {
+    let cluster = TestCluster::running(3, &[]);
+    let zone = cluster.zone("z2");
+    let kept = cluster.client_of(&zone, "z2-s0").await.partition("local", "kept");
+    kept.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let cuts = Cut::around_zone(ZoneId(2), cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    zone.iter().for_each(|node| cluster.pause(*node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    zone.iter().for_each(|node| cluster.resume(*node).unwrap());
+    kept.put("gold", "2").await.unwrap();
+
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_gold(&kept, "1").await;
+    for node in &zone {
+        cluster.until_metric(*node, "replicas_forked", |count| count == 1.0);
+    }
+    for node in &zone {
+        cluster.kill(*node).unwrap();
+        cluster.start_and_wait();
+        cluster.until_metric(*node, "replicas_forked", |count| count == 1.0);
+    }
+    assert!(crate::clients::run(&cluster, 3, "edgeward status --check").contains("forked"));
+    assert!(kept.move_to("z2-s0").timeout(Duration::from_secs(5)).await.is_err());
+    kept.put("silver", "1").await.unwrap();
+    let saved = cluster.run_to_last("forks release --to backups");
+    assert_eq!(kept.pin("z2-s0").await.unwrap().zone, "z2");
+    assert_eq!(text(&kept, "gold").await.unwrap(), "1");
+    cluster.run(&format!("restore {} --overwrite", saved["backup"].as_str().unwrap()));
+    assert_eq!(text(&kept, "gold").await.unwrap(), "2");
+}
+
 /// Partitions can then move there again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_zone_that_was_given_up_has_its_return_recorded() {
@@ -110,6 +146,15 @@ async fn a_zone_that_was_given_up_has_its_return_recorded() {
     let log = |node| std::fs::read_to_string(cluster.log_path(node)).unwrap();
     let has_recorded = |node| log(node).contains("this zone is no longer given up");
     until("the return", || cluster.zone("z2").into_iter().any(has_recorded));
+
+    // A recovery excuses the silence of the zones that are listed here.
+    let (client, deadline) = (cluster.client().await, Instant::now() + PATIENCE);
+    let request = ListPartitionsRequest { keyspace: "local".into(), ..Default::default() };
+    let list =
+        || client.ask(request.clone(), async |mut it, request| it.list_partitions(request).await);
+    while !list().await.unwrap().fenced_zones.is_empty() {
+        assert!(Instant::now() < deadline, "it is still excused");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,8 @@
 //! Partitions lose two of their three disks, in a zone that goes on.
 
-use std::fs;
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use edgeward_client::Reason;
 use edgeward_topology::NodeId;
@@ -192,4 +193,47 @@ async fn a_last_replica_that_has_restarted_gives_every_acknowledged_write() {
     for (key, value) in (0..8).map(filler) {
         assert!(old.get(key).await.unwrap().item.unwrap().value == value);
     }
+}
+
+/// The nodes of `zones` start on empty folders, a partition is restored, and their first folders come back.
+async fn mount_again(keyspace: &str, zones: &[&str]) {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let nodes = Vec::from_iter(zones.iter().flat_map(|it| cluster.zone(it)));
+    let ada = cluster.client_at("z2-s0").await.partition(keyspace, "ada");
+    ada.put("gold", "1").await.unwrap();
+    until_whole(&cluster, &[&ada]).await;
+    let backup = cluster.back_up(keyspace, "");
+    let restart = |change: fn(&Path, &Path) -> io::Result<()>| {
+        nodes.iter().for_each(|node| cluster.kill(*node).unwrap());
+        for folder in nodes.iter().map(|node| cluster.data_folder(*node)) {
+            change(&folder, &folder.with_extension("first")).unwrap();
+        }
+        nodes.iter().for_each(|node| cluster.start(*node).unwrap());
+    };
+    restart(|folder, aside| fs::rename(folder, aside));
+    until("the new disks", || nodes.iter().all(|node| cluster.is_ready(*node)));
+    let flags = format!("--keyspace {keyspace} --from {backup} --empty-if-missing --at z0-s0");
+    cluster.run(&format!("lost restore z2 --confirm z2 {flags}"));
+    let restored = seen_by(&cluster.client_at("z0-s0").await, &ada);
+    while restored.put("gold", "2").await.is_err_and(|it| it.reason() == Reason::RequestIdExpired) {
+    }
+
+    restart(|folder, aside| fs::remove_dir_all(folder).and_then(|()| fs::rename(aside, folder)));
+    if zones.len() == 1 {
+        return assert_eq!(text(&ada, "gold").await.unwrap(), "2");
+    }
+    // The restored partition has now lost its disks in turn.
+    until("the first disks", || nodes.iter().all(|node| cluster.is_ready(*node)));
+    let read = ada.get("gold").timeout(Duration::from_secs(10)).await;
+    assert!(!read.is_ok_and(|it| it.item.unwrap().value != "2"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_was_given_up_does_not_serve_when_its_disks_come_back() {
+    mount_again("local", &["z2"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_whose_disks_come_back_in_two_zones() {
+    mount_again("regional", &["z1", "z2"]).await;
 }

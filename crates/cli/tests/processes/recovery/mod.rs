@@ -56,6 +56,14 @@ impl TestCluster {
         printed(&self.operator(words).output().unwrap(), 0)
     }
 
+    /// The same for one that prints several lines. Returns the last.
+    #[track_caller]
+    fn run_to_last(&self, words: &str) -> Json {
+        let output = self.operator(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter().last().unwrap().unwrap()
+    }
+
     /// Runs a command that must fail, and say so.
     #[track_caller]
     fn refused(&self, words: &str, why: &str) {

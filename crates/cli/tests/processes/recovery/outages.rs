@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use edgeward_link::{Cut, Rules};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, TopologyFile};
 use serde_json::json;
 
 use super::backup::make_large;
@@ -71,4 +71,22 @@ async fn a_restore_that_is_killed_has_named_the_pins_that_it_dropped() {
     assert!(is_named);
     let read = ada.client().partition("copy", "ada").get("absent").timeout(TIMEOUT / 6).await;
     assert!(read.is_err(), "it was named only once it was open");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_to_a_drained_site_is_named_too() {
+    let file = TopologyFile::grid([1, 4, 1], |_, _| 0, edgeward_local::loopback_addresses());
+    let cluster = TestCluster::create(file, &[]);
+    cluster.start_and_wait();
+    let ada = cluster.client().await.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    ada.pin("z0-s3").await.unwrap();
+    let restore = format!("restore {} --into restored", cluster.back_up("local", ""));
+    for words in ["export local --to lines", "keyspace create imported", "cluster drain n3"] {
+        cluster.run_to_last(words);
+    }
+    for words in [&*restore, "import imported lines"] {
+        let output = cluster.operator(words).output().unwrap();
+        assert_eq!(printed(&output, 3)["unpinned"], json!({ "ada": "z0-s3" }), "{words}");
+    }
 }

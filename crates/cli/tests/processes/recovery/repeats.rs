@@ -7,6 +7,7 @@ use edgeward_client::api::RestorePartitionRequest;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::{Partition, Reason};
 use futures_util::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value as Json, json};
 
 use super::backup::make_large;
@@ -219,5 +220,30 @@ async fn a_restore_that_is_killed_amid_its_deletions_deletes_no_newer_name() {
         for partition in partitions {
             assert_eq!(text(&partition, "gold").await.as_deref(), gold, "{partition:?}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_stalls_across_a_drop_leaves_the_later_keyspace_alone() {
+    let cluster = TestCluster::running(1, &[]);
+    let create = "keyspace create game --result-ttl 5s";
+    cluster.run(create);
+    let client = cluster.client().await;
+    let all = Vec::from_iter((0..300).map(|it| client.partition("game", format!("p{it}"))));
+    try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    let restore =
+        format!("restore {} --overwrite --accept-loss --rate 1", cluster.back_up("game", ""));
+    let mut restoring = cluster.operator(&restore).spawn().unwrap();
+    let log = |node: &_| fs::read_to_string(cluster.log_path(*node)).unwrap();
+    let has_begun = |node| log(node).contains("restore partition");
+    until("its first part", || cluster.nodes().iter().any(has_begun));
+    kill_process(Pid::from_child(&restoring), Signal::STOP).unwrap();
+    cluster.run("keyspace drop game --confirm game");
+    cluster.run(create);
+    try_join_all(all.iter().map(|it| it.put("gold", "2").into_future())).await.unwrap();
+    kill_process(Pid::from_child(&restoring), Signal::CONT).unwrap();
+    assert!(!restoring.wait().unwrap().success());
+    for partition in &all {
+        assert_eq!(text(partition, "gold").await.unwrap(), "2");
     }
 }

@@ -126,7 +126,7 @@ impl Recovery {
     fn fences_listed(&self, keyspace: &str) -> api::ListPartitionsResponse {
         api::ListPartitionsResponse {
             open_fences: self.fences(keyspace, false),
-            fenced_zones: self.catalog.fences.iter().map(|fence| fence.zone.clone()).collect(),
+            fenced_zones: self.catalog.given_up().map(str::to_owned).collect(),
             settled_fences: self.fences(keyspace, true),
             ..Default::default()
         }
@@ -295,6 +295,7 @@ impl Recovery {
         {
             return Err(self.deny(error).await);
         }
+        super::restores::check_birth(&self.catalog, &request)?;
         // The live names that it lacked afterwards would count as finished, or as free.
         if (is_registry(address.name()) || request.keyspace == SYSTEM_KEYSPACE)
             && (replaces != Allowed::Unfinished || !request.items.is_empty())
@@ -447,12 +448,16 @@ impl Recovery {
             let message = format!("there is no zone named {zone:.64}");
             return Err(self.deny(Error::new(Reason::NoSuchSite, message)).await);
         }
-        if self.catalog.keyspaces[&keyspace].tolerance.f_z > 0 {
+        if self.catalog.keyspaces[&keyspace].tolerance.f_z > 0 && !settled {
             let message = format!("the partitions of {keyspace} survive the loss of a zone");
             return Err(Error::new(Reason::CannotPlace, message));
         }
         let fence = |catalog: &mut Catalog| {
-            catalog.fence(&zone, &keyspace, settled);
+            let own = catalog.fences.iter().find(|it| it.zone == zone && it.keyspace == keyspace);
+            match settled && own.is_none_or(|it| it.is_settled) {
+                true => catalog.fence_disks(&zone, &keyspace),
+                false => catalog.fence(&zone, &keyspace, settled),
+            }
             Ok(())
         };
         let catalog_version = change_catalog(&self.caller, self.timeout, fence).await?.version;
@@ -589,7 +594,7 @@ impl Recovery {
     }
 
     fn fences(&self, keyspace: &str, is_settled: bool) -> Vec<String> {
-        let fences = self.catalog.fences.iter().filter(|fence| fence.keyspace == keyspace);
+        let fences = self.catalog.zone_fences().filter(|fence| fence.keyspace == keyspace);
         fences
             .filter(|fence| fence.is_settled == is_settled)
             .map(|fence| fence.zone.clone())

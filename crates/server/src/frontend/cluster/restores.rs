@@ -54,6 +54,20 @@ pub(super) async fn track(
     })
 }
 
+/// A restore that has stalled must not go on in a later keyspace of the same name.
+pub(super) fn check_birth(
+    catalog: &Catalog,
+    part: &api::RestorePartitionRequest,
+) -> Result<(), Error> {
+    match part.keyspace_birth.is_some_and(|it| it < catalog.birth(&part.keyspace)) {
+        true => Err(Error::new(
+            Reason::NoSuchKeyspace,
+            "its keyspace has been dropped since this restore began",
+        )),
+        false => Ok(()),
+    }
+}
+
 /// Leaders will settle these with their other partitions, so the caller must be one who could have made them.
 pub(super) fn check_trades(
     caller: &Caller,
