@@ -102,8 +102,6 @@ fn the_neighbours_of_a_stopping_node_expect_its_load() -> Result<(), Violation> 
     cluster.finish()
 }
 
-/// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
-
 /// As on an overloaded host, a node of the last zone waits for its disk for a second and a half.
 /// It may refuse only while it has stepped aside, and its neighbour must then serve.
 /// The story is first run with no stall, and must then fail nothing.
