@@ -107,7 +107,8 @@ fn a_timeout_of_zero_is_the_default_one_over_http_as_on_a_stream() {
     // No answer from the other zone can come at once.
     let curl = format!("{curl} -H 'edgeward-site: z1-s0'");
     let put = format!("{curl} -X PUT -d v 'https://{node}/v1/kv/local/p/k?timeout_ms=0'");
-    crate::support::until("it to apply", || run(&cluster, 0, &put).contains(r#""applied":true"#));
+    let applies = |_| run(&cluster, 0, &put).contains(r#""applied":true"#);
+    crate::support::until("twenty in a row to apply", || (0..20).all(applies));
 }
 
 #[test]
