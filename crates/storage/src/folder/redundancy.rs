@@ -28,6 +28,8 @@ use crate::Error;
 const FOLDER: &str = "parity";
 const MANIFEST: &str = "manifest";
 const DRAFT: &str = "draft";
+/// An empty file, which says that a value has been found wrong since all were last checked.
+const SUSPECT: &str = "suspect";
 /// How often a flush may find that a compaction has just replaced the manifest.
 const MOST_TRIES: usize = 20;
 
@@ -38,6 +40,12 @@ pub(super) enum Check {
     Structure,
     /// Every byte, which takes as long as a copy would.
     Everything,
+}
+
+/// Has the next start of the engine in this folder check [everything](Check::Everything).
+pub(super) fn suspect_values(engine: &Path) {
+    // If this fails, the next read of the value tries again.
+    fs::File::create_new(engine.with_file_name(FOLDER).join(SUSPECT)).ok();
 }
 
 pub(super) struct Redundancy {
@@ -79,10 +87,15 @@ impl Redundancy {
             mended.push("the engine's manifest".into());
             Ok(copy)
         })?;
+        let suspect = self.folder.join(SUSPECT);
+        let check = if suspect.exists() { Check::Everything } else { check };
         self.has_sound_tables = true;
         for file in manifest.listed()? {
             let is_sound = self.mend_file(&file, check, mended)?;
             self.has_sound_tables &= is_sound || !file.is_table;
+        }
+        if check == Check::Everything {
+            fs::remove_file(suspect).ok();
         }
         Ok(())
     }

@@ -141,6 +141,18 @@ fn a_file_of_values_that_is_lost_or_cut_short_costs_only_its_pages() {
 }
 
 #[test]
+fn a_value_that_was_found_wrong_is_mended_by_the_next_start() {
+    let ((home, _), page) = (busy_folder(0, 0), Bytes::from(vec![7; 200_000]));
+    save(&mut open(home.path()).unwrap(), Table::Pages, page.clone());
+    let file = fs::File::options().write(true).open(&files_of(&home, "engine/blobs")[0]).unwrap();
+    file.write_all_at(&[0; 512], 51_200).unwrap();
+    let read = || open(home.path()).unwrap().recovered.reader.get(Table::Pages, &[1]);
+    assert!(matches!(read(), Err(Error::Damaged(_))));
+    assert_eq!(read(), Ok(Some(page)));
+    assert!(!home.path().join("disk/parity/suspect").exists());
+}
+
+#[test]
 fn a_small_file_that_is_missing_is_made_again() {
     let (home, mut model) = busy_folder(1, 30);
     for name in ["label", "label.copy", "parity/manifest", "engine/current"] {
