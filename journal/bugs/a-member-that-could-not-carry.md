@@ -26,4 +26,7 @@ A snapshot is not paced if commits will wait for it, or its only holder is stopp
 
 **What is left.** `can-stop` reserves nothing. So with f_d = 0 and f_z above 0, loops in two zones can each get a yes, and the runbook has those go in turn.
 A stopping node could instead wait until it has been replaced in such groups. That is not built.
-In a group of five with two laggards, a failing disk still counts on both.
+A leader's word is as old as its last census, so a failing disk can miss a member that has only just begun to lag.
+
+**A follower's failing disk.** It took the leader's word to mean only that the leader did not count, and so counted on two laggards of five. It now stays while any data member names it, and a leader names it during the 5 s after a move too.
+The test is `carrying::a_failing_disk_in_a_group_of_five_is_kept_while_two_mates_lag`. None covers the time after a move.

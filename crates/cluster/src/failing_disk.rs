@@ -5,6 +5,7 @@
 //! several nodes that do, only an old one or else the lowest counts on the others, so they never go together. None
 //! counts on a node whose disk is old, or may be, because it has restarted and has yet to catch up with this one.
 //! Nor does a leader count on a member that lacks its floor or committed slots: it may be the only one to have them.
+//! A follower cannot tell how many lag, so it stays for as long as any member names it as a source.
 //!
 //! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
 //! spare, leaders first replace the disk as if it were lost, while it still votes.
@@ -12,6 +13,7 @@
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Leader, Member, Replica, Standing, is_majority};
+use edgeward_schema::NodeMask;
 use edgeward_topology::NodeId;
 
 use crate::output::{Output, Outputs};
@@ -117,6 +119,15 @@ fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> boo
             && !replica.leader().is_some_and(|leader| lags(leader, member))
             && !(load.has_damaged_replicas || load.has_failing_disk && goes_first(member.node))
     };
+    // An old disk names every node, which says nothing of laggards.
+    let names_me = |member: &Member| {
+        let named = view.load(member.node).creditors;
+        (*member != me && view.is_up(*member))
+            && named != NodeMask::ALL
+            && named.may_include(me.node)
+    };
     let mut mine = configuration.groups().filter(|group| group.contains(&me));
     mine.any(|group| !is_majority(group, |it| stays(it) && view.votes_in(it, group)))
+        || (view.standing() != Standing::Old && configuration.holds_data(me))
+            && configuration.data_members().iter().any(names_me)
 }

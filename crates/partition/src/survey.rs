@@ -121,11 +121,20 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Whether it is led here, and a member that is up lacks data. The others cannot know of that.
-    pub fn has_laggard(self, view: View) -> bool {
-        let leader = self.core.replica().leader();
-        let mut members = leader.iter().flat_map(|it| it.configuration().data_members());
-        members.any(|it| self.is_lagging(*it, view) && view.is_up(*it))
+    /// Gives `add` the nodes whose disks it cannot spare, if it is led here and a member that is up lacks data, even
+    /// just after a move. The others cannot know of that.
+    pub fn find_sources(self, is_sound_here: bool, view: View, mut add: impl FnMut(NodeId)) {
+        let Some(leader) = self.role.leading().map(|_| self.core.leader()) else { return };
+        let members = leader.configuration().data_members();
+        let lags = |it| members.contains(&it) && !is_filled(it, self.core, view);
+        if members.iter().any(|it| lags(*it) && view.is_up(*it)) {
+            for live in self.core.intents().live() {
+                let carries =
+                    |it| is_able(it, live, view) && !lags(it) && (is_sound_here || it != view.me());
+                last_members(live, carries, &mut add);
+                last_members(live, view.voters(live), &mut add);
+            }
+        }
     }
 
     fn is_lagging(self, member: Member, view: View) -> bool {

@@ -66,6 +66,45 @@ fn a_failing_disk_is_kept_until_a_mate_that_lags_has_caught_up() -> Result<(), V
 }
 
 #[test]
+fn a_failing_disk_in_a_group_of_five_is_kept_while_two_mates_lag() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
+    plan.partitions[0].is_large = true;
+    (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (100_000, 0);
+    plan.settings.placement.follow = false;
+    let (mut cluster, failing, laggards) = (Cluster::start(plan)?, NodeId(1), [3, 4].map(NodeId));
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.fill(0, cluster.site_of(NodeId(0)))?;
+    cluster.settle()?;
+    cluster.wait(7000)?;
+    laggards.into_iter().for_each(|node| cluster.isolate(node));
+    (0..6).try_for_each(|_| cluster.enlarge(0, 100_000))?;
+    cluster.wait(3000)?;
+    cluster.heal();
+    cluster.condemn(failing);
+    let both_lag = |it: &Cluster| {
+        let log = |node| it.replica(node, 0).expect("it is a member").acceptor().log();
+        laggards.iter().all(|node| log(*node).matched() < log(NodeId(0)).commit())
+    };
+    let disk = |it: &Cluster| it.node(failing).map(|node| node.status().member);
+    let mut checks = 0;
+    while both_lag(&cluster) {
+        assert_eq!(disk(&cluster), Some(Member::founding(failing)), "two copies of five were left");
+        cluster.wait(200)?;
+        checks += 1;
+    }
+    assert!(checks > 40, "they caught up too soon to tell, after {checks} checks");
+    // The snapshots are slow, and take longer than `wait_until` allows.
+    for _ in 0..120 {
+        if disk(&cluster) == Some(Member::founding(failing)) {
+            cluster.wait(1000)?;
+        }
+    }
+    cluster.wait_until(|it| disk(it).is_some_and(|it| it != Member::founding(failing)))?;
+    cluster.finish()
+}
+
+#[test]
 fn the_mates_of_a_member_that_is_low_on_room_are_needed() -> Result<(), Violation> {
     let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
     cluster.put(0)?;
