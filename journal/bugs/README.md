@@ -339,3 +339,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A restore dropped the pins of a drained site in silence](a-drained-sites-pins.md).
 - [A stalled restore overwrote a later keyspace of the same name](a-restore-across-a-drop.md).
 - [A recovery did not wait for a zone that had once been given up](a-zone-excused-for-ever.md).
+- [A late founder raised the level](a-late-founder.md).
+- [Sound invitations were refused, and bad topologies taken](refused-invitations.md).
+- [A restart waited for keepers that had never run, or shared a dead host](keepers-that-could-not-answer.md).
+- [No start mended a bad sector in a large value](a-bad-sector-in-a-value.md).

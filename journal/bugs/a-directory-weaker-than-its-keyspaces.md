@@ -7,13 +7,16 @@ With zones of three, three and one nodes, a keyspace of f_d = 0 and f_z = 1 was 
 
 **Cause.** The directory's tolerance follows the catalog, and placement gave nothing if a zone lacked hosts. Nothing compared that tolerance with the keyspaces'.
 
-**Fix.** A partition that spans zones keeps its group in a zone that lacks only hosts, if no other zone can take it. The directory then keeps its tolerance, while the other zones can hold all its data groups.
+**Fix.** A partition that spans zones keeps its group in a zone that lacks only hosts, if no other zone can take it. The directory then keeps its tolerance, however many of its zones lack hosts.
 We did not refuse the host's name: it is true, and groups must be mended by it.
 
 All groups of a partition have one size, so in the second layout no directory survives both a node in each zone and a whole zone. Such a keyspace is refused, and so is a change of the topology that leads there.
 
-**Tests.** `hosts::the_directory_gives_up_no_zone_because_one_has_come_to_lack_hosts`, `hosts::a_zone_that_lacks_hosts_stops_no_repair_or_move_in_the_others`, and `membership::no_keyspace_is_made_that_would_survive_more_zones_than_the_directory`.
+**Tests.** `hosts::the_directory_gives_up_no_zone_because_two_have_come_to_lack_hosts`, that of `remote/weak_directory`, `hosts::the_directory_gives_up_no_zone_because_one_has_come_to_lack_hosts`, `hosts::a_zone_that_lacks_hosts_stops_no_repair_or_move_in_the_others`, and `membership::no_keyspace_is_made_that_would_survive_more_zones_than_the_directory`.
 
 **Cost.** A cluster of small zones that has such a keyspace must grow three zones to three hosts in one step.
 
-**What is left.** A cluster that has such a keyspace already stays as it is. If two of three zones come to lack hosts, the directory still moves into the third.
+**What is left.** A cluster that has such a keyspace already stays as it is until it is given hosts, and `status --check` fails meanwhile.
+
+We made one with `559070fa`, on zones of three, three and one, and killed each large zone in turn for good. Five and four of the eight directory partitions went with it. `lost restore` rebuilt them from the surviving replicas,
+and all 24 partitions of the keyspace had their values. So we saw no data lost, but it takes that command.

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_join::{Application, Request};
-use edgeward_server::{NodeKey, Secrets};
+use edgeward_node::Level;
+use edgeward_server::{NodeKey, Secrets, proposed_host};
 use edgeward_storage::folder;
 use edgeward_topology::{Address, CLIENT_PORT, JOIN_PORT, NodeId, Topology, check_host};
 
@@ -97,13 +98,17 @@ impl IdentityArgs {
         let [client_address, peer_address] =
             addresses(not_empty(&self.advertise).unwrap_or(&local))?;
         let (node, public_key) = (self.id.map(NodeId), key.public_pem());
-        let request = Request { site, node, client_address, peer_address, public_key };
+        let (host, level) = (proposed_host(self.host()?, &site), Level::NEWEST.number());
+        let request = Request { site, node, client_address, peer_address, public_key, host, level };
         let grant = application.ask(request).await?;
         let topology = Topology::parse(&grant.topology)?;
         secrets.save_grant(&grant, &key)?;
         // After a crash here the node starts like one that has lost its disk, which is safe.
         if grant.is_founder {
-            secrets.draw_founding()?;
+            // A disk that names a founding announces this release's level, which would stop an earlier one.
+            if grant.level >= level {
+                secrets.draw_founding()?;
+            }
             folder::found(self.data(), secrets.disk_owner(&topology)?, grant.node.0)?;
         }
         application.confirm().await;

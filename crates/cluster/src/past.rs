@@ -10,6 +10,7 @@ use crate::watermarks::Watermarks;
 /// Gathered from the last checkpoint and from the log after it, for [`crate::Cluster::new`].
 #[derive(Default)]
 pub struct Past {
+    may_be_of_earlier_release: bool,
     boot: u32,
     catalog: Bytes,
     incarnations: Vec<IncarnationRecord>,
@@ -27,6 +28,15 @@ impl Past {
             Self { boot, catalog, incarnations, reached_ms, marks, judgement, ..Self::default() };
         watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
         past
+    }
+
+    /// Says whether an earlier release may have founded the cluster, and so may still be running in it.
+    pub fn note_founder(&mut self, may_be_of_earlier_release: bool) {
+        self.may_be_of_earlier_release = may_be_of_earlier_release;
+    }
+
+    pub(crate) fn may_be_of_earlier_release(&self) -> bool {
+        self.may_be_of_earlier_release
     }
 
     /// Takes the next record of the log, and gives it back if it is about a partition.

@@ -23,6 +23,12 @@ pub struct Request {
     pub peer_address: String,
     /// The key to certify, as PEM.
     pub public_key: String,
+    /// The name that it was given for its host, or else the one that it would make up.
+    #[serde(default)]
+    pub host: Option<String>,
+    /// The highest level that it speaks. It is zero from a release before level 3.
+    #[serde(default)]
+    pub level: u32,
 }
 
 /// All that a node needs in order to start. Nothing in it is secret.
@@ -32,6 +38,9 @@ pub struct Grant {
     pub node: NodeId,
     /// Whether it is to make a founding disk. This must never be saved, or acted on twice.
     pub is_founder: bool,
+    /// For a founder, the highest level that `init` and all founders so far speak. It is zero if one is from before level 3.
+    #[serde(default)]
+    pub level: u32,
     /// The cluster, as TOML.
     pub topology: String,
     /// The node's certificate, as PEM.

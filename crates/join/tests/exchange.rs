@@ -19,12 +19,20 @@ async fn listen(ttl: Duration) -> (Listener, String) {
 
 fn request(site: &str) -> Request {
     let (client_address, peer_address, public_key) = Default::default();
-    Request { site: site.into(), node: None, client_address, peer_address, public_key }
+    Request {
+        site: site.into(),
+        node: None,
+        client_address,
+        peer_address,
+        public_key,
+        host: None,
+        level: 3,
+    }
 }
 
 fn grant() -> Grant {
     let (topology, certificate, ca, signing_key) = Default::default();
-    Grant { node: NodeId(7), is_founder: false, topology, certificate, ca, signing_key }
+    Grant { node: NodeId(7), is_founder: false, level: 0, topology, certificate, ca, signing_key }
 }
 
 async fn apply(address: &str, token: JoinToken, site: &str) -> anyhow::Result<Grant> {

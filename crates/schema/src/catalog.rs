@@ -29,6 +29,8 @@ const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 const RETURNED: &str = "returned/";
 /// Its value, if the zone has only had disks given up.
 const NEVER_LEFT: &str = "never left";
+/// With a node's number after it, the extra which says that it was added, and has yet to run.
+const EXPECTED: &str = "expected/";
 /// With a keyspace's name after it, the extra which says until when its new partitions keep their changes.
 const KEEP_CHANGES: &str = "keep-changes/";
 /// With a keyspace's name after it, the extra which says that it is being dropped.
@@ -181,6 +183,26 @@ impl Catalog {
         self.extras.insert(format!("{RETURNED}{zone}"), Bytes::new());
     }
 
+    /// Takes an amended topology. From level 3 on, its new nodes are [expected](Self::is_expected).
+    pub fn amend(&mut self, topology: Topology) {
+        if self.level >= Level::THIRD {
+            let new = topology.nodes().filter(|it| self.topology.node(it.id).is_none());
+            self.extras.extend(new.map(|it| (format!("{EXPECTED}{}", it.id.0), Bytes::new())));
+        }
+        self.topology = topology;
+    }
+
+    /// Whether the node was added, and has yet to say that it runs.
+    pub fn is_expected(&self, node: NodeId) -> bool {
+        let extras = self.extras.range::<str, _>((Bound::Included(EXPECTED), Bound::Unbounded));
+        extras.map_while(|(key, _)| key.strip_prefix(EXPECTED)).any(|it| it.parse() == Ok(node.0))
+    }
+
+    /// The node runs.
+    pub fn note_arrival(&mut self, node: NodeId) {
+        self.extras.remove(&format!("{EXPECTED}{}", node.0));
+    }
+
     /// The longest that a backup may have changes kept by one request.
     pub const MAX_KEEP_MS: u32 = 600_000;
 
@@ -329,17 +351,15 @@ impl Catalog {
     }
 
     /// Whether a system partition keeps its `present` tolerance, although it would be given the `usual` one.
-    /// It gives up no zone because its witnesses' zones have come to lack hosts.
+    /// It gives up no zone because its zones have come to lack hosts.
     pub fn system_keeps(&self, present: Tolerance, usual: Tolerance) -> bool {
         let (wanted, topology) = (self.highest_tolerance(), &self.topology);
         let count = |test: fn(&Topology, ZoneId, Tolerance) -> bool| {
             topology.zones().iter().filter(|zone| test(topology, zone.id, present)).count()
         };
-        let whole = count(Topology::zone_holds);
         (usual.f_d..=wanted.f_d).contains(&present.f_d)
             && (usual.f_z..=wanted.f_z).contains(&present.f_z)
-            && whole >= present.data_groups()
-            && whole + count(Topology::lacks_only_hosts) >= present.groups()
+            && count(Topology::zone_holds) + count(Topology::lacks_only_hosts) >= present.groups()
     }
 
     /// The keyspaces that can be placed, and would survive more zones than the directory. All of a partition's

@@ -316,6 +316,7 @@ impl Authority {
         Ok(Grant {
             node,
             is_founder: false,
+            level: 0,
             topology: topology.file().to_toml(),
             certificate: self.certify(topology, node, &key, days)?,
             ca: self.ca.clone(),

@@ -25,6 +25,7 @@ impl Engine {
     /// Starts a founding node on this empty engine, at time zero.
     pub(crate) fn start_node(&self, settings: Settings, topology: &Topology, seed: u64) -> Node {
         let recovered = Recovered {
+            lacks_founding: false,
             free_bytes: None,
             label: Label { cluster: topology.cluster_id(), node: settings.me.0, incarnation: 0 },
             mended: Vec::new(),

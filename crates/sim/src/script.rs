@@ -291,7 +291,10 @@ impl Cluster {
 
     /// Says in the catalog that these nodes have one host.
     pub fn join_hosts(&mut self, nodes: Nodes) -> Result<(), Violation> {
-        let join = |it: Topology, node| it.with_host(node, "shared").expect("they are in one zone");
+        let join = |it: Topology, node| {
+            let host = format!("shared-{}", it.node(node).expect("it exists").zone.0);
+            it.with_host(node, &host).expect("it is in one zone")
+        };
         let topology = nodes.iter().fold(self.catalog.topology.clone(), join);
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }

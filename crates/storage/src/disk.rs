@@ -31,6 +31,8 @@ pub struct Recovered {
     pub is_adopted: bool,
     /// Set if nothing on it shows that it is of this founding of its cluster.
     pub untied: Option<Untied>,
+    /// Whether no tie of it names a founding, so that an earlier release may have founded its cluster.
+    pub lacks_founding: bool,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
     /// How much room it has, if the caller has measured that.
@@ -156,6 +158,7 @@ impl Verified {
             is_new: false,
             is_adopted: false,
             untied: None,
+            lacks_founding: false,
             last_seal: LastSeal::Missing,
             free_bytes: None,
             reader: Arc::new(tables.clone()),

@@ -20,6 +20,10 @@ pub enum ChangeError {
     NumberTooLow(NodeId),
     #[error("{0} and {1} would share the address {2}")]
     SharedAddress(NodeId, NodeId, String),
+    #[error("{0} needs both a peer_address and a client_address")]
+    NoAddress(NodeId),
+    #[error("the position of zone {0} must be two numbers")]
+    BadPosition(String),
     #[error("there is no node {0}")]
     NoSuchNode(NodeId),
     #[error("{0} has been removed, which is final: add its host again under a new number")]
@@ -38,6 +42,9 @@ impl Topology {
         let site_id = |name: &str| self.site_named(name).map_or(u16::MAX, |site| site.id.0);
         file.zones.sort_by_key(|zone| zone_id(&zone.name));
         for zone in &mut file.zones {
+            if zone.position.iter().flatten().any(|it| !it.is_finite()) {
+                return Err(ChangeError::BadPosition(zone.name.clone()));
+            }
             zone.sites.sort_by_key(|site| site_id(&site.name));
             for node in zone.sites.iter_mut().flat_map(|site| &mut site.nodes) {
                 node.state = self.node(node.id).map_or(NodeState::Active, |known| known.state);
@@ -114,6 +121,9 @@ impl Topology {
         let mut users = BTreeMap::new();
         for node in self.nodes().filter(|node| node.state != NodeState::Removed) {
             for address in [&node.peer_address, &node.client_address] {
+                if address.is_empty() {
+                    return Err(ChangeError::NoAddress(node.id));
+                }
                 if let Some(other) = users.insert(address, node.id) {
                     return Err(ChangeError::SharedAddress(other, node.id, address.clone()));
                 }
@@ -177,6 +187,12 @@ mod tests {
         check_refused("share the address", |it| {
             it.zones[0].sites[0].nodes[0].peer_address = "n1:1".into();
         });
+    }
+
+    #[test]
+    fn an_empty_address_and_a_position_that_is_no_number_are_refused() {
+        check_refused("n0 needs both", |it| it.zones[0].sites[0].nodes[0].peer_address.clear());
+        check_refused("position of zone z1", |it| it.zones[1].position = Some([f32::NAN, 1.0]));
     }
 
     #[test]

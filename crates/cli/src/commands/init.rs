@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_join::{Applicant, Grant, Listener, Request};
+use edgeward_node::Level;
 use edgeward_server::{Authority, Secrets};
 use edgeward_storage::folder;
 use edgeward_topology::{Node, NodeId, Topology, check_new_site};
@@ -163,6 +164,8 @@ struct Founding {
     topology: Topology,
     authority: Authority,
     waiting: BTreeSet<NodeId>,
+    /// The highest that this program and all founders so far speak.
+    level: u32,
 }
 
 impl Founding {
@@ -173,7 +176,12 @@ impl Founding {
              `edgeward cluster invite`",
         )?;
         let waiting = founders(&topology).collect();
-        Ok(Self { topology, authority: secrets.authority()?, waiting })
+        Ok(Self {
+            topology,
+            authority: secrets.authority()?,
+            waiting,
+            level: Level::NEWEST.number(),
+        })
     }
 
     /// The node stops waiting before its grant is sent, so a grant that is lost is never repeated.
@@ -188,7 +196,8 @@ impl Founding {
         let grant = self.authority.grant(&self.topology, node, &request.public_key, days)?;
         self.authority.record(&grant)?;
         self.waiting.remove(&node);
-        Ok(Grant { is_founder: true, ..grant })
+        self.level = self.level.min(request.level);
+        Ok(Grant { is_founder: true, level: self.level, ..grant })
     }
 }
 

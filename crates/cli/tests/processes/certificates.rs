@@ -35,7 +35,8 @@ fn end_certificate(cluster: &TestCluster, node: NodeId, at: SystemTime) {
     let address = &cluster.topology().node(node).unwrap().client_address;
     let names = [&name, address.rsplit_once(':').unwrap().0, "localhost", "edgeward"];
     let mut params = CertificateParams::new(names.map(String::from)).unwrap();
-    (params.not_before, params.not_after) = ((at - DAY * 365).into(), at.into());
+    let begins = (at - DAY * 365).min(SystemTime::now());
+    (params.not_before, params.not_after) = (begins.into(), at.into());
     let certificate = params.signed_by(&key(&format!("{node}.key")), &issuer.unwrap()).unwrap();
     for folder in ["admin", "secrets"] {
         Secrets::new(cluster.folder().join(folder))
@@ -104,6 +105,17 @@ fn renewal_reaches_the_nodes_that_are_due_and_none_that_was_removed() {
     cluster.until_metric(FIRST, "certificate_expiry_seconds", |it| it > before + 379.0 * 86400.0);
     let to = "--connect-to ::${EDGEWARD_ADDRESS%%,*}";
     run(&cluster, 0, &format!("curl -sf --cacert $EDGEWARD_CA {to} https://edgeward/livez"));
+}
+
+#[test]
+fn a_long_certificate_that_cannot_renew_itself_is_given_successors() {
+    let cluster = TestCluster::create(crate::support::grid(1), &[]);
+    part_the_keys(&cluster);
+    end_certificate(&cluster, FIRST, SystemTime::now() + DAY * 900);
+    cluster.start_and_wait();
+    let renew = format!("{RENEW} --all --days 30");
+    assert_eq!(run(&cluster, 0, &renew), "Renewed n0.\n");
+    assert_eq!(run(&cluster, 0, &renew), "No certificate is due.\n");
 }
 
 #[test]

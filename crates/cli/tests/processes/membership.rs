@@ -419,3 +419,17 @@ fn no_site_is_given_a_name_that_clients_cannot_send() {
         );
     }
 }
+
+#[test]
+fn nodes_that_have_yet_to_run_keep_no_marks() {
+    let cluster = founded([2, 3, 1], |node| node < 3);
+    fs::write(cluster.folder().join("grown.toml"), file_of(&cluster, |_| true)).unwrap();
+    run(&cluster, 0, "edgeward put local/ada gold 1 && edgeward cluster apply $OUT/grown.toml");
+    [1, 2].into_iter().for_each(|node| cluster.kill(NodeId(node)).unwrap());
+    start(&cluster, [1, 2]);
+    until("a write", || shell(&cluster, "edgeward put local/ada gold 2").status.success());
+
+    run(&cluster, 0, "edgeward cluster topology >$OUT/topology.toml");
+    start(&cluster, 3..6);
+    (3..6).for_each(|node| cluster.until_logged(NodeId(node), "recorded that this node runs"));
+}

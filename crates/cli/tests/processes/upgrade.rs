@@ -2,7 +2,7 @@
 
 use edgeward_link::{Cut, Rules};
 use edgeward_node::Level;
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, TopologyFile};
 
 use crate::clients::{check, shell, until_well};
 use crate::load::Load;
@@ -167,4 +167,18 @@ async fn zones_restart_side_by_side_while_a_node_is_dead_elsewhere() {
     for load in loads {
         load.finish().await;
     }
+}
+
+#[test]
+fn a_founder_whose_first_run_is_of_a_later_release_raises_no_level() {
+    let file = TopologyFile::grid([1, 4, 1], |_, _| 0, edgeward_local::loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    // This leaves the disk and the secrets as the earlier release's `init` does.
+    assert!(shell(&cluster, "rm $OUT/n3/data/disk/tie*").status.success());
+    std::fs::remove_file(cluster.secrets().ca_path().with_file_name("founding")).unwrap();
+    (0..3).for_each(|node| start(&cluster, NodeId(node), 2));
+    (0..3).for_each(|node| cluster.until_logged(NodeId(node), "opened the disk"));
+    start(&cluster, NodeId(3), Level::NEWEST.number());
+    until_well(&cluster);
+    check(&cluster, &[("status", 0, "at level 2.")]);
 }

@@ -1,8 +1,8 @@
 //! Which nodes keep a node's mark, and how many of them make a quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use edgeward_schema::{Catalog, Mark};
+use edgeward_schema::{Catalog, Level, Mark};
 use edgeward_topology::{NodeId, Topology, Zone};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,16 +25,34 @@ pub fn keepers(catalog: &Catalog, node: NodeId) -> Vec<NodeId> {
         if zones >= KEEPERS {
             break;
         }
-        let nodes = candidates(zone, node, topology);
+        let nodes = candidates(zone, node, catalog);
         zones += usize::from(!nodes.is_empty());
         outside.extend(nodes);
     }
     let mut keepers = in_turns(outside, |node| topology.node(node).map(|it| it.zone));
     if keepers.len() < FEWEST_KEEPERS {
-        keepers.extend(candidates(home, node, topology));
+        keepers.extend(candidates(home, node, catalog));
+    }
+    if zones <= 1 && catalog.level >= Level::THIRD {
+        while let Some(at) =
+            one_too_many(&keepers[..keepers.len().min(KEEPERS_IN_ONE_ZONE)], topology)
+        {
+            keepers.remove(at);
+        }
     }
     keepers.truncate(if zones > 1 { KEEPERS } else { KEEPERS_IN_ONE_ZONE });
     keepers
+}
+
+/// The place of the last keeper on a host without which there is no quorum. On under three hosts, some host always is one.
+fn one_too_many(keepers: &[NodeId], topology: &Topology) -> Option<usize> {
+    let hosts = Vec::from_iter(keepers.iter().map(|it| topology.host_of(*it)));
+    let is_needed =
+        |host| hosts.iter().filter(|it| *it != host).count() < claiming_quorum(hosts.len());
+    hosts
+        .iter()
+        .rposition(is_needed)
+        .filter(|_| BTreeSet::from_iter(&hosts).len() >= FEWEST_KEEPERS)
 }
 
 /// How many of so many keepers must hold a mark for it to be listed.
@@ -49,9 +67,9 @@ pub(super) fn claiming_quorum(keepers: usize) -> usize {
 
 /// The zone's nodes, spread over its sites and hosts. They are in order of a rendezvous hash, so a node that
 /// comes or goes changes few keepers.
-fn candidates(zone: &Zone, of: NodeId, topology: &Topology) -> Vec<NodeId> {
-    let mut nodes = zone.nodes.clone();
-    nodes.retain(|node| *node != of && topology.is_active(*node));
+fn candidates(zone: &Zone, of: NodeId, catalog: &Catalog) -> Vec<NodeId> {
+    let (topology, mut nodes) = (&catalog.topology, zone.nodes.clone());
+    nodes.retain(|node| *node != of && topology.is_active(*node) && !catalog.is_expected(*node));
     nodes.sort_by_cached_key(|node| xxh3_64_with_seed(&node.0.to_le_bytes(), of.0.into()));
     let nodes = in_turns(nodes, |node| topology.host_of(node));
     in_turns(nodes, |node| topology.node(node).map(|it| it.site))
@@ -69,8 +87,6 @@ fn in_turns<T: Ord>(nodes: Vec<NodeId>, place_of: impl Fn(NodeId) -> T) -> Vec<N
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use edgeward_topology::{NodeState, TopologyFile};
 
     use super::*;
@@ -121,6 +137,18 @@ mod tests {
             let after = keepers(&Catalog::founding(topology), ME);
             assert_eq!(Vec::from_iter(before.iter().filter(|it| !after.contains(it))), [drained]);
         }
+    }
+
+    #[test]
+    fn from_level_3_no_host_is_needed_for_a_quorum_of_keepers() {
+        let mut catalog = grid([2, 1, 5]);
+        for node in (5..8).map(NodeId) {
+            catalog.topology = catalog.topology.with_host(node, "big").unwrap();
+        }
+        assert_eq!(by_zone(&catalog), [0, 5]);
+        catalog.level = Level::THIRD;
+        let keepers = keepers(&catalog, ME);
+        assert!(keepers.len() == 3 && keepers.contains(&NodeId(8)) && keepers.contains(&NodeId(9)));
     }
 
     #[test]

@@ -73,8 +73,9 @@ use tower::{Layer, Service, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::{
-    OwnHost, announce_host, announce_returns, drop_replication, renew_when_due,
+    OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, renew_when_due,
 };
+pub use self::cluster::{proposed_host, settled_host};
 use self::connection::{Connection, ConnectionLimit, NodeProof, SharedTurns};
 use self::gate::Gate;
 use self::head::Head;

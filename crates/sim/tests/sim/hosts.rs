@@ -128,6 +128,20 @@ fn the_directory_gives_up_no_zone_because_one_has_come_to_lack_hosts() -> Result
 }
 
 #[test]
+fn the_directory_gives_up_no_zone_because_two_have_come_to_lack_hosts() -> Result<(), Violation> {
+    for dark in 0..3 {
+        let mut cluster = with_a_zone_short_of_hosts()?;
+        cluster.join_hosts((5..8).map(NodeId).collect())?;
+        cluster.wait(30_000)?;
+        cluster.await_directory(Tolerance::REGIONAL)?;
+        cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(dark))));
+        cluster.add_keyspace(Tolerance { f_d: 0, f_z: 0 })?;
+        cluster.put(0)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_zone_that_lacks_hosts_stops_no_repair_or_move_in_the_others() -> Result<(), Violation> {
     let mut cluster = with_a_zone_short_of_hosts()?;
     let dead = (cluster.members(0) & cluster.zone(ZoneId(1))).iter().next().expect("it has three");

@@ -90,6 +90,11 @@ pub fn check_tie(folder: &Path, keys: Vec<u64>) -> Result<(), Error> {
         .map_or(Ok(()), |_| Err(foreign()))
 }
 
+/// Whether the disk's tie names no founding, as that of no disk does which an earlier release founded.
+pub(super) fn lacks_founding(files: &dyn Files) -> Result<bool, Error> {
+    Ok(sound_copies(files)?.iter().all(|it| it.founding.is_none()))
+}
+
 pub(super) fn adopt(files: &dyn Files) -> Result<(), Error> {
     if sound_copies(files)?.is_empty() { Tie::OPEN.write(files) } else { Ok(()) }
 }

@@ -4,15 +4,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_client::api::TopologyFile;
-use edgeward_client::{Client, Error, Fate, Footprint};
+use edgeward_client::{Client, Error, Fate, Footprint, Reason};
 use edgeward_join::{Grant, Request};
-use edgeward_server::{Authority, Secrets};
+use edgeward_server::{Authority, Secrets, settled_host};
 use edgeward_topology::{NodeEntry, NodeId, NodeState, SiteEntry, Topology, ZoneEntry};
 use serde_json::json;
 
 use super::output::Output;
 use super::topology::{apply_topology_file, topology_file};
 use crate::invitation::{InvitationArgs, unconfirmed};
+
+/// How often a node is added to a topology that others keep changing.
+const ATTEMPTS: usize = 8;
 
 #[derive(clap::Args)]
 pub(super) struct Invite {
@@ -80,7 +83,7 @@ impl Invite {
             ensure!(is_present, "there is no {node} to replace");
         }
         if let Some(new) = self.zone.as_ref().filter(|zone| topology.zone_named(zone).is_none()) {
-            for zone in topology.zones() {
+            for zone in topology.zones().iter().filter(|zone| !zone.nodes.is_empty()) {
                 let is_given = self.round_trip_ms.iter().any(|(name, _)| *name == zone.name);
                 ensure!(is_given, "zone {new} is new, so give --round-trip-ms {}=MS", zone.name);
             }
@@ -88,7 +91,25 @@ impl Invite {
         Ok(())
     }
 
+    /// A refused change has added nothing, and may only have met another, as when the last node records its host.
     async fn grant(
+        &self,
+        client: &Client,
+        authority: &Authority,
+        request: &Request,
+    ) -> Result<Grant> {
+        let is_refusal =
+            |it: &Error| it.reason() == Reason::UnsafeChange && it.fate() != Fate::Unknown;
+        for _ in 1..ATTEMPTS {
+            match self.try_grant(client, authority, request).await {
+                Err(why) if why.downcast_ref().is_some_and(is_refusal) => {}
+                outcome => return outcome,
+            }
+        }
+        self.try_grant(client, authority, request).await
+    }
+
+    async fn try_grant(
         &self,
         client: &Client,
         authority: &Authority,
@@ -130,7 +151,11 @@ impl Invite {
         };
         let mut file = old.file().clone();
         if old.zone_named(zone).is_none() {
-            let round_trip_ms = self.round_trip_ms.iter().cloned().collect();
+            // The file needs a round trip even to a zone that has been removed.
+            let longest = self.round_trip_ms.iter().map(|(_, ms)| *ms).max().unwrap_or_default();
+            let removed = old.zones().iter().filter(|zone| zone.nodes.is_empty());
+            let assumed = removed.map(|zone| (zone.name.clone(), longest));
+            let round_trip_ms = assumed.chain(self.round_trip_ms.iter().cloned()).collect();
             file.zones.push(ZoneEntry {
                 name: zone.clone(),
                 round_trip_ms,
@@ -153,7 +178,13 @@ impl Invite {
             Some(site) => site.nodes.push(node),
             None => sites.push(SiteEntry { name: site, nodes: vec![node] }),
         }
-        Ok(old.amended(file)?)
+        // A node with no host would make the hosts of its whole site count as unknown.
+        let new = old.amended(file)?;
+        let node = new.node(id).expect("it was added");
+        match request.host.as_ref().and_then(|it| settled_host(it, node, &new)) {
+            Some(host) => Ok(new.with_host(id, &host)?),
+            None => Ok(new),
+        }
     }
 }
 

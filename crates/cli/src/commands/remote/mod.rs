@@ -27,6 +27,7 @@ mod transfers;
 mod txn;
 mod upgrade;
 mod vouch;
+mod weak_directory;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;

@@ -31,7 +31,7 @@ pub(crate) struct Renew {
     /// How long the new certificates last
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3650))]
     days: u32,
-    /// Renew every certificate that would then last longer, due or not
+    /// Renew every certificate that would then last longer, or cannot renew itself
     #[arg(long)]
     all: bool,
     /// The key that signs the command's own token [default: the folder's signing.key]
@@ -113,10 +113,14 @@ impl Renew {
         } else {
             renewal_margin(node, life)
         };
-        if left >= due {
-            return Ok(false);
-        }
-        let pem = authority.renew(topology, node, self.days)?;
+        let has_others = topology.nodes().any(|it| it.id != node && !topology.is_removed(it.id));
+        let days = match (left < due, self.all && own.cannot_renew && has_others) {
+            (true, _) => self.days,
+            // New successors come only with a certificate that ends later.
+            (false, true) => u32::try_from((left.as_secs() + 2) / DAY.as_secs() + 1)?,
+            (false, false) => return Ok(false),
+        };
+        let pem = authority.renew(topology, node, days)?;
         let request = InstallCertificateRequest { pem: pem.clone() };
         let ask =
             async { Ok(client.cluster(Some(number)).await?.install_certificate(request).await?) };

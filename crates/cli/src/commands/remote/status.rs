@@ -16,6 +16,7 @@ use super::Run;
 use super::host_notes::host_notes;
 use super::outage::refusing_partitions;
 use super::output::{Output, relative_time};
+use super::weak_directory::weak_directory;
 use crate::connection::{EXPIRED_CERTIFICATE, Options, met_expired_certificate};
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -57,6 +58,10 @@ impl Run for Args {
         };
         let mut problems = problems(&reports, refusing);
         if problems.is_empty() {
+            problems.extend(match client.keyspaces().await {
+                Ok(keyspaces) => weak_directory(&topology, keyspaces),
+                Err(error) => Some(format!("The keyspaces could not be checked: {error}.")),
+            });
             problems.extend(vanished_partitions(client, &reports).await);
         }
         problems.extend(ending_certificates(&reports));

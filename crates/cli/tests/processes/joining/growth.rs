@@ -120,3 +120,40 @@ async fn an_edit_of_a_topology_that_has_changed_since_is_refused() {
     let refusal = Error::from(api.apply_topology_file(with_node_at(2)).await.unwrap_err());
     assert_eq!(refusal.reason(), Reason::UnsafeChange, "{refusal}");
 }
+
+#[test]
+fn a_node_joins_with_its_host_so_that_its_site_keeps_all_of_its_own() {
+    let (mut founders, file) = one_zone();
+    let operator = Operator::new(&file);
+    let mut init = operator.init();
+    founders[0].name = "first".into();
+    founders.iter_mut().for_each(|host| host.join(&init, None));
+    assert!(init.succeeds());
+    until("its host", || operator.run(0, "cluster topology").contains("first"));
+    let add = |name: &str| {
+        let (mut invitation, mut host) = (operator.invite(""), Host::new("z0-s0"));
+        host.name = name.into();
+        host.join(&invitation, None);
+        assert!(invitation.succeeds());
+        host
+    };
+    let _five = ["second", "third"].map(add);
+    operator.run(0, "keyspace create five --f-d 2");
+    let _sixth = add("fourth");
+}
+
+#[test]
+fn a_new_zone_needs_no_round_trip_to_one_that_was_removed() {
+    let (operator, _founders) = founded();
+    for zone in ["gone", "next"] {
+        let mut invitation = operator.invite(&format!("--zone {zone} --round-trip-ms z0=40"));
+        let mut host = Host::new(&format!("{zone}-s0"));
+        host.join(&invitation, None);
+        assert!(invitation.succeeds());
+        operator.until_healthy();
+        operator.run(0, &format!("cluster drain {zone}"));
+        until("its removal", || {
+            operator.output(&format!("cluster remove {zone}")).status.success()
+        });
+    }
+}

@@ -29,6 +29,8 @@ pub(super) struct Host {
     folder: TempDir,
     site: String,
     ip: String,
+    /// What it is given as `--host`, unless that is empty.
+    pub(super) name: String,
     launcher: Launcher,
     /// What its supervisor runs at every start.
     launch: Option<Launch>,
@@ -136,7 +138,15 @@ impl Invitation {
 impl Host {
     pub(super) fn new(site: &str) -> Self {
         let (folder, launcher) = (TempDir::new().unwrap(), Launcher::new().unwrap());
-        Self { folder, site: site.into(), ip: random_ip(), launcher, launch: None, process: None }
+        Self {
+            folder,
+            site: site.into(),
+            ip: random_ip(),
+            name: String::new(),
+            launcher,
+            launch: None,
+            process: None,
+        }
     }
 
     pub(super) fn client_address(&self) -> String {
@@ -171,6 +181,7 @@ impl Host {
         command
             .args(&launch.args)
             .current_dir(self.folder.path())
+            .env("EDGEWARD_HOST", &self.name)
             .env("EDGEWARD_ADVERTISE", &self.ip);
         for (name, value) in &launch.variables {
             let value = value.trim_start_matches('/').replace("$(EDGEWARD_ADVERTISE)", &self.ip);

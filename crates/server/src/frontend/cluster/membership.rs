@@ -35,7 +35,7 @@ pub(super) async fn apply(
             return Err(Error::new(Reason::UnsafeChange, message));
         }
         check_promises(catalog, &new).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
-        catalog.topology = new;
+        catalog.amend(new);
         Ok(())
     };
     let catalog = change_catalog(caller, timeout, amend).await?;

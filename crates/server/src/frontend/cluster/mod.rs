@@ -30,10 +30,11 @@ use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
 pub(crate) use self::own_host::{OwnHost, announce_host};
+pub use self::own_host::{proposed_host, settled_host};
 use self::recovery::Recovery;
 pub(super) use self::refusing::Census;
 pub(crate) use self::renewal::renew_when_due;
-pub(crate) use self::returns::announce_returns;
+pub(crate) use self::returns::{announce_arrival, announce_returns};
 pub(super) use self::status::status;
 pub(crate) use self::unreplicated::drop_replication;
 use super::answers::number;
@@ -66,9 +67,7 @@ impl Cluster for Service {
         let handle = &Caller::provisional(&request)?.handle;
         let catalog = handle.catalog();
         // A client takes the node that answers for its neighbour.
-        if catalog.topology.is_removed(handle.me()) {
-            return Err(Error::new(Reason::NotServing, "this node has been removed").into());
-        }
+        check_not_removed(&catalog, handle.me())?;
         Ok(Response::new(topology(&catalog, handle.me())))
     }
 
@@ -82,6 +81,7 @@ impl Cluster for Service {
     ) -> Answer<api::ListKeyspacesResponse> {
         let (caller, _) = Caller::once_started(&request).await?;
         let catalog = caller.handle.catalog();
+        check_not_removed(&catalog, caller.handle.me())?;
         let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
         let readable = all.filter(|it| caller.check_keyspace(Access::Read, Some(&it.name)).is_ok());
         Ok(Response::new(api::ListKeyspacesResponse { keyspaces: readable.collect() }))
@@ -345,6 +345,14 @@ fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Resul
     catalog.add_keyspace(name, keyspace.clone());
     membership::check_directory(&before, catalog)
         .map_err(|why| Error::new(Reason::CannotPlace, why))
+}
+
+/// A removed node's catalog is no longer kept up.
+fn check_not_removed(catalog: &Catalog, me: NodeId) -> Result<(), Error> {
+    match catalog.topology.is_removed(me) {
+        true => Err(Error::new(Reason::NotServing, "this node has been removed")),
+        false => Ok(()),
+    }
 }
 
 fn describe(name: &str, keyspace: &Keyspace) -> api::Keyspace {

@@ -42,21 +42,38 @@ impl OwnHost {
     /// The name that `topology` should have for the host of `me`, if it has another or none.
     fn correction(&self, me: NodeId, topology: &Topology) -> Option<String> {
         let node = topology.node(me).filter(|_| !topology.is_removed(me))?;
-        let site = topology.site(node.site);
         let name = match self {
-            Self::Given(name) => name.clone(),
-            Self::Machine { id, boot } => {
-                let is_wanted = match &node.host_name {
-                    Some(name) => is_learnt_host(name),
-                    None => site.nodes.len() > 1 && !is_loopback(&node.peer_address),
-                };
-                is_wanted.then(|| {
-                    name_among_clones(&learnt_host(&site.name, id), boot, node, topology)
-                })?
+            Self::Given(name) => Some(name.clone()),
+            Self::Machine { .. } => {
+                settled_host(&self.proposal(&topology.site(node.site).name), node, topology)
             }
         };
-        Some(name).filter(|name| node.host_name.as_ref() != Some(name))
+        name.filter(|name| node.host_name.as_ref() != Some(name))
     }
+
+    fn proposal(&self, site: &str) -> String {
+        match self {
+            Self::Given(name) => name.clone(),
+            Self::Machine { id, boot } => format!("{}-{boot}", learnt_host(site, id)),
+        }
+    }
+}
+
+/// What a node of `site` calls its host before it has seen the topology.
+pub fn proposed_host(given: Option<String>, site: &str) -> Option<String> {
+    OwnHost::find(given).map(|it| it.proposal(site))
+}
+
+/// The name, if any, that `topology` should have for the host of a node with this `proposal`.
+pub fn settled_host(proposal: &str, node: &Node, topology: &Topology) -> Option<String> {
+    let Some((stem, boot)) = proposal.rsplit_once('-').filter(|_| is_learnt_host(proposal)) else {
+        return Some(proposal.to_owned());
+    };
+    let is_wanted = match &node.host_name {
+        Some(name) => is_learnt_host(name),
+        None => topology.site(node.site).nodes.len() > 1 && !is_loopback(&node.peer_address),
+    };
+    is_wanted.then(|| name_among_clones(stem, boot, node, topology))
 }
 
 /// Clones share a `stem`, so a name goes on with the boot in which it was made. A node takes the name of its own

@@ -1,4 +1,5 @@
 //! A zone that was given up says so when it is back, since partitions can then move to it again.
+//! A node that was added says so when it runs, since it can then keep marks.
 
 use std::time::Duration;
 
@@ -29,6 +30,24 @@ pub(crate) async fn announce_returns(handle: NodeHandle) {
             }
             Ok(_) => {}
             Err(error) => tracing::warn!(%error, "cannot yet record that this zone is back"),
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// Corrects the catalog whenever that [expects](Catalog::is_expected) this node.
+pub(crate) async fn announce_arrival(handle: NodeHandle) {
+    let me = handle.me();
+    let is_due = |it: &Catalog| it.is_expected(me) && !it.topology.is_removed(me);
+    let announce = |catalog: &mut Catalog| {
+        catalog.note_arrival(me);
+        Ok(())
+    };
+    let mut catalogs = handle.watch_synced_catalog();
+    while catalogs.wait_for(|it| is_due(it)).await.is_ok() {
+        match change_catalog_as_node(&handle, ATTEMPT_TIMEOUT, announce).await {
+            Ok(_) => tracing::info!("recorded that this node runs"),
+            Err(error) => tracing::info!(%error, "cannot yet record this node's arrival"),
         }
         tokio::time::sleep(PAUSE).await;
     }
