@@ -1,7 +1,7 @@
 # The losses that remain when disks go back
 
 Each section gives two histories that look the same to every node that runs. A rule must then serve in both, or in neither.
-Where refusing in both is possible, the loss is a choice and not an impossibility, and the section says so. Nobody else has checked these arguments.
+Where refusing in both is possible, the loss is a choice and not an impossibility, and the section says so. [A second reader's check](#the-check) is at the end.
 
 ## Most disks go back, their hosts reboot, and the rest are silent
 
@@ -18,7 +18,7 @@ The running nodes have the same bytes and no seals. The same holds in a large cl
 | Hear one keeper whose present run had a mark from this disk, or else all | The write is safe if a silent node is a keeper of enough of its group. But after a power cut of everything, one dead host stops every node that it keeps, which is two zones of three |
 | Hear every node, and distrust all disks if one is shown old | The write is safe while any one disk is the latest. Any dead node then stops the whole cluster after a power cut |
 
-The last two refuse in the first history, where P34 and `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` demand service. Neither is in the product. If no disk is the latest, no rule helps.
+The last two refuse in the first history, where P34 and `a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it` demand service. A stricter form of the second [is now in the product](bugs/outvoted-keepers.md). If no disk is the latest, no rule helps.
 
 A probe of the second rule made the expected failure in `former_groups` pass. Of 100 other stories of restarts, three then failed: that one,
 `after_a_power_cut_a_regional_partition_waits_for_no_zone_outside_it` and `no_partition_waits_for_a_stranger_nor_after_mere_crashes_for_a_mate`.
@@ -65,3 +65,17 @@ A fork that is older than a floor's ancestors goes unnoticed. That is not imposs
 
 C is the same in both, unless B reported to it between the losses. If B did, and C has no debt, C has every confirmed write, and a salvage could say that it loses nothing.
 That would change what the operator is told, and not what survives. It has not been built.
+
+## The check
+
+A model that had not written these arguments checked them against the code, by reading.
+
+| section | verdict |
+|---|---|
+| Most disks go back | The pair holds. The table's second rule is unsound, since its one keeper may have missed the last listing. A model finds that |
+| A group goes back | The pair holds if the hosts are replaced, or go back with their volumes. For a mere reboot it proves less than it says: no byte differs only because the seal is kept in memory. A copy on the host's own disk could count against a volume, though never for it. It would need a second sync for each batch to close the window, and a writable folder that is on no snapshot. That is a choice, and is not built |
+| Drives ignore a sync | It holds, as the pair before it does. The lost checkpoint is still untried |
+| A run that was vouched for | It holds. A note that keeps each host's last run does not help, since the volume that returns is the one that left |
+| A machine is resumed | The pair is incomplete. B's keepers see a difference unless they too are cut off, or the write is less than a second old. With that added it holds |
+| An operator vouches | It was wrong for `disk adopt`, which overrode what the nodes could tell. [That is mended](bugs/an-adoption-that-accepted-any-loss.md). More ancestors would only move the limit. A copy could be kept if the floor that drops it cannot be checked and does not name it as a leftover, but a healed disk that has forgotten being told would then keep one too |
+| A second disk is lost | The pair holds. The idea after it is unsound as it stands: once C has promised the repair, B and A's new disk can confirm writes without C, and after B's report. So C must also know of no live intent, and the idea then saves no write |

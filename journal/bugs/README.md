@@ -8,6 +8,9 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [Zones that restarted beside a dead node refused](restarts-beside-a-dead-node.md)
 - [A forked copy was dropped when the other history ended](a-fork-that-went-with-its-name.md)
 - [A failing disk waited for a spare that did not exist](a-spare-that-did-not-exist.md)
+- [Keepers that had gone back outvoted the one that knew](outvoted-keepers.md)
+- [One keyspace with f_d = 0 stopped all healing](a-keyspace-that-stopped-all-healing.md)
+- [`keyspace drop` took forked copies unsaved](a-drop-that-took-forks.md)
 - [The second snapshot that an operator tried passed the seal](a-second-snapshot.md)
 - [An untied disk of another cluster was taken](an-untied-disk-of-another-cluster.md)
 - [`disk adopt` accepted any loss, and needed a restart](an-adoption-that-accepted-any-loss.md)

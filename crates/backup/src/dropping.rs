@@ -13,6 +13,7 @@ use edgeward_client::api::list_partitions_response::Entry;
 use tokio::time::{Instant, sleep};
 
 use crate::evidence::Inquiry;
+use crate::forks::check_unforked;
 use crate::lost::announce_end;
 use crate::survey::list;
 use crate::{Admin, Cause};
@@ -45,6 +46,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
         inquiry.names(admin, &Bytes::new()).await.context("a drop needs every node")
     };
     records(&inquiry).await?;
+    check_unforked(admin, keyspace).await?;
     next_to_go(admin, keyspace).await?;
     inquiry.catalog_version =
         step(DropKeyspaceRequest { close: true, ..blank() }).await?.catalog_version;
@@ -64,6 +66,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     }
     let held = records(&inquiry).await?.into_iter().map(|name| (name, u32::MAX));
     announce_end(admin, &inquiry, held.collect()).await?;
+    check_unforked(admin, keyspace).await?;
     step(DropKeyspaceRequest { remove: true, ..blank() }).await?;
     Ok(())
 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use edgeward_client::api::{InspectPartitionsRequest, ListRecordsRequest, is_registry};
+use edgeward_client::api::{InspectPartitionsRequest, ListRecordsRequest, Stats, is_registry};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
@@ -28,14 +28,8 @@ pub struct Forks {
 impl Forks {
     /// Those of the nodes that answer. Changes nothing.
     pub async fn find(admin: &Admin) -> Result<Vec<Self>> {
-        let stats = async |node| {
-            let status = timeout(ANSWER_WITHIN, admin.client.status(node)).await.ok()?.ok()?;
-            Some((node, status.stats?))
-        };
-        let all = Vec::from_iter(admin.client.topology().zones.iter().flat_map(nodes));
-        let answers = stream::iter(all).map(&stats).buffered(NODES_AT_ONCE).collect::<Vec<_>>();
         let mut found = BTreeMap::<String, BTreeMap<_, _>>::new();
-        for (node, stats) in answers.await.into_iter().flatten() {
+        for (node, stats) in all_stats(admin).await {
             for keyspace in BTreeSet::from_iter(stats.forked.keys()) {
                 let look = async |partition: Bytes| {
                     let source = Source { admin, keyspace, partition: &partition, node };
@@ -86,6 +80,28 @@ impl Forks {
         let all = stream::iter(self.copies.keys()).map(&release);
         all.buffer_unordered(admin.pace.parallel).try_collect().await
     }
+}
+
+/// Fails if a node that answers has a forked replica in `keyspace`, which no backup can take once that is gone.
+pub(crate) async fn check_unforked(admin: &Admin, keyspace: &str) -> Result<()> {
+    for (node, stats) in all_stats(admin).await {
+        ensure!(
+            !stats.forked.contains_key(keyspace),
+            "n{node} has forked replicas in {keyspace}: save them first, with `edgeward forks release`"
+        );
+    }
+    Ok(())
+}
+
+/// Those of the nodes that answer.
+async fn all_stats(admin: &Admin) -> impl Iterator<Item = (u32, Stats)> {
+    let stats = async |node| {
+        let status = timeout(ANSWER_WITHIN, admin.client.status(node)).await.ok()?.ok()?;
+        Some((node, status.stats?))
+    };
+    let all = Vec::from_iter(admin.client.topology().zones.iter().flat_map(nodes));
+    let answers = stream::iter(all).map(&stats).buffered(NODES_AT_ONCE).collect::<Vec<_>>();
+    answers.await.into_iter().flatten()
 }
 
 async fn names(admin: &Admin, keyspace: &str, node: u32) -> Result<Vec<Bytes>> {

@@ -74,7 +74,7 @@ impl Cluster {
         let catalog = first_catalog(&past, me, topology, settings.limits.level, &mut outputs);
         let incarnations = past.incarnations().to_vec();
         let reached_ms = past.reached_ms();
-        let marks = Marks::new((me, run_id), past.marks(), past.judgement());
+        let marks = Marks::new((me, run_id), past.marks(), past.judgement(), past.doubts_solos());
         let watermarks = past.into_watermarks();
         let mut known =
             Knowledge::new(settings, (me, run_id), found, catalog, (watermarks, marks), now);
@@ -582,7 +582,7 @@ impl Cluster {
         Status {
             member: view.me(),
             phase: view.phase().clone(),
-            standing: view.standing(),
+            standing: if view.marks().doubts_solos() { Standing::Old } else { view.standing() },
             awaited_keepers: view.marks().awaited(),
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
             is_slow: view.is_slow(view.me().node),

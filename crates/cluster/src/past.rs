@@ -17,15 +17,33 @@ pub struct Past {
     watermarks: Watermarks,
     reached_ms: Option<u64>,
     judgement: Judgement,
+    doubts_solos: bool,
     marks: Vec<(Member, Mark)>,
 }
 
 impl Past {
     /// Starts from what the last checkpoint saved.
     pub fn new(facts: Facts) -> Self {
-        let Facts { boot, watermarks, catalog, incarnations, reached_ms, marks, judgement } = facts;
-        let mut past =
-            Self { boot, catalog, incarnations, reached_ms, marks, judgement, ..Self::default() };
+        let Facts {
+            boot,
+            watermarks,
+            catalog,
+            incarnations,
+            reached_ms,
+            marks,
+            judgement,
+            doubts_solos,
+        } = facts;
+        let mut past = Self {
+            boot,
+            catalog,
+            incarnations,
+            reached_ms,
+            marks,
+            judgement,
+            doubts_solos,
+            ..Self::default()
+        };
         watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
         past
     }
@@ -48,6 +66,7 @@ impl Past {
             }
             LogRecord::Incarnations(news) => self.incarnations.extend(news),
             LogRecord::Judged(judgement) => self.judgement = judgement,
+            LogRecord::DoubtsSolos(doubts) => self.doubts_solos = doubts,
             LogRecord::Mark(disk, mark) => self.marks.push((disk, mark)),
             LogRecord::Catalog(bytes) => self.catalog = bytes,
             // The last and not the greatest, so that a spell of fast clocks is not kept for good.
@@ -85,6 +104,11 @@ impl Past {
     /// What it had last logged of its own standing.
     pub fn judgement(&self) -> Judgement {
         self.judgement
+    }
+
+    /// See [`crate::Marks::doubts_solos`].
+    pub fn doubts_solos(&self) -> bool {
+        self.doubts_solos
     }
 
     pub(crate) fn marks(&self) -> &[(Member, Mark)] {

@@ -328,6 +328,7 @@ pub fn facts(boot: u32, view: View) -> Facts {
         reached_ms: view.time().reached_ms(view.now),
         marks: view.marks().all(),
         judgement: view.marks().judgement(),
+        doubts_solos: view.marks().doubts_solos(),
     }
 }
 

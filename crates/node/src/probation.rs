@@ -37,7 +37,10 @@ impl Probation {
         let (Self::Doubted(doubters), false) = (&mut *self, is_free) else { return true };
         for message in messages {
             let PeerMessage::Keeping(keeping) = message else { continue };
-            let Keeping::Held { mark, .. } = **keeping else { continue };
+            let (Keeping::Held { mark, .. } | Keeping::HeldFirsthand { mark, .. }) = **keeping
+            else {
+                continue;
+            };
             if mark.is_some_and(|it| view.marks().knows_run_of(it)) {
                 *self = Self::Passed;
                 return true;

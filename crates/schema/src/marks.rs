@@ -49,4 +49,6 @@ pub enum Keeping {
     Offer { disk: Member, mark: Mark },
     /// Asks a keeper that has not answered to hold `new`, unless its mark is of none of the `runs` in the sender's history.
     Succeed { runs: [u32; Mark::RUNS], new: Mark },
+    /// As `Held`, from a keeper whose present run was given a mark by the disk itself. It needs level 3.
+    HeldFirsthand { run_id: u32, mark: Option<Mark> },
 }

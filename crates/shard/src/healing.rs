@@ -4,15 +4,15 @@
 //! or as a name in doubt.** It then holds or owes whatever it had voted for, in any group. It waits for no partition:
 //! the slowest would cost all the others, if a neighbour's disk were lost meanwhile.
 //!
-//! No neighbour knows of a partition that the disk had alone, and it may have forgotten that partition altogether. So it stays old
-//! while any keyspace may put one in its zone. It needs its peers' catalog to tell.
+//! No neighbour knows of a partition that the disk had alone, and it may have forgotten that partition altogether. So while any
+//! keyspace may put one in its zone, it stays old in all such partitions, and before level 3 in the others too. It needs its peers' catalog to tell.
 //!
 //! One that [cannot heal](edgeward_cluster::losses()) would be a lasting failure in each of its groups, so it is replaced.
 
 use edgeward_cluster::{Instant, Phase, View, puts_repairs_first, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::Standing;
-use edgeward_schema::{Descriptor, SYSTEM_KEYSPACE};
+use edgeward_schema::{Descriptor, Level, SYSTEM_KEYSPACE};
 use edgeward_storage::Lsn;
 
 use crate::partitions::{Index, Partitions, carry_doubts};
@@ -50,21 +50,24 @@ impl Default for Stage {
 }
 
 impl Healing {
-    /// Whether an old disk has just healed.
+    /// If an old disk has just healed, whether it stays old in the partitions that it has alone.
     pub(crate) fn review(
         &mut self,
         may_have_old_catalog: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
-    ) -> bool {
+    ) -> Option<bool> {
         self.recall_unrecorded(partitions, view);
-        if view.standing() != Standing::Old || *view.phase() != Phase::Serving {
-            return false;
+        let is_old = view.standing() == Standing::Old;
+        let had_doubts = view.standing() == Standing::Current && view.marks().doubts_solos();
+        if !(is_old || had_doubts) || *view.phase() != Phase::Serving {
+            return None;
         }
-        if may_have_old_catalog || may_have_had_partition_alone(view) {
+        let doubts = may_have_had_partition_alone(view);
+        if may_have_old_catalog || doubts && (had_doubts || view.catalog().level < Level::THIRD) {
             self.stage = Stage::default();
-            return false;
+            return None;
         }
         if matches!(self.stage, Stage::Waiting(until) if view.now() >= until)
             && partitions.neighbours().clearance().gaps().is_empty()
@@ -84,9 +87,9 @@ impl Healing {
                 }
                 // A part of the directory may have yet to grow to the catalog's tolerance.
                 let intents = partitions.table()[index].replica().acceptor().intents();
-                if intents.live().any(|it| it.members() == [view.me()]) {
+                if !doubts && intents.live().any(|it| it.members() == [view.me()]) {
                     self.stage = Stage::Waiting(view.now() + timeouts::STALL);
-                    return false;
+                    return None;
                 }
                 partitions.handle(index, Input::CarryDebts, traffic, view);
             }
@@ -100,7 +103,7 @@ impl Healing {
         if has_healed {
             self.stage = Stage::default();
         }
-        has_healed
+        has_healed.then_some(doubts)
     }
 
     /// Asks the registries about the names that it has only reports of. Until they answer, no run's

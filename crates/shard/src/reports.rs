@@ -365,8 +365,9 @@ impl Reports {
     /// the very next vote.
     #[inline]
     pub(crate) fn follow_disks(&mut self, partitions: &mut Partitions, view: View) {
-        self.has_confirmation |=
-            partitions.outbox_mut().neighbours_mut().set_standing(view.standing());
+        let neighbours = partitions.outbox_mut().neighbours_mut();
+        self.has_confirmation |= neighbours.set_standing(view.standing());
+        self.has_confirmation |= neighbours.set_doubts_solos(view.marks().doubts_solos());
         let disks = view.peers().incarnations();
         if std::mem::replace(&mut self.disks_checksum, disks.checksum()) != disks.checksum() {
             partitions.outbox_mut().neighbours_mut().set_lost(disks.replaced().collect());

@@ -81,9 +81,9 @@ impl<'a> Restart<'a> {
         if is_new { self.neighbours().on_new_disk() } else { self.neighbours().trust() }
     }
 
-    /// Begins the run `run_id`, with the legacy of a seal that its disk matches, if there is one.
-    pub fn inherit(mut self, run_id: u32, legacy: Option<&[u8]>) {
-        *self.neighbours().succession_mut() = Succession::new(run_id, legacy);
+    /// Begins the run at its place in a line of sealed ones.
+    pub fn inherit(mut self, succession: Succession) {
+        *self.neighbours().succession_mut() = succession;
     }
 
     /// What the seal must hold before any more frames leave, if that has changed.

@@ -248,6 +248,17 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
 /// The directory has the host as a member, so neither of the runbook's ways out may need the directory.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbook_says() {
+    lose_a_host_in_a_power_cut_of_all(true);
+}
+
+/// The host is a keeper of every node of the other zones.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "another zone's own partition to serve")]
+async fn open_bug_a_host_that_a_power_cut_of_all_has_taken_holds_up_no_other_zone() {
+    lose_a_host_in_a_power_cut_of_all(false);
+}
+
+fn lose_a_host_in_a_power_cut_of_all(vouches_for_other_zones: bool) {
     for is_replaced in [false, true] {
         let (cluster, gone, mates) = (TestCluster::running(3, &[]), NodeId(5), [3, 4].map(NodeId));
         let works =
@@ -258,7 +269,9 @@ async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbo
         cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
         let others = cluster.nodes().iter().filter(|it| **it != gone);
         others.for_each(|node| cluster.start(*node).unwrap());
-        until("another zone's own partition to serve", || works("put local/ada gold 200"));
+        if !vouches_for_other_zones {
+            until("another zone's own partition to serve", || works("put local/ada gold 200"));
+        }
         until("the status to say why", || {
             let status = shell(&cluster, "edgeward status").stdout;
             String::from_utf8_lossy(&status)
@@ -279,6 +292,10 @@ async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbo
             );
             cluster.start(node).unwrap();
         }
+        if vouches_for_other_zones && !is_replaced {
+            run(&cluster, 0, "edgeward cluster vouch n0 n1 n2 n6 n7 n8");
+        }
+        until("the local name", || works("put local/ada gold 200"));
         until("the old name", || works("put regional/ada silver 1"));
         until("a new name", || works("put regional/bob gold 1"));
         assert_eq!(run(&cluster, 0, "edgeward get regional/ada gold").trim(), "100");

@@ -4,6 +4,11 @@
 //! contains for this run's own.** Every listed mark is held by one of those, so the disk contains it. A
 //! read would not do, since an earlier run's listing may still be on its way.
 //!
+//! Keepers can go back too, and outvote the last one that has a listing. **So all of a run's keepers must have answered, and
+//! none against it, unless it is *witnessed*** by a memory that is on no volume: the seal of a run that claimed a mark, or a quorum
+//! of keepers that are for it *firsthand*, having been given one in their present runs. A run claims nothing until it has passed that
+//! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
+//!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
 //! the rest and at least a third. So no change of keepers lets a disk pass.
 //!
@@ -24,7 +29,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use edgeward_paxos::{Member, Standing};
-use edgeward_schema::{Catalog, Header, Judgement, Keeping, LogRecord, Mark, Pace, PeerMessage};
+use edgeward_schema::{
+    Catalog, Header, Judgement, Keeping, Level, LogRecord, Mark, Pace, PeerMessage,
+};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -69,6 +76,13 @@ pub struct Marks {
     judgement: Judgement,
 }
 
+/// See [`Marks::doubts_solos`].
+struct Doubt {
+    holds: bool,
+    /// What the log says.
+    logged: bool,
+}
+
 struct Run {
     id: u32,
     /// That of the marks that it lists now.
@@ -78,6 +92,11 @@ struct Run {
     is_first: bool,
     /// Whether it lists with keepers that have not answered.
     lists_unanswered: bool,
+    /// Whether the disk has lost nothing since a run on this host that claimed a mark.
+    is_sealed: bool,
+    /// Whether the cluster's level lets keepers say that they are firsthand.
+    hears_firsthand: bool,
+    solos: Doubt,
 }
 
 /// What a keeper's answer says of the disk.
@@ -111,6 +130,7 @@ struct Answer {
     /// The keeper's disk and run.
     from: (Member, u32),
     mark: Option<Mark>,
+    is_firsthand: bool,
 }
 
 impl Marks {
@@ -122,10 +142,27 @@ impl Marks {
         (self.standing, self.is_vouched_for) = (Standing::Current, true);
     }
 
-    /// The same on an operator's word, after which only the keepers may ever hear of this run.
-    pub fn vouch_unwitnessed(&mut self) {
+    /// The same for a disk that has caught up, but perhaps not in the partitions that it had alone.
+    pub fn heal(&mut self, doubts_solos: bool) {
         self.vouch();
+        self.run.solos.holds = doubts_solos;
+    }
+
+    /// Whether the disk is still old in any partition of which it is the only member, whatever its standing.
+    #[inline]
+    pub fn doubts_solos(&self) -> bool {
+        self.run.solos.holds
+    }
+
+    /// It lacks nothing at all, on an operator's word, after which only the keepers may ever hear of this run.
+    pub fn vouch_unwitnessed(&mut self) {
+        self.heal(false);
         self.run.lists_unanswered |= self.history.has_room_after(self.judgement.era);
+    }
+
+    /// A seal shows that the disk has lost nothing since these runs.
+    pub fn note_sealed(&mut self, mut runs: impl Iterator<Item = u32>) {
+        self.run.is_sealed = runs.any(|id| self.knows_run_of(Mark::void(id)));
     }
 
     /// The disk has gone back, as `why` shows.
@@ -174,6 +211,7 @@ impl Marks {
         (me, run_id): (Member, u32),
         saved: &[(Member, Mark)],
         judgement: Judgement,
+        doubts_solos: bool,
     ) -> Self {
         let (mut history, mut register) = (History::default(), Register::default());
         for (disk, mark) in saved.iter().copied() {
@@ -187,6 +225,9 @@ impl Marks {
                 claim: Claim::Unlogged,
                 is_first: false,
                 lists_unanswered: false,
+                is_sealed: false,
+                hears_firsthand: false,
+                solos: Doubt { holds: doubts_solos, logged: doubts_solos },
             },
             standing: Standing::Unknown,
             is_vouched_for: false,
@@ -216,7 +257,10 @@ impl Marks {
         }
         // It has listed nothing yet, so its keepers will have no mark.
         if self.judgement.keepers == [None; Mark::KEEPERS] {
-            self.log_judgement(Judgement { keepers: self.disks(peers), ..self.judgement }, outputs);
+            self.log_judgement(
+                Judgement { keepers: disks(&self.keepers, peers), ..self.judgement },
+                outputs,
+            );
         }
         if self.judgement.is_old && !self.is_vouched_for {
             self.found_old("an earlier run found that, and it has not caught up since".into());
@@ -244,6 +288,12 @@ impl Marks {
     }
 
     fn log_judgement(&mut self, judgement: Judgement, outputs: &mut Outputs) {
+        // This comes first, or a crash could leave the disk healed and in no doubt.
+        if std::mem::replace(&mut self.run.solos.logged, self.run.solos.holds)
+            != self.run.solos.holds
+        {
+            outputs.log(LogRecord::DoubtsSolos(self.run.solos.holds));
+        }
         if std::mem::replace(&mut self.judgement, judgement) != judgement {
             outputs.log(LogRecord::Judged(judgement));
         }
@@ -273,6 +323,7 @@ impl Marks {
 
     pub(crate) fn on_catalog(&mut self, catalog: &Catalog) {
         let nodes = keepers(catalog, self.me.node);
+        self.run.hears_firsthand = catalog.level >= Level::THIRD;
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
         for node in nodes {
@@ -293,7 +344,8 @@ impl Marks {
             let ends = (header.from.node, self.me.node);
             return self.register.on_offer(ends, (disk, mark), catalog, outputs);
         }
-        let Keeping::Held { run_id, mark } = message else {
+        let (Keeping::Held { run_id, mark } | Keeping::HeldFirsthand { run_id, mark }) = message
+        else {
             return self.register.on_question((header, self.me.node), message, catalog, outputs);
         };
         self.rests_until = Default::default();
@@ -308,7 +360,13 @@ impl Marks {
             header.catalog_version <= catalog.version || self.standing != Standing::Unknown;
         let keeper = self.keepers.iter_mut().find(|it| it.node == header.from.node);
         if let Some(keeper) = keeper.filter(|_| run_id == self.run.id && knows_keepers) {
-            keeper.answer = Some(Answer { from: (header.from, header.run_id), mark });
+            let from = (header.from, header.run_id);
+            // It may have answered before it knew of the level.
+            let has_swapped = matches!(keeper.asked, Some((Keeping::Swap { expected, new }, _))
+                if mark == Some(new) && mark != expected && !new.is_void());
+            let is_firsthand = matches!(message, Keeping::HeldFirsthand { .. })
+                || has_swapped && keeper.answer.is_some_and(|it| it.from == from);
+            keeper.answer = Some(Answer { from, mark, is_firsthand });
             keeper.unanswered = 0;
             if let Some(held) = mark {
                 let least = held.era.saturating_add((held.run_id != run_id).into());
@@ -389,14 +447,10 @@ impl Marks {
         }
     }
 
-    fn disks(&self, peers: &Detector) -> [Option<Member>; Mark::KEEPERS] {
-        std::array::from_fn(|at| self.keepers.get(at).map(|it| peers.member(it.node)))
-    }
-
     fn present_judgement(&self, peers: &Detector) -> Judgement {
         let mut judgement = Judgement { is_old: self.standing == Standing::Old, ..self.judgement };
         if self.standing == Standing::Current {
-            judgement.keepers = self.disks(peers);
+            judgement.keepers = disks(&self.keepers, peers);
             let of_this_era = self.own_marks().filter(|it| it.era == self.run.era);
             if of_this_era.count() >= claiming_quorum(self.keepers.len()).max(1) {
                 judgement.era = self.run.era;
@@ -412,7 +466,7 @@ impl Marks {
     }
 
     fn word(&self, keeper: &Keeper) -> Option<Word> {
-        let Answer { from: (disk, _), mark } = keeper.answer?;
+        let Answer { from: (disk, _), mark, .. } = keeper.answer?;
         let is_contained = mark.is_some_and(|it| self.history.contains(it));
         Some(match mark {
             Some(mark) if !is_contained && mark.era >= self.judgement.era => Word::Against,
@@ -434,11 +488,25 @@ impl Marks {
         (all - self.saying(Word::Blank).count()).clamp(all.div_ceil(3), listing_quorum(all))
     }
 
+    /// Whether it may do without the word of a few keepers.
+    fn is_witnessed(&self) -> bool {
+        let firsthand =
+            self.keepers.iter().filter(|it| it.answer.is_some_and(|it| it.is_firsthand));
+        let agreeing = firsthand.filter(|it| self.word(it) == Some(Word::For));
+        let has_witness = self.run.is_sealed
+            || self.run.claim != Claim::Unlogged
+            || agreeing.count() >= claiming_quorum(self.keepers.len());
+        !self.run.hears_firsthand || has_witness && self.judgement.era > 0
+    }
+
     fn judge(&mut self) {
         let all = self.keepers.len();
-        if self.own_marks().count() >= claiming_quorum(all) {
+        let needs_all = have_all_answered(&self.keepers) && !self.is_witnessed();
+        let too_many = if needs_all { 1 } else { listing_quorum(all) };
+        let may_pass = self.is_witnessed() || needs_all && self.saying(Word::Against).count() == 0;
+        if may_pass && self.own_marks().count() >= claiming_quorum(all) {
             self.standing = Standing::Current;
-        } else if self.saying(Word::Against).count() >= listing_quorum(all) {
+        } else if self.saying(Word::Against).count() >= too_many {
             let nodes =
                 Vec::from_iter(self.saying(Word::Against).map(|it| it.to_string())).join(", ");
             self.found_old(format!("it lacks what its keepers have on record ({nodes})"));
@@ -454,7 +522,8 @@ impl Marks {
         match self.standing {
             Standing::Unknown => {
                 let (all, agreeing) = (self.keepers.len(), self.saying(Word::For).count());
-                agreeing >= self.witnesses()
+                (self.is_witnessed() || have_all_answered(&self.keepers) || self.judgement.era == 0)
+                    && agreeing >= self.witnesses()
                     && agreeing + self.saying(Word::Blank).count() >= claiming_quorum(all)
             }
             Standing::Current => {
@@ -473,7 +542,7 @@ impl Marks {
 
     fn question_for(&self, keeper: &Keeper, position: Lsn) -> Keeping {
         let void = Mark { era: self.run.era, ..Mark::void(self.run.id) };
-        let Some(Answer { mark: expected, .. }) = keeper.answer else {
+        let Some(Answer { mark: expected, is_firsthand, .. }) = keeper.answer else {
             return match (self.standing, self.run.claim) {
                 (Standing::Current, Claim::Synced) if self.run.lists_unanswered => {
                     Keeping::Succeed {
@@ -490,8 +559,21 @@ impl Marks {
             Standing::Unknown if !self.may_claim_with(keeper) => return Keeping::Read,
             _ => Mark { through: position, ..void },
         };
-        if expected == Some(new) { Keeping::Read } else { Keeping::Swap { expected, new } }
+        let is_secondhand = self.run.hears_firsthand && !is_firsthand && !new.is_void();
+        if expected == Some(new) && !is_secondhand {
+            Keeping::Read
+        } else {
+            Keeping::Swap { expected, new }
+        }
     }
+}
+
+fn have_all_answered(keepers: &[Keeper]) -> bool {
+    keepers.iter().all(|it| it.answer.is_some())
+}
+
+fn disks(keepers: &[Keeper], peers: &Detector) -> [Option<Member>; Mark::KEEPERS] {
+    std::array::from_fn(|at| keepers.get(at).map(|it| peers.member(it.node)))
 }
 
 impl Keeper {

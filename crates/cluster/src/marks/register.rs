@@ -2,11 +2,11 @@
 //!
 //! A node that is down cannot list with new keepers, so the others hand its mark on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_schema::{Catalog, Header, Keeping, LogRecord, Mark, PeerMessage};
+use edgeward_schema::{Catalog, Header, Keeping, Level, LogRecord, Mark, PeerMessage};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -28,6 +28,8 @@ pub(super) struct Register {
     marks: BTreeMap<Member, Mark>,
     /// The round of each disk's last question in this run.
     asked_in: BTreeMap<Member, u64>,
+    /// The disks that have given this run a mark, which therefore came from no snapshot.
+    firsthand: BTreeSet<Member>,
     round: u64,
     round_ends: Instant,
     offers: Offers,
@@ -83,7 +85,13 @@ impl Register {
             self.marks.insert(asker.from, new);
             outputs.log(LogRecord::Mark(asker.from, new));
         }
-        let answer = Keeping::Held { run_id: asker.run_id, mark };
+        if matches!(question, Keeping::Swap { new, .. } if mark == Some(new) && !new.is_void()) {
+            self.firsthand.insert(asker.from);
+        }
+        let answer = match self.firsthand.contains(&asker.from) && catalog.level >= Level::THIRD {
+            true => Keeping::HeldFirsthand { run_id: asker.run_id, mark },
+            false => Keeping::Held { run_id: asker.run_id, mark },
+        };
         self.unsent.push_back((None, asker.from.node, answer));
     }
 

@@ -13,3 +13,4 @@ mod handing_on;
 mod marks;
 mod sealed_zones;
 mod search;
+mod silent_keepers;

@@ -59,6 +59,8 @@ pub struct Neighbours {
     /// The same, going only by whom it has heard out of the whole cluster.
     gaps_by_all: Gaps,
     standing: Standing,
+    /// Whether it is old, whatever its standing, where it is the only member.
+    doubts_solos: bool,
     /// Where its zone shows it to be current. `None` once that can show nothing.
     current_by_zone: Option<Gaps>,
     /// Where an earlier run had caught up, if the disk has lost nothing since.
@@ -114,6 +116,7 @@ impl Neighbours {
             gaps,
             gaps_by_all,
             standing: Standing::Unknown,
+            doubts_solos: false,
             current_by_zone: Some(Gaps::default()),
             succession: Succession::default(),
             is_trusted: false,
@@ -168,6 +171,11 @@ impl Neighbours {
             self.succession.disown();
         }
         std::mem::replace(&mut self.standing, standing) != standing
+    }
+
+    /// Whether the disk may have forgotten partitions that it had alone. Returns whether that is news.
+    pub fn set_doubts_solos(&mut self, doubts: bool) -> bool {
+        std::mem::replace(&mut self.doubts_solos, doubts) != doubts
     }
 
     /// A neighbour's disk has been lost since this one was last current, with whatever only the two had.

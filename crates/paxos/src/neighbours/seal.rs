@@ -73,6 +73,11 @@ impl Succession {
         Self { legacy, has_changed: true, ..Self::default() }
     }
 
+    /// The last runs of its line, and then itself.
+    pub fn line(&self) -> impl Iterator<Item = u32> {
+        self.legacy.line.iter().map(|(run, _)| *run)
+    }
+
     /// What the seal must hold before any more messages leave, if that has changed.
     #[inline]
     pub fn poll_legacy(&mut self) -> Option<Vec<u8>> {

@@ -76,6 +76,9 @@ impl Clearance<'_> {
     /// Whether it is cleared in each of these that it is a member of.
     #[inline]
     pub fn covers(self, intents: &Intents) -> bool {
+        if self.heard.doubts_solos && intents.live().any(|it| it.members() == [self.heard.me]) {
+            return false;
+        }
         self.is_current()
             || intents.live().all(|it| self.is_backed(it, |disk| self.heard.statements(disk)))
     }

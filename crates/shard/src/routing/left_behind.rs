@@ -12,7 +12,7 @@ use crate::traffic::Traffic;
 
 /// An inquiry about `id` has failed.
 pub(super) fn look_for(id: PartitionId, traffic: &mut Traffic, view: View) {
-    if view.standing() != Standing::Old {
+    if !is_old(view) {
         return;
     }
     let zones = view.topology().zones().iter().filter(|zone| !view.is_dark(zone.id));
@@ -29,7 +29,7 @@ pub(crate) fn on_hint(
     traffic: &mut Traffic,
     view: View,
 ) {
-    if view.standing() == Standing::Old
+    if is_old(view)
         && let Some(leader) = hint.leader.filter(|it| *it != view.me().node)
         && let Some(own) = partitions.table().get(id)
         && own.replica().acceptor().intents().floor().ballot < hint.ballot
@@ -43,4 +43,8 @@ pub(crate) fn floor_of(id: PartitionId, partitions: &Partitions) -> Option<PeerM
     let floor =
         Box::new(partitions.table().get(id)?.replica().acceptor().intents().floor().clone());
     Some(PeerMessage::Paxos(id, Message::Refused { promised: floor.ballot, floor }))
+}
+
+fn is_old(view: View) -> bool {
+    view.standing() == Standing::Old || view.marks().doubts_solos()
 }

@@ -207,6 +207,12 @@ impl Cluster {
             .collect()
     }
 
+    /// The running nodes whose standing waits for one of these keepers.
+    pub fn awaiting(&self, keepers: Nodes) -> Nodes {
+        let awaited = |id| self.node(id).map(|it| it.status().awaited_keepers).unwrap_or_default();
+        self.all().iter().filter(|id| awaited(*id).iter().any(|it| keepers.contains(*it))).collect()
+    }
+
     /// Whether some neighbour of the node has had another disk, or was removed.
     pub(crate) fn has_lost_neighbour(&self, node: NodeId) -> bool {
         self.neighbours_of(node).iter().any(|it| {

@@ -219,19 +219,6 @@ fn a_zone_that_is_cut_off_replaces_a_lost_disk() -> Result<(), Violation> {
     cluster.finish()
 }
 
-#[test]
-fn a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it() -> Result<(), Violation>
-{
-    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
-    let dead = (cluster.all() - cluster.members(0)).iter().last().expect("a zone is left");
-    cluster.inflict(Harm::Kill.on(dead));
-    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 100);
-    cluster.wait(10_000)?;
-    assert!(cluster.try_put(A, 0)?.is_ok());
-    cluster.heal();
-    cluster.finish()
-}
-
 fn write_through(mut cluster: Cluster, former: Nodes) -> Result<(), Violation> {
     cluster.wait(3000)?;
     for node in former.iter() {
@@ -317,18 +304,6 @@ fn old_disks_do_not_revive_a_regional_partition_that_silent_nodes_have() -> Resu
     keep_a_zone_and_forget(NodeId(21).into())?;
     keep_a_zone_and_forget(pair)?;
     keep_a_zone_and_forget(pair | NodeId(23))
-}
-
-#[test]
-fn after_a_power_cut_a_regional_partition_waits_for_no_zone_outside_it() -> Result<(), Violation> {
-    let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
-    let dark = cluster.all() - cluster.members(0);
-    cluster.inflict(Harm::Kill.on(dark));
-    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dark), 100);
-    cluster.wait(10_000)?;
-    assert!(cluster.try_put(A, 0)?.is_ok());
-    cluster.heal();
-    cluster.finish()
 }
 
 #[test]
@@ -741,26 +716,74 @@ fn a_leader_that_is_unaware_of_a_zones_fence_moves_no_partition_there() -> Resul
     write_through(cluster, former)
 }
 
+/// Each other zone has two old disks, and one node that knows of the return and is silent. So most keepers have gone back too.
+#[test]
+fn old_disks_wait_for_a_zone_whose_return_only_silent_nodes_know_of() {
+    let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL).unwrap();
+    let (former, last) = (cluster.members(0), cluster.zone(ZoneId(7)));
+    let pairs = Nodes::from_iter(data_pairs(&cluster, NodeId(15)).concat());
+    let others = cluster.all() - former - last;
+    let silent = Nodes::from_iter(others.iter().step_by(3));
+    cluster.give_up(ZoneId(7)).unwrap();
+    cluster.wait(3000).unwrap();
+    cluster.inflict(Harm::Kill.on(former - pairs));
+    cluster.wait(500).unwrap();
+    let backups = back_up(&mut cluster, pairs | (others - silent));
+    cluster.note_return(ZoneId(7)).unwrap();
+    cluster.wait(5000).unwrap();
+    cluster.move_to(0, NodeId(21)).unwrap();
+    forget_the_last_zone(cluster, (former, silent), backups).unwrap();
+}
+
+#[test]
+fn after_a_power_cut_the_wait_for_a_dead_keeper_ends_with_its_return_or_a_word()
+-> Result<(), Violation> {
+    for (count, returns) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL)?;
+        let dead = Nodes::from_iter((cluster.all() - cluster.members(0)).iter().skip(3 - count));
+        cluster.inflict(Harm::Kill.on(dead));
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 100);
+        cluster.wait(5000)?;
+        if returns {
+            cluster.heal()
+        } else {
+            cluster.vouch(cluster.awaiting(dead))?
+        }
+        cluster.wait(5000)?;
+        assert!(cluster.try_put(A, 0)?.is_ok());
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// Each looks like a story in which all the live disks were put back, and only the dead keepers know.
 mod known_issues {
     use super::*;
 
-    /// Each other zone has two old disks, and one node that knows of the return and is silent. So most keepers have gone back too.
     #[test]
-    #[should_panic(expected = "NotDurable")]
-    fn old_disks_wait_for_a_zone_whose_return_only_silent_nodes_know_of() {
-        let mut cluster = led_by(NodeId(15), 8, 3, Tolerance::REGIONAL).unwrap();
-        let (former, last) = (cluster.members(0), cluster.zone(ZoneId(7)));
-        let pairs = Nodes::from_iter(data_pairs(&cluster, NodeId(15)).concat());
-        let others = cluster.all() - former - last;
-        let silent = Nodes::from_iter(others.iter().step_by(3));
-        cluster.give_up(ZoneId(7)).unwrap();
-        cluster.wait(3000).unwrap();
-        cluster.inflict(Harm::Kill.on(former - pairs));
-        cluster.wait(500).unwrap();
-        let backups = back_up(&mut cluster, pairs | (others - silent));
-        cluster.note_return(ZoneId(7)).unwrap();
-        cluster.wait(5000).unwrap();
-        cluster.move_to(0, NodeId(21)).unwrap();
-        forget_the_last_zone(cluster, (former, silent), backups).unwrap();
+    #[should_panic(expected = "try_put")]
+    fn a_power_cut_holds_up_no_regional_partition_for_a_dead_node_outside_it() {
+        let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL).unwrap();
+        let dead = (cluster.all() - cluster.members(0)).iter().last().expect("a zone is left");
+        cluster.inflict(Harm::Kill.on(dead));
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 100);
+        cluster.wait(10_000).unwrap();
+        assert!(cluster.try_put(A, 0).unwrap().is_ok());
+        cluster.heal();
+        cluster.finish().unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "try_put")]
+    fn after_a_power_cut_a_regional_partition_waits_for_no_zone_outside_it() {
+        let mut cluster = led_by(A, 4, 3, Tolerance::REGIONAL).unwrap();
+        let dark = cluster.all() - cluster.members(0);
+        cluster.inflict(Harm::Kill.on(dark));
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dark), 100);
+        cluster.wait(10_000).unwrap();
+        assert!(cluster.try_put(A, 0).unwrap().is_ok());
+        cluster.heal();
+        cluster.finish().unwrap();
     }
 }

@@ -416,6 +416,42 @@ fn so_no_later_run_on_an_unused_disk_takes_itself_for_the_first() -> Result<(), 
     Ok(())
 }
 
+/// The disks go back to before a write, or to before they ever ran.
+#[test]
+fn a_cluster_that_goes_back_on_rebooted_hosts_waits_for_the_one_node_that_knows()
+-> Result<(), Violation> {
+    for (has_run, mesh_limit) in [(true, 96), (false, 96), (false, 0)] {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+        (plan.settings.placement.follow, plan.settings.mesh_limit) = (false, mesh_limit);
+        let (mut cluster, last) = (Cluster::start(plan)?, NodeId(8));
+        let (old, home) = (cluster.all() - last, cluster.zone(HOME));
+        let mut backups = back_up(old, &mut cluster);
+        cluster.put(0)?;
+        cluster.move_to(0, A)?;
+        cluster.settle()?;
+        if has_run {
+            backups = back_up(old, &mut cluster);
+        }
+        cluster.inflict_for(Harm::Kill.on(home), 100);
+        cluster.wait(3000)?;
+        cluster.put(0)?;
+        cluster.wait(3000)?;
+        cluster.inflict_for(Harm::Kill.on(last), 60_000);
+        cluster.inflict_for(Harm::PowerCut.on(old), 500);
+        backups.into_iter().for_each(|it| cluster.put_back_from(it));
+        // The second start has a seal, of a run that proved nothing.
+        for _ in 0..2 {
+            cluster.wait(5000)?;
+            assert_eq!(cluster.awaiting(last.into()) & home, home);
+            assert!(cluster.try_put(A, 0)?.is_err());
+            cluster.inflict_for(Harm::Kill.on(home), 100);
+        }
+        cluster.heal();
+        cluster.wait_until(|it| it.old_nodes() & home == home)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_pin_whose_move_cannot_be_listed_holds_up_no_repair() -> Result<(), Violation> {
     let mut plan = Plan::calm([8, 4, 1], &[Tolerance::REGIONAL]);

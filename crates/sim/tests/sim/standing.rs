@@ -121,6 +121,34 @@ fn an_old_disk_does_not_start_afresh_a_match_that_it_had_alone() -> Result<(), V
     Ok(())
 }
 
+#[test]
+fn a_disk_that_had_a_match_alone_heals_in_all_but_that() -> Result<(), Violation> {
+    const ALONE: Tolerance = Tolerance { f_d: 0, f_z: 0 };
+    let (mut cluster, home) = nine()?;
+    cluster.add_keyspace(ALONE)?;
+    cluster.wait(2000)?;
+    cluster.issue(ALONE, C, 3_600_000)?;
+    let mut forgotten = Vec::new();
+    for node in [A, B] {
+        let backup = cluster.take_backup(node);
+        let (name, birth) = cluster.draw_issue(ALONE, node, 3_600_000);
+        assert!(cluster.ask(node, name, birth)?.is_ok());
+        assert_eq!(cluster.members(name), node.into());
+        forgotten.push(name);
+        cluster.wait(3000)?;
+        put_back(&mut cluster, node.into(), vec![backup])?;
+        cluster.wait(5000)?;
+    }
+    cluster.inflict_for(Harm::PowerCut.on(home), 100);
+    cluster.wait(5000)?;
+    assert!(cluster.try_put(C, LOCAL)?.is_ok());
+    for name in forgotten {
+        assert!(refuses_everywhere(&mut cluster, name)?);
+    }
+    assert_eq!(cluster.old_nodes(), home - C);
+    Ok(())
+}
+
 /// `C` is the only failure, so the write is on the other two disks.
 #[test]
 fn a_disk_that_is_found_old_late_and_one_lost_disk_leave_a_group_its_majority()

@@ -59,6 +59,8 @@ async fn the_true_copy_outlasts_a_revived_group_and_comes_back_as_the_runbook_sa
     cluster.until_metric(keeper, "replicas_forked", |count| count > 0.0);
     let there = cluster.client_of(&[keeper], "z1-s0").await.partition("local", "ada");
     assert!(there.get("gold").timeout(Duration::from_millis(500)).await.is_err());
+    let drop = shell(&cluster, "edgeward keyspace drop local --confirm local").stderr;
+    assert!(String::from_utf8_lossy(&drop).contains("forks release"), "{}", drop.escape_ascii());
 
     let release =
         format!("edgeward forks release --json --to {}/saved", cluster.folder().display());
