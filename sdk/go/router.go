@@ -3,6 +3,7 @@ package edgeward
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -150,7 +151,8 @@ func (r *router) redialAvoided() {
 	r.startLinks()
 }
 
-func (r *router) followTopology(seeds []string) {
+func (r *router) followTopology(given []string) {
+	wereListed := map[string]bool{}
 	for checksAdrift := 0; sleep(r.ctx, topologyCheck); {
 		checksAdrift++
 		if r.ask(func(routes *routes) bool { return routes.bestStanding() <= slow }) {
@@ -159,16 +161,35 @@ func (r *router) followTopology(seeds []string) {
 		if checksAdrift%checksPerRedial == checksPerRedial-1 {
 			r.redialAvoided()
 		}
-		known, sources := r.topology.Load().CatalogVersion, seeds
+		known, sources := r.topology.Load().CatalogVersion, []string{}
 		if newest := r.newest.Load(); newest.number > known {
-			sources = append([]string{newest.address}, seeds...)
+			sources = append(sources, newest.address)
 		} else if checksAdrift%checksPerSearch != checksPerSearch-1 {
 			continue
 		}
+		sources = withoutRemoved(append(sources, given...), r.topology.Load(), wereListed)
 		if topology, _, _ := r.dialer.topology(r.ctx, sources); topology.GetCatalogVersion() > known {
 			r.setTopology(topology)
 		}
 	}
+}
+
+// withoutRemoved leaves out the addresses that only earlier topologies have listed, since the
+// certificate of a removed node is still valid. If that leaves none, it gives those of all nodes.
+func withoutRemoved(addresses []string, topology *pb.Topology, wereListed map[string]bool) []string {
+	listed := map[string]bool{}
+	for _, zone := range topology.Zones {
+		for _, site := range zone.Sites {
+			for _, node := range site.Nodes {
+				listed[node.ClientAddress], wereListed[node.ClientAddress] = true, true
+			}
+		}
+	}
+	addresses = slices.DeleteFunc(addresses, func(it string) bool { return wereListed[it] && !listed[it] })
+	if len(addresses) == 0 {
+		return slices.Collect(maps.Keys(listed))
+	}
+	return addresses
 }
 
 // setTopology makes new routes. If the topology has lost this client's site, the old routes are better

@@ -12,15 +12,15 @@ request_id_from_future:52,request_id_expired:53,changes_gone:54,finished:55};var
 calls??[])s.message(1,()=>Y(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function ht(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.key),s.bytes(4,e.value),s.uint64(5,e.version),s}function Y(s,e){return s.uint(1,e.tag),
 s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>Ms(s,e.get)),"put"in e&&s.message(4,()=>Ss(s,e.put)),"delete"in e&&s.
-message(5,()=>_s(s,e.delete)),"scan"in e&&s.message(6,()=>Es(s,e.scan)),"transact"in e&&s.message(7,()=>ut(s,e.transact)),
+message(5,()=>Es(s,e.delete)),"scan"in e&&s.message(6,()=>_s(s,e.scan)),"transact"in e&&s.message(7,()=>ut(s,e.transact)),
 "outcome"in e&&s.message(8,()=>ks(s,e.outcome)),"watch"in e&&s.message(9,()=>bs(s,e.watch)),"createPartition"in e&&s.message(
 10,()=>vs(s,e.createPartition)),"deletePartition"in e&&s.message(11,()=>As(s,e.deletePartition)),"expirePartition"in e&&
 s.message(12,()=>Rs(s,e.expirePartition)),"locate"in e&&s.message(13,()=>Ts(s,e.locate)),"move"in e&&s.message(14,()=>Is(
 s,e.move)),"pin"in e&&s.message(15,()=>Ls(s,e.pin)),"count"in e&&s.message(20,()=>Cs(s,e.count)),"issuePartition"in e&&s.
 message(17,()=>qs(s,e.issuePartition)),"trade"in e&&s.message(21,()=>Ps(s,e.trade)),s.bool(16,e.trace),s}function Ms(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.key),s}function Ss(s,e){return s.text(1,e.keyspace),s.bytes(
-2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function _s(s,e){return s.
-text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Es(s,e){return s.text(1,e.keyspace),
+2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Es(s,e){return s.
+text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function _s(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.limit),s.bool(7,e.reverse),
 s}function ut(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(
 4,()=>Ns(s,t));for(let t of e.actions??[])s.message(5,()=>dt(s,t));return s}function ks(s,e){return s.text(1,e.keyspace),
@@ -151,30 +151,30 @@ e,this.#t-e}};function Oe({keyspace:s,name:e,key:t,value:n,version:i}){return U(
 function Mt(s){let{partition:e,...t}=lt(new C(s));return{...t,name:e}}var ne="~transfer/out/",H="~transfer/in/",yn={missing:"the item is not in the source, or changed while the transfer bega\
 n",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination's key came\
  into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, so the item\
- may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},E=class extends Error{name="\
+ may never have arrived",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},_=class extends Error{name="\
 TransferError";reason;constructor(e,t){super(yn[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},ee=class{id;source;destination;key;value;constructor(e,t,n,i,r){
 this.id=e,this.source=t,this.destination=n,this.key=i,this.value=r}async finish({as:e=this.key,...t}={}){let n=ie(t),i=H+
 this.id,r=[Ce(i),qe(e)],o=this.destination.transact([Pe(i),J(e,this.value)],{...n,when:r}),a=await te(o).catch(se("inter\
-rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new E("blocked");if(await te(this.source.delete(ne+this.id,n)).
-catch(se("interrupted")),!a)throw new E("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
-se("not_begun"));if(!i)throw new E("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
+rupted"));if(a?.applied===!1&&a.failedCondition===1)throw new _("blocked");if(await te(this.source.delete(ne+this.id,n)).
+catch(se("interrupted")),!a)throw new _("destination_finished")}};async function St(s,e,t,n){let i=await s.get(e,n).catch(
+se("not_begun"));if(!i)throw new _("missing");await(await Be(s,i,t,n)).finish(n)}async function Be(s,e,t,n){let[i,r,o]=[
 s.newRequestId(),S(n.as??e.key),ie(n)],a=Uint8Array.from(e.value),c=Oe({...s,key:e.key,version:e.version});if(!(await t.
-transact([J(H+i,c)],{...o,when:[qe(r)]}).catch(se("not_begun"))).applied)throw new E("occupied");let h=Oe({...t,key:r,value:a}),
-f=[Ce(e.key),wt(e.key,"==",e.version)],l=new E("missing");try{if((await s.transact([Pe(e.key),J(ne+i,h)],{...o,when:f})).
-applied)return new ee(i,s,t,r,a)}catch(d){if(!(d instanceof p))throw d;if(d.fate==="unknown")throw new E("interrupted",d);
-l=new E("not_begun",d)}throw await t.delete(H+i,o).catch(()=>{}),l}async function _t(s,e){let t=[];for await(let{id:n,record:i}of kt(
-s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function Et(s,e){let t=ie(e),n=0;for await(let{id:i,
+transact([J(H+i,c)],{...o,when:[qe(r)]}).catch(se("not_begun"))).applied)throw new _("occupied");let d=Oe({...t,key:r,value:a}),
+f=[Ce(e.key),wt(e.key,"==",e.version)],l=new _("missing");try{if((await s.transact([Pe(e.key),J(ne+i,d)],{...o,when:f})).
+applied)return new ee(i,s,t,r,a)}catch(h){if(!(h instanceof p))throw h;if(h.fate==="unknown")throw new _("interrupted",h);
+l=new _("not_begun",h)}throw await t.delete(H+i,o).catch(()=>{}),l}async function Et(s,e){let t=[];for await(let{id:n,record:i}of kt(
+s,ne,e))t.push(new ee(n,s,s.sibling(i),i.key,i.value));return t}async function _t(s,e){let t=ie(e),n=0;for await(let{id:i,
 record:r}of kt(s,H,t)){let o=s.sibling(r);if((await te(o.get(r.key,t)))?.version===r.version)continue;let c=o.get(ne+i,t).
 then(u=>!u);await te(c)&&(await s.delete(H+i,t),n++)}return n}async function*kt(s,e,t){for await(let{key:n,value:i}of s.
 scan({...ie(t),prefix:e})){let r;try{r=Mt(i)}catch{throw new p(x("malformed",`${n} in ${s} is not a transfer's record`))}
 yield{id:n.slice(e.length),record:r}}}var ie=({signal:s,timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function te(s){
-return s.catch(e=>W(e,"finished")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new E(s,e):e}}var Mn=8e3,Sn=200,_n=1e3,En=3;async function*$e(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:Mn});
+return s.catch(e=>W(e,"finished")?void 0:Promise.reject(e))}function se(s){return e=>{throw e instanceof p?new _(s,e):e}}var Mn=8e3,Sn=200,En=1e3,_n=3;async function*$e(s,e){let{prefix:t,signal:n}=e,{after:i}=e,r=()=>s.step(t,i,{signal:n,timeoutMs:Mn});
 for(;;){let{through:o,changes:a}=await At(s,n,r);(i===void 0||o>i)&&(i=o),yield{through:i,changes:a}}}async function De(s,e,t=n=>n()){
 let{prefix:n,signal:i}=e,r=new Map,o=u=>t(()=>s.step(n,u,{signal:i})),a,c;do{await o();let u=await t(()=>s.page({prefix:n,
-start:c},_n,i));for(let h of u.items)r.set(h.key,h);for(a??=u.version;a<u.version;){let{through:h,changes:f}=await o(a);
-vt(r,f),h>a&&(a=h)}c=u.next}while(c!==void 0);return{version:a,items:r}}async function*bt(s,e){let{signal:t}=e;for(let n=1;;n++)
+start:c},En,i));for(let d of u.items)r.set(d.key,d);for(a??=u.version;a<u.version;){let{through:d,changes:f}=await o(a);
+vt(r,f),d>a&&(a=d)}c=u.next}while(c!==void 0);return{version:a,items:r}}async function*bt(s,e){let{signal:t}=e;for(let n=1;;n++)
 try{let i=await De(s,e,r=>At(s,t,r));n=0,yield i;for await(let{through:r,changes:o}of $e(s,{...e,after:i.version}))o.length!==
-0&&(i={version:r,items:vt(new Map(i.items),o)},yield i)}catch(i){if(!W(i,"changes_gone")||n===En)throw i}}function vt(s,e){
+0&&(i={version:r,items:vt(new Map(i.items),o)},yield i)}catch(i){if(!W(i,"changes_gone")||n===_n)throw i}}function vt(s,e){
 for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="deleted"?s.delete(t.key):s.clear();return s}
 async function At(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof p&&n.fate!=="refused")||n.reason==="abo\
 rted")throw n}await s.pause(Sn,e)}}var bn=(8<<20)-128,vn=65472,An={"==":A.equal,"!=":A.not_equal,"<":A.less,"<=":A.less_or_equal,">":A.greater,">=":A.greater_or_equal};
@@ -216,20 +216,20 @@ return this.#r(t,n=>$t(this,n,e??void 0))}watch(e){return In(this.updates(e))}up
 return De(this.#i,z(e))}mirror(e={}){return bt(this.#i,z(e))}async create(e=this.#e.dispatcher.identity.site,t){return this.#n(
 "placement",Dt(this,e),t)}async locate(e){return this.#n("read",Ut(this),e)}async moveTo(e,t){return this.#n("placement",
 Ht(this,e),t)}async pin(e,t){return this.#n("placement",zt(this,e),t)}async unpin(e){return this.#n("placement",Ft(this),
-e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return _t(
-this,e)}sweepTickets(e={}){return Et(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
+e)}transfer(e,t,n={}){return St(this,e,t,z(n))}beginTransfer(e,t,n={}){return Be(this,e,t,n)}unfinishedTransfers(e={}){return Et(
+this,e)}sweepTickets(e={}){return _t(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}newRequestId(){return this.#e.
 newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",Ue(this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("\
 watch",Lt(this,e,t),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,
-i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>$(o,n)):r}};function z(s){let e=d=>d instanceof
-Uint8Array?S(d):d,{prefix:t,start:n,end:i,as:r,reverse:o,limit:a,after:c,signal:u,timeoutMs:h,onTrace:f}=s;return{...{prefix:e(
-t),start:e(n),end:e(i),as:e(r)},reverse:o,limit:a,after:c,signal:u,timeoutMs:h,onTrace:f}}async function*In(s){for await(let{
+i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,t(i),e,i);return n?r.catch(o=>$(o,n)):r}};function z(s){let e=h=>h instanceof
+Uint8Array?S(h):h,{prefix:t,start:n,end:i,as:r,reverse:o,limit:a,after:c,signal:u,timeoutMs:d,onTrace:f}=s;return{...{prefix:e(
+t),start:e(n),end:e(i),as:e(r)},reverse:o,limit:a,after:c,signal:u,timeoutMs:d,onTrace:f}}async function*In(s){for await(let{
 changes:e}of s)yield*e}var ae=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
 zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.topology}get stats(){return{...this.#e.dispatcher.
 stats}}partition(e,t){return new oe(this.#e,e,S(t))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&
 !n.birthZone){let b="with a requestId, give the birthZone of its first attempt";throw new p(x("malformed",b))}let a=n.birthZone||
-this.zone,c=o||this.newRequestId(),u={keyspace:e,name:S(r)},h=Ot(u,c,a,i,t),f=L(e,c),{name:l,...d}=await this.#e.call("w\
-rite",f,h,n,c).catch(b=>$(b,o,a));d.leader!==void 0&&this.#e.dispatcher.noteLeader(L(e,l),d.leader);let g=d.results;return{
-...d,results:g,partition:this.partition(e,l)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=L(e[0]?.
+this.zone,c=o||this.newRequestId(),u={keyspace:e,name:S(r)},d=Ot(u,c,a,i,t),f=L(e,c),{name:l,...h}=await this.#e.call("w\
+rite",f,d,n,c).catch(b=>$(b,o,a));h.leader!==void 0&&this.#e.dispatcher.noteLeader(L(e,l),h.leader);let g=h.results;return{
+...h,results:g,partition:this.partition(e,l)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=L(e[0]?.
 in.keyspace??"",e[0]?.in.name??""),o=this.#e.call("write",r,Nt(i,e),t,i);return n?o.catch(a=>$(a,n)):o}newRequestId(){return this.#e.
 newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.site},this.topology)}setSite(e){let{
 dispatcher:t}=this.#e;e!==this.site&&t.setIdentity({...t.identity,site:e},this.topology)}close(){this.#e.close()}[Symbol.
@@ -241,19 +241,19 @@ ess of at least one node");return e.map(t=>{let n=Qt(t.includes("://")?t:`https:
 6]:PORT or a URL`)})}function Ln(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!je(e)||je(t)&&
 n===Zt),[r,o]=i?[t,n]:[e,Zt];return je(r)?`[${r}]:${o}`:`${r}:${o}`}var je=s=>Qt(`https://[${s}]`)!==void 0;function Qt(s){
 try{return new URL(s)}catch{return}}var Cn=200,qn=2e3;async function F(s,e){let{urls:t,signal:n,timeoutMs:i}=e,r=s.now();s.lookUp&&await s.lookUp(t,n);let o=new AbortController,
-a=m("unreachable",`none of these answered: ${t.join(", ")}`),c,u=()=>o.abort(),h=s.setTimer(i,u);n?.addEventListener("ab\
-ort",u),n?.aborted&&u();let f=new Map,l=async d=>{f.set(d,s.now()+qn);try{let g=await s.get(`${d}/v1/get-topology`,e.token,
-o.signal);c??={...Pn(JSON.parse(g),e),url:d,tookMs:s.now()-r},u()}catch(g){if(o.signal.aborted)return;a=g instanceof p?g:
-{...m("unreachable",`${d}: ${g}`),cause:g},a.fate==="refused"&&u()}f.delete(d)};for(let d=0;!o.signal.aborted;d++){let g=t[d%
-t.length],b=q(s,Cn,o.signal),ys=s.now()<(f.get(g)??0)?b:l(g);await(d+1<t.length?Promise.race([ys,b]):b)}if(h(),n?.removeEventListener(
+a=m("unreachable",`none of these answered: ${t.join(", ")}`),c,u=()=>o.abort(),d=s.setTimer(i,u);n?.addEventListener("ab\
+ort",u),n?.aborted&&u();let f=new Map,l=async h=>{f.set(h,s.now()+qn);try{let g=await s.get(`${h}/v1/get-topology`,e.token,
+o.signal);c??={...Pn(JSON.parse(g),e),url:h,tookMs:s.now()-r},u()}catch(g){if(o.signal.aborted)return;a=g instanceof p?g:
+{...m("unreachable",`${h}: ${g}`),cause:g},a.fate==="refused"&&u()}f.delete(h)};for(let h=0;!o.signal.aborted;h++){let g=t[h%
+t.length],b=q(s,Cn,o.signal),ys=s.now()<(f.get(g)??0)?b:l(g);await(h+1<t.length?Promise.race([ys,b]):b)}if(d(),n?.removeEventListener(
 "abort",u),c)return c;throw new p(n?.aborted?B(n):a)}function Pn(s,{urlOf:e}){if(s.error){let{reason:a="unspecified",fate:c,
 message:u=""}=s.error;throw new p({reason:a,message:u,fate:c==="refused"?c:"retry"})}let t=new Map;for(let a of s.zones)
-for(let c of a.sites)for(let{id:u=0,client_address:h,public_url:f}of c.nodes??[]){let l=e(h,f||void 0);t.set(u,{id:u,url:l,
-site:c.name,zone:a.name})}let n=s.zones.map(({name:a,sites:c,round_trips_ms:u=[]})=>({name:a,sites:c.map(h=>h.name),roundTripsMs:u})),
-{cluster:i="",catalog_version:r=0,node:o=0}=s;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t},node:t.get(o)}}var Nn=1e3,On=2;async function es(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.nodes.values()],c=t.zones.find(d=>d.
-sites.includes(o)),u=a.filter(d=>d.zone===c?.name),h=u.find(d=>d===n)??u[0];if(!h||a.some(d=>d.url===i))return d=>d;let l=[
-...new Set([n??h,...u.slice(0,On)])].map(d=>d.url);try{return await F(s,{...e,urls:l,timeoutMs:Nn+2*r}),d=>d}catch(d){if(!(d instanceof
-p)||e.signal?.aborted)throw d;return g=>({...g,nodes:new Map(g.nodes).set(h.id,{...h,url:i})})}}var Bn={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
+for(let c of a.sites)for(let{id:u=0,client_address:d,public_url:f}of c.nodes??[]){let l=e(d,f||void 0);t.set(u,{id:u,url:l,
+site:c.name,zone:a.name})}let n=s.zones.map(({name:a,sites:c,round_trips_ms:u=[]})=>({name:a,sites:c.map(d=>d.name),roundTripsMs:u})),
+{cluster:i="",catalog_version:r=0,node:o=0}=s;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t},node:t.get(o)}}var Nn=1e3,On=2;async function es(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.nodes.values()],c=t.zones.find(h=>h.
+sites.includes(o)),u=a.filter(h=>h.zone===c?.name),d=u.find(h=>h===n)??u[0];if(!d||a.some(h=>h.url===i))return h=>h;let l=[
+...new Set([n??d,...u.slice(0,On)])].map(h=>h.url);try{return await F(s,{...e,urls:l,timeoutMs:Nn+2*r}),h=>h}catch(h){if(!(h instanceof
+p)||e.signal?.aborted)throw h;return g=>({...g,nodes:new Map(g.nodes).set(d.id,{...d,url:i})})}}var Bn={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},ce=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
 Bn[e]+1;return t&&this.#e--,t}};var $n={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
 Dn=.75,M={None:0,Stalled:1,Silent:2,Dead:3},he=class{#e;#t=M.None;#s;#i;#n;#r;#o=0;#a=0;#h=-1/0;#c;constructor(e,t){this.#s=
@@ -268,8 +268,8 @@ Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=M.None;return i>=2e3+r?
 "part")return 100;let{least:n,most:i}=$n[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Un=16<<20;function ss(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Hn=ss(I),zn=ss(ot),ue=class{#e;read(e){
 let t=ts(e);if(!t.part)return t;let n=(this.#e??=new R).raw(t.part.bytes);if(n.length>Un)throw new RangeError("a batch i\
 s too large");return t.part.isLast?ts(n.take()):void 0}};function ts(s){let e=ft(new C(s)),{callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:u,receiving:h}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
-minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(Fn),advice:f,catalogVersion:c,pong:u,receiving:h};return e.part.length>
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:u,receiving:d}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
+minTimeMs:r,avoid:o,slow:a},l={replies:e.replies.map(Fn),advice:f,catalogVersion:c,pong:u,receiving:d};return e.part.length>
 0&&(l.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(l.part={bytes:e.lastPart,isLast:!0}),e.error&&(l.error=We(e.error)),
 l}function Fn(s){let e={tag:s.tag,response:Gn(s)};s.successor!==void 0&&(e.successor=s.successor),s.error&&(e.error=We(s.
 error));for(let t of s.trace){let[n,i]=[e.stages??={},V[t.stage]??"unknown"];n[i]=(n[i]??0)+t.micros/1e3}return e}function Gn(s){
@@ -324,8 +324,8 @@ t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.l
 e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Xn&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
 this.#s}#S(){this.#s.length>0&&this.#e.send(Wt(this.#s,this.#c).take())}};var T=2,Qn=3,ei=3e3,ti=20,si=500,ni=100,is=3,Ke=s=>s.stream?.standing??y.Unreachable,me=s=>Ke(s)<=y.Slow,we=class{#e;#t;#s=new Map;#i=[];#n=T;#r=[];#o=0;#a;#h=new Map;constructor(e,t){
 this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=ii(t,n,c=>r(c)?-1:this.#e.random());
-this.#s=new Map,this.#h=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:u},h)=>({links:c.map(l=>{let d=r(l)?i.get(l.id):{node:l,
-tier:h,since:e,failures:0};return d.tier=h,this.#s.set(l.id,d),d}),roundTripMs:u})),this.#c(Math.min(this.#n,o.length)),
+this.#s=new Map,this.#h=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:u},d)=>({links:c.map(l=>{let h=r(l)?i.get(l.id):{node:l,
+tier:d,since:e,failures:0};return h.tier=d,this.#s.set(l.id,h),h}),roundTripMs:u})),this.#c(Math.min(this.#n,o.length)),
 this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#l(e,c))}closeAll(e){return this.#c(T),
 this.#o=e,this.#a=void 0,[...this.#s.values()].flatMap(t=>this.#l(e,t))}close(e,t,n){let i=this.#s.get(t),{failures:r}=i,
 [o]=this.#l(e,i),a=Math.min(ti*2**r,si);i.since=e+v(this.#e,a),i.failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.
@@ -334,24 +334,24 @@ Unreachable,...this.#r.map(Ke))}get isSettled(){let e=this.#r;return e.some(me)&
 return this.#a}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<T&&me(t))return"direct";let n=this.#h.get(e);return n?`zone ${n.
 zone}`:"unknown"}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#a=e)}isZoneStarved(e){let t=this.#r.filter(n=>n.tier<T);
 return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){let r=n===void 0?void 0:this.#s.get(
-n)?.node.site,o,a=1/0,c=h=>{if(!me(h)||i?.(h.stream)===!1)return!1;let f=(h.node.id===n?8:0)+(h.tier>=T?4:0)+(Ke(h)===y.
-Slow?2:0)+(h.node.site===r?1:0);return f<a&&(o=h.stream,a=f),f===0},u=t===void 0?void 0:this.#s.get(t);if(u&&u.tier<T&&c(
-u))return o;for(let{links:h}of this.#i.slice(0,this.#n))if(h.some((f,l)=>c(h[(e+l)%h.length])))break;return o}maintain(e,t){
+n)?.node.site,o,a=1/0,c=d=>{if(!me(d)||i?.(d.stream)===!1)return!1;let f=(d.node.id===n?8:0)+(d.tier>=T?4:0)+(Ke(d)===y.
+Slow?2:0)+(d.node.site===r?1:0);return f<a&&(o=d.stream,a=f),f===0},u=t===void 0?void 0:this.#s.get(t);if(u&&u.tier<T&&c(
+u))return o;for(let{links:d}of this.#i.slice(0,this.#n))if(d.some((f,l)=>c(d[(e+l)%d.length])))break;return o}maintain(e,t){
 this.#u(e);for(let n of this.#r)if(!n.socket)e>=n.since&&this.#d(e,n);else if(!n.stream){if(n.since=Math.min(e,n.since+t),
 e-n.since<ei)continue;this.close(e,n.node.id,m("unreachable",`${n.node.url} did not answer`))}}#c(e){this.#n=e,this.#r=this.#i.
 slice(0,e).flatMap(t=>t.links)}#u(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(me));if(n<0){let i=ni+
 is*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#c(this.#n+1),this.#o=
 e)}else if(this.#n>Math.max(T,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#l(e,i);this.#c(this.#n-
-1)}}#d(e,t){let{id:n,url:i}=t.node,r=l=>this.close(this.#e.now(),n,l),o=l=>r(m("unreachable",`${i}: ${l}`)),a=l=>(...d)=>{
-t.socket===f&&l(...d)},c=new ue,u=()=>t.stream&&this.#t.onHeard(t.stream),h=l=>{let d;try{d=c.read(l)}catch(g){return o(
-g)}if(!d)return u();if(d.error)return r(d.error);this.#t.onHeard(t.stream??=this.#f(t,f),d)},f;try{f=this.#e.open(`${i.replace(
-/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>f.send(this.#t.hello())),onBytes:a(u),onMessage:a(h),onClose:a(o)})}catch(l){
+1)}}#d(e,t){let{id:n,url:i}=t.node,r=l=>this.close(this.#e.now(),n,l),o=l=>r(m("unreachable",`${i}: ${l}`)),a=l=>(...h)=>{
+t.socket===f&&l(...h)},c=new ue,u=()=>t.stream&&this.#t.onHeard(t.stream),d=l=>{let h;try{h=c.read(l)}catch(g){return o(
+g)}if(!h)return u();if(h.error)return r(h.error);this.#t.onHeard(t.stream??=this.#f(t,f),h)},f;try{f=this.#e.open(`${i.replace(
+/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>f.send(this.#t.hello())),onBytes:a(u),onMessage:a(d),onClose:a(o)})}catch(l){
 return o(l)}t.socket=f,t.since=e}#f(e,t){let n=this.#e.now(),i=(n-e.since)/(2*is),r=new he(n,Math.max(this.#i[e.tier].roundTripMs,
 i));return e.failures=0,new ge(e.node.id,t,r,this.#t.timers)}#l(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
 stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function ii(s,e,t){let n=s.zones.find(a=>a.sites.includes(
 e));if(!n)throw new p(x("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
 values()].filter(u=>u.zone===a),roundTripMs:n.roundTripsMs[c]??0})),[r]=i.splice(s.zones.indexOf(n),1),o=i.map(({nodes:a,
-roundTripMs:c})=>({nodes:a.map(h=>({node:h,lot:t(h)})).sort((h,f)=>h.lot-f.lot).slice(0,Qn).map(({node:h})=>h),roundTripMs:c}));
+roundTripMs:c})=>({nodes:a.map(d=>({node:d,lot:t(d)})).sort((d,f)=>d.lot-f.lot).slice(0,Qn).map(({node:d})=>d),roundTripMs:c}));
 return[{...r,nodes:r.nodes.filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>a.site!==e)},...o.sort((a,c)=>a.roundTripMs-
 c.roundTripMs)]}var ye=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
 this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#o(e,t){this.#s?.(),this.#i=e+
@@ -365,9 +365,9 @@ return this.#s.isSettled}get newestCatalog(){return this.#d}get nearestNode(){re
 void 0)?.node}start(e){let t=this.#e.now(),n=new Z(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(os):this.#o.size>=
 this.#t?n.fail(m("overloaded","this client has too many calls under way")):(this.#o.set(n.serial,n),n.kind!=="watch"&&this.#n.
 hold(t),this.#g(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#p(e).abandon(t)}noteLeader(e,t,n=t){this.#h.
-size>=oi&&this.#h.clear(),this.#h.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#E(t,
+size>=oi&&this.#h.clear(),this.#h.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#_(t,
 this.#s.setTopology(t,e,this.#c.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.now(),i=this.#s.setTopology(
-n,t,e.site);this.#c=e,this.#E(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=m("not_servin\
+n,t,e.site);this.#c=e,this.#_(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=m("not_servin\
 g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==y.Avoided||!t.isIdle||this.#s.close(this.#e.
 now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,os);this.#s.closeAll(this.#e.now())}#l(e,t,n){
 if(this.#r.onTick(e),n)for(let r of this.#i.takeDue(e))this.#v(e,r);let i=e<this.#f||this.#s.isZoneStarved(e);for(let r of this.#s.
@@ -377,15 +377,15 @@ kind==="watch")return"watch";let t=this.#h.get(e.route.name);return t===void 0?"
 t.destination=`${this.#y(t)}/${t.route.keyspace}`;let n=this.#w(t)??this.#s.siteLeader,i=this.#s.choose(t.route.hash,n,t.
 leaving);if(!i){t.place="parked",this.#a.add(t),this.#i.set(t,t.cutoff);return}return i.isStalled&&i.hasRoom&&(i=this.#M(
 e,t,i.node,"stallHedge")??i),i.offer(e,t),i}#x(e){let t=[...this.#a,...this.#s.streams.flatMap(i=>i.movable(e))];t.sort(
-(i,r)=>i.waitingSince-r.waitingSince);let n=t.filter(i=>e<i.cutoff);for(let i of t)e<i.cutoff?this.#m(i):this.#_(i);for(let i of n)
+(i,r)=>i.waitingSince-r.waitingSince);let n=t.filter(i=>e<i.cutoff);for(let i of t)e<i.cutoff?this.#m(i):this.#E(i);for(let i of n)
 this.#g(e,i)}#M(e,t,n,i){if(!t.mayHedge(e)||e<this.#f)return;let r=a=>!a.isStalled&&a.hasRoom,o=this.#s.choose(t.route.hash,
 this.#w(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,o}#S(e,t,n){let i=this.#M(e,t,t.node,
-n);return i?(this.#m(t),t.waitingSince=e,i.offer(e,t),!0):!1}#k(e,t){let n=t.retryNeed;e>=t.cutoff?this.#_(t):!n||this.#r.
+n);return i?(this.#m(t),t.waitingSince=e,i.offer(e,t),!0):!1}#k(e,t){let n=t.retryNeed;e>=t.cutoff?this.#E(t):!n||this.#r.
 spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#g(e,t)):this.#i.set(t,Math.min(e+v(this.#e,
-rs),t.cutoff))}#_(e){e.place==="held"?(this.stats.overloads++,this.#p(e).fail(Le(e.node))):e.place==="parked"&&this.#s.bestStanding===
+rs),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#p(e).fail(Le(e.node))):e.place==="parked"&&this.#s.bestStanding===
 y.Avoided?this.#p(e).fail(m("not_serving","every node has asked to be avoided")):e.hasError?this.#p(e).fail(this.#u):(this.#m(
 e),this.#i.set(e,e.deadline))}#v(e,t){if(e<this.#f&&t.renew(e)&&t.place!=="resting")return this.#i.set(t,t.place==="sent"?
-t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#_(t);if(e>=t.deadline){let n=m("timed_out",`no\
+t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){let n=m("timed_out",`no\
  answer came from n${t.node} in time`),i=t.place==="sent"?n:this.#u;this.#p(t).fail(i)}else if(t.place==="resting")this.#k(
 e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+v(this.#e,rs);this.#i.set(t,t.mayHedge(n)?n:t.deadline)}}#A(e,t){let n=this.#e.
 now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#d.version&&(this.#d={version:t.catalogVersion,node:e.
@@ -396,12 +396,12 @@ r&&i.wasRetried),this.#p(i).succeed(n.response);let a=n.error??{reason:"unspecif
 a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#T(e,i,t,a)}#T(e,t,n,i){this.#m(t);let r=i.
 reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_from_future"||r&&n.isInExcess;
 r&&(this.stats.overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??0)+v(this.#e,t.backoffMs);
-o||a>=t.cutoff?this.#_(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;for(let u of t.
-findExcess(e))this.#_(u);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===M.Stalled){let u=r?t.awaited.filter(h=>h.mayHedgeStall):
-[];for(let h of u)this.#S(e,h,"stallHedge")}else if(c!==void 0){if(this.#u=m("unreachable",`n${a} went silent`),c===M.Dead)
+o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;for(let u of t.
+findExcess(e))this.#E(u);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===M.Stalled){let u=r?t.awaited.filter(d=>d.mayHedgeStall):
+[];for(let d of u)this.#S(e,d,"stallHedge")}else if(c!==void 0){if(this.#u=m("unreachable",`n${a} went silent`),c===M.Dead)
 return this.#s.close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#L(e,t){if(e&&(t.reason==="malformed"||t.reason===
-"request_too_large")&&(t=m("unreachable",t.message)),this.#u=t,this.#E(this.#e.now(),e?[e]:[]),t.fate==="refused"&&this.#s.
-bestStanding>y.Slow)for(let n of this.#a)this.#p(n).fail(t)}#E(e,t){if(t.length!==0){for(let n of t.flatMap(i=>i.held))n.
+"request_too_large")&&(t=m("unreachable",t.message)),this.#u=t,this.#_(this.#e.now(),e?[e]:[]),t.fate==="refused"&&this.#s.
+bestStanding>y.Slow)for(let n of this.#a)this.#p(n).fail(t)}#_(e,t){if(t.length!==0){for(let n of t.flatMap(i=>i.held))n.
 place="parked",this.#a.add(n);this.#b(e,t.flatMap(n=>n.awaited))}}#b(e,t){for(let n of t)this.#m(n);for(let n of t)this.#k(
 e,n);this.#x(e)}#m(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.stream(e.node)?.forget(e),e.place===
 "sent"&&(e.leaving=e.node),e.place="resting"}#p(e){return this.#m(e),this.#i.clear(e),this.#o.delete(e.serial),e.kind!==
@@ -409,43 +409,44 @@ e,n);this.#x(e)}#m(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&
 Ve===Me.length&&(crypto.getRandomValues(Me),Ve=0);let e=()=>Me[Ve++],t=()=>N[e()]+N[e()],n=Math.floor(s).toString(16).padStart(
 12,"0"),i=N[112|e()&15]+N[e()],r=N[128|e()&63]+N[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var ci=5e3,hi=2e5,ui=250,di=500,cs=10,hs=3,Se=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;static async open(e,t,n){
 let{addresses:i,signal:r,timeoutMs:o=ci}=t,a=t.token.trim(),c={urls:Jt(i),token:a,timeoutMs:o,signal:r,urlOf:n},u=await F(
-e,c),h=t.site??u.node?.site??"",f=await es(e,c,u,h),l=f(u.topology),d=new s(e,c,f,l,{...t,token:a,site:h}),g=e.now()+ui;
-for(;!d.dispatcher.isSettled&&e.now()<g;)await q(e,1);return d}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=hi,now:c=Date.
+e,c),d=t.site??u.node?.site??"",f=await es(e,c,u,d),l=f(u.topology),h=new s(e,c,f,l,{...t,token:a,site:d}),g=e.now()+ui;
+for(;!h.dispatcher.isSettled&&e.now()<g;)await q(e,1);return h}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=hi,now:c=Date.
 now}){this.dispatcher=new xe(e,i,{token:r,site:o},a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},
 this.#s=n,this.#i=c,this.#o=i,this.#c()}get topology(){return this.#o}newRequestId(){return as(this.#i())}call(e,t,n,{signal:i,
-timeoutMs:r=this.timeoutMs,onTrace:o,isPatient:a=e==="watch"}={},c){return new Promise((u,h)=>{if(!(r>0&&r<1/0))throw new RangeError(
+timeoutMs:r=this.timeoutMs,onTrace:o,isPatient:a=e==="watch"}={},c){return new Promise((u,d)=>{if(!(r>0&&r<1/0))throw new RangeError(
 "timeoutMs is not a time");if(i?.aborted)throw new p(B(i));let f={kind:e,route:t,request:n,requestId:c,timeoutMs:r,isPatient:a,
-onTrace:o,resolve:u,reject:h};i?this.#a(f,i):this.dispatcher.start(f)})}pause(e,t){return q(this.#e,v(this.#e,e),t)}close(){
+onTrace:o,resolve:u,reject:d};i?this.#a(f,i):this.dispatcher.start(f)})}pause(e,t){return q(this.#e,v(this.#e,e),t)}close(){
 this.#n.abort(),this.dispatcher.close()}#a(e,t){let n=this.#r.get(t)??this.#h(t),i=()=>this.dispatcher.abandon(r,B(t));n.
 add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#h(e){
-let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#c(){let{signal:e}=this.#n;
-for(let t=0;!e.aborted;){await q(this.#e,di,e);let{newestCatalog:n,nearestNode:i,identity:r}=this.dispatcher;t=i===void 0?
-t+1:0,t%hs===hs-1&&this.dispatcher.redialAvoided();let a=t%cs===cs-1;if(n.version<=this.#o.catalogVersion&&!a)continue;let u=[
-...[n.node,i??-1].map(h=>this.#o.nodes.get(h)).flatMap(h=>h?.url??[]),...this.#t.urls];try{let h={...this.#t,urls:u,token:r.
-token},f=this.#s((await F(this.#e,h)).topology);if(e.aborted||f.catalogVersion<=this.#o.catalogVersion)continue;this.dispatcher.
-setTopology(f),this.#o=f}catch(h){if(!(h instanceof p))throw h}}}};var fi={...Xt,hearsBytes:!1,async get(s,e,t){let n={authorization:`Bearer ${e}`};return(await fetch(s,{headers:n,signal:t,
+let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#c(){let{signal:e}=this.#n,
+t=new Set;for(let n=0;!e.aborted;){await q(this.#e,di,e);let{newestCatalog:i,nearestNode:r,identity:o}=this.dispatcher;n=
+r===void 0?n+1:0,n%hs===hs-1&&this.dispatcher.redialAvoided();let c=n%cs===cs-1;if(i.version<=this.#o.catalogVersion&&!c)
+continue;let u=[i.node,r??-1].map(h=>this.#o.nodes.get(h)),d=new Set([...this.#o.nodes.values()].map(h=>h.url));d.forEach(
+h=>t.add(h));let f=this.#t.urls.filter(h=>d.has(h)||!t.has(h)),l=[...u.flatMap(h=>h?.url??[]),...f.length?f:d];try{let h={
+...this.#t,urls:l,token:o.token},g=this.#s((await F(this.#e,h)).topology);if(e.aborted||g.catalogVersion<=this.#o.catalogVersion)
+continue;this.dispatcher.setTopology(g),this.#o=g}catch(h){if(!(h instanceof p))throw h}}}};var fi={...Xt,hearsBytes:!1,async get(s,e,t){let n={authorization:`Bearer ${e}`};return(await fetch(s,{headers:n,signal:t,
 cache:"no-store"})).text()},open(s,e,{onOpen:t,onMessage:n,onClose:i}){let r=new WebSocket(s,e),o=". Is the node up, and\
  this page's origin in its --allow-origin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",t()},r.onmessage=({data:a})=>n(
 new Uint8Array(a)),r.onclose=({code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function us(s){let e=(t,n)=>n??
-`https://${t}`;return new ae(await Se.open(fi,s,e))}var _=s=>document.getElementById(s),li=s=>new Promise(e=>setTimeout(e,s)),ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),Ze=s=>JSON.
-parse(s.text),Je=s=>{_("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>Je(s));addEventListener(
+`https://${t}`;return new ae(await Se.open(fi,s,e))}var E=s=>document.getElementById(s),li=s=>new Promise(e=>setTimeout(e,s)),ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),Ze=s=>JSON.
+parse(s.text),Je=s=>{E("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>Je(s));addEventListener(
 "error",({error:s})=>Je(s));async function fs(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
 s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:G,token:pi,addresses:gi}=await fs(
 "/game/join"),be=await us({addresses:gi,token:pi,site:"paris"}),ls=be.partition("local","game/world"),ps=s=>be.partition(
-"local",`game/player/${s}`),Qe=ps(G),gs=[...document.querySelectorAll("section")],k={x:5,y:20+Math.random()*60},_e={...k},
-Xe=new Map,ke=[],Ee,ms=(s,e)=>Qe.put(`input/${s}`,e);function mi(){let s=Math.min(1,.9/ds(k,_e));k.x+=(_e.x-k.x)*s,k.y+=
-(_e.y-k.y)*s,et(G,"player me",k).textContent=G,be.setSite(gs[Math.min(2,Math.floor(k.x/100*3))].dataset.site)}async function wi(){
-let s=performance.now();({leader:Ee}=await Qe.put("input/position",JSON.stringify(k),{ttlMs:1e4}));let e=be.topology.nodes.
-get(Ee??-1);_("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,_("leader").textContent=`n${Ee} in ${e?.site}`,
-_("trouble").textContent="";for(let t of gs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of Xe.
+"local",`game/player/${s}`),Qe=ps(G),gs=[...document.querySelectorAll("section")],k={x:5,y:20+Math.random()*60},Ee={...k},
+Xe=new Map,ke=[],_e,ms=(s,e)=>Qe.put(`input/${s}`,e);function mi(){let s=Math.min(1,.9/ds(k,Ee));k.x+=(Ee.x-k.x)*s,k.y+=
+(Ee.y-k.y)*s,et(G,"player me",k).textContent=G,be.setSite(gs[Math.min(2,Math.floor(k.x/100*3))].dataset.site)}async function wi(){
+let s=performance.now();({leader:_e}=await Qe.put("input/position",JSON.stringify(k),{ttlMs:1e4}));let e=be.topology.nodes.
+get(_e??-1);E("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,E("leader").textContent=`n${_e} in ${e?.site}`,
+E("trouble").textContent="";for(let t of gs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of Xe.
 values())ds(k,Ze(t))<2&&await ms(t.key,G)}async function yi(){for await(let{items:s}of ls.mirror({prefix:"lantern/"})){for(let e of Xe.
 keys())s.has(e)||ws(e);for(let[e,t]of s)et(e,"lantern",Ze(t));Xe=s}}async function xi(){for await(let{items:s}of Qe.mirror(
-{prefix:"lantern/"}))ke=[...s.keys()],_("lanterns").textContent=String(ke.length)}async function Mi(){let s=new Set([G]);
+{prefix:"lantern/"}))ke=[...s.keys()],E("lanterns").textContent=String(ke.length)}async function Mi(){let s=new Set([G]);
 for await(let{items:e}of ls.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),Si(n).
 finally(()=>s.delete(n)))}}async function Si(s){for await(let{items:e}of ps(s).mirror({prefix:"input/position"})){let t=e.
 get("input/position");if(!t)return ws(s);let n=et(s,"player",Ze(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),ke[0]&&
-ms(ke[0],s)}}}function et(s,e,{x:t,y:n}){let i=_(s)??_("map").appendChild(document.createElement("div"));return Object.assign(
+ms(ke[0],s)}}}function et(s,e,{x:t,y:n}){let i=E(s)??E("map").appendChild(document.createElement("div"));return Object.assign(
 i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function ws(s){document.getElementById(s)?.remove()}
-_("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=_("map").getBoundingClientRect();_e={x:(s-
-t)/i*100,y:(e-n)/r*100}};_("kill").onclick=()=>fs(`/demo/kill/node/${Ee}`);_("again").setAttribute("href",location.href);
+E("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=E("map").getBoundingClientRect();Ee={x:(s-
+t)/i*100,y:(e-n)/r*100}};E("kill").onclick=()=>fs(`/demo/kill/node/${_e}`);E("again").setAttribute("href",location.href);
 setInterval(mi,30);for(let s of[yi,xi,Mi])s();for(;;)await Promise.all([wi().catch(Je),li(100)]);

@@ -19,6 +19,32 @@ pub(crate) fn parse(seeds: &[String]) -> Result<Vec<String>, Error> {
     tidied.collect::<Result<_, _>>().map_err(|it| Error::new(Reason::Malformed, it.to_string()))
 }
 
+/// Each seed, and whether it has been a node's own address.
+pub(crate) struct Seeds(Vec<(String, bool)>);
+
+impl Seeds {
+    pub(crate) fn new(addresses: impl Iterator<Item = String>) -> Self {
+        Self(addresses.map(|it| (it, false)).collect())
+    }
+
+    /// Leaves out the addresses of removed nodes, whose certificates are still valid. If that leaves none, the nodes
+    /// take their place. It must be shown every topology.
+    pub(crate) fn usable(&mut self, topology: &Topology) -> Vec<String> {
+        let nodes = || topology.zones.iter().flat_map(|it| &it.sites).flat_map(|it| &it.nodes);
+        let usable = self.0.iter_mut().filter_map(|(seed, was_listed)| {
+            let is_listed = nodes().any(|it| it.client_address == *seed);
+            *was_listed |= is_listed;
+            (is_listed || !*was_listed).then(|| seed.clone())
+        });
+        let usable: Vec<_> = usable.collect();
+        if usable.is_empty() {
+            nodes().map(|it| it.client_address.clone()).collect()
+        } else {
+            usable
+        }
+    }
+}
+
 /// A seed, such as a forwarded port, that carries the stream of a node of the client's zone. Any
 /// node may be behind it, so it is never used for a question that only one can answer.
 pub(crate) struct Detour {
@@ -65,4 +91,31 @@ impl Detour {
 fn near_nodes<'a>(topology: &'a Topology, site: &str) -> impl Iterator<Item = &'a topology::Node> {
     let home = topology.zones.iter().find(|it| it.sites.iter().any(|it| it.name == site));
     home.into_iter().flat_map(|it| &it.sites).flat_map(|it| &it.nodes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removed_nodes_address_is_no_seed_until_another_node_has_it() {
+        let listing = |addresses: &[&str]| {
+            let node =
+                |it: &&str| topology::Node { client_address: (*it).into(), ..Default::default() };
+            let site = topology::Site {
+                nodes: addresses.iter().map(node).collect(),
+                ..Default::default()
+            };
+            Topology {
+                zones: vec![topology::Zone { sites: vec![site], ..Default::default() }],
+                ..Default::default()
+            }
+        };
+        let mut seeds = Seeds::new(["a", "b", "balancer"].map(String::from).into_iter());
+        assert_eq!(seeds.usable(&listing(&["a", "b"])), ["a", "b", "balancer"]);
+        assert_eq!(seeds.usable(&listing(&["b"])), ["b", "balancer"]);
+        assert_eq!(seeds.usable(&listing(&["a"])), ["a", "balancer"]);
+        seeds.0.pop();
+        assert_eq!(seeds.usable(&listing(&["c"])), ["c"]);
+    }
 }

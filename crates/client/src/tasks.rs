@@ -11,7 +11,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::dial::Dialer;
 use crate::dispatch::{Dispatcher, Order};
 use crate::link;
-use crate::seeds::Detour;
+use crate::seeds::{Detour, Seeds};
 use crate::shared::{Shared, find};
 
 /// How long `connect` waits for the zone's streams, so that first calls go the shortest way.
@@ -98,6 +98,7 @@ async fn run_dispatcher(shared: Arc<Shared>) {
 }
 
 async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>) {
+    let mut seeds = Seeds::new(seeds.into_iter().map(|it| it.1));
     let mut checks_disconnected = 0;
     loop {
         tokio::time::sleep(TOPOLOGY_CHECK).await;
@@ -113,7 +114,8 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
         }
         let near = [Some(holder), nearest].into_iter().flatten();
         let near = near.filter_map(|node| Some((Some(node), shared.address(node)?)));
-        let sources: Vec<_> = near.chain(seeds.iter().cloned()).collect();
+        let usable = seeds.usable(&shared.topology.borrow());
+        let sources: Vec<_> = near.chain(usable.into_iter().map(|it| (None, it))).collect();
         match shared.dialer.topology(&sources).await {
             Ok((topology, _)) if topology.catalog_version > known => {
                 shared.detour.iter().for_each(|it| it.follow(&topology, &shared.site));

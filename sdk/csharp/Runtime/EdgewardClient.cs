@@ -226,7 +226,7 @@ namespace Edgeward
                 try
                 {
                     var near = new[] { news.CatalogNode, news.NearestNode }.Where(node => node != null).Select(node => node.Url);
-                    SetTopology(await source.FetchAsync(near, _token, _disposal.Token).ConfigureAwait(false));
+                    SetTopology(await source.RefreshAsync(Topology, near, _token, _disposal.Token).ConfigureAwait(false));
                 }
                 catch (EdgewardException)
                 {

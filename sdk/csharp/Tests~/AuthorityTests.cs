@@ -9,7 +9,7 @@ using Edgeward.Net;
 namespace Edgeward.Tests
 {
     /// <summary>Attacks the verification of certificates, with ones that OpenSSL has made.</summary>
-    internal sealed class AuthorityTests
+    internal sealed partial class AuthorityTests
     {
         private const string Host = "10.0.0.1";
         private const string Names = "-addext subjectAltName=DNS:n0.example,IP:" + Host;
@@ -44,6 +44,8 @@ namespace Edgeward.Tests
                 ["a node's certificate cannot be the authority"] = it => it.LeafAsAuthority(),
                 ["an authority's key must be on its curve"] = it => it.KeysOffTheCurve(),
                 ["an authority that the SDK cannot follow is refused"] = it => it.UnsupportedAuthorities(),
+                ["no mutation passes that OpenSSL refuses"] = it => it.Mutations(),
+                ["signatures by many keys get OpenSSL's verdict"] = it => it.ManyKeys(),
             };
             foreach (int bits in new[] { 256, 384 })
             {
@@ -111,6 +113,7 @@ namespace Edgeward.Tests
         private void OtherPurposes()
         {
             Refuses(Make("client", $"{ByAuthority}{Leaf} -addext extendedKeyUsage=clientAuth"), "a client's certificate");
+            Refuses(Make("lister", $"{ByAuthority}{Leaf} -addext keyUsage=critical,cRLSign"), "a key that may not sign a handshake");
             Refuses(Make("intermediate", ByAuthority + Names), "an intermediate authority");
             Refuses(Make("restricted", $"{ByAuthority}{Leaf} -addext 1.2.3.4=critical,ASN1:NULL"), "an unknown critical extension");
             byte[] node = Make("node", $"{ByAuthority}{Leaf} -addext extendedKeyUsage=serverAuth,clientAuth -addext keyUsage=critical,digitalSignature");

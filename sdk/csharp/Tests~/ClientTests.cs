@@ -34,6 +34,20 @@ namespace Edgeward.Tests
                 }
             });
 
+            suite.Test("client: a removed node's address is no seed until another node has it", () =>
+            {
+                Func<string, Uri> url = host => new Uri("https://" + host);
+                var source = new Net.TopologySource(null, new[] { url("a"), url("b"), url("balancer") }, false, TimeSpan.Zero);
+                Func<string, string> seedsBeside = host =>
+                {
+                    var zone = new Zone(0, "z", new[] { "s" }, new[] { new Node(0, url(host), "s") }, new long[1]);
+                    return string.Join(" ", source.UsableSeeds(new Topology(1, new[] { zone }, 0)).Select(seed => seed.Host));
+                };
+                Assert.Equal("a b balancer", seedsBeside("a"));
+                Assert.Equal("b balancer", seedsBeside("b"));
+                Assert.Equal("a balancer", seedsBeside("a"));
+            });
+
             suite.Test("client: a trade with too many steps for a message is refused unsent", () =>
             {
                 var world = new World();

@@ -167,6 +167,7 @@ export class Session {
 
   async #followTopology(): Promise<void> {
     const { signal } = this.#closing;
+    const wereListed = new Set<string>();
     for (let checksAlone = 0; !signal.aborted;) {
       await sleep(this.#platform, TOPOLOGY_CHECK_MS, signal);
       const { newestCatalog, nearestNode, identity } = this.dispatcher;
@@ -178,7 +179,11 @@ export class Session {
       const near = [newestCatalog.node, nearestNode ?? -1].map((id) =>
         this.#topology.nodes.get(id),
       );
-      const urls = [...near.flatMap((node) => node?.url ?? []), ...this.#search.urls];
+      // A removed node's certificate is still valid, so its address is no longer a seed.
+      const listed = new Set([...this.#topology.nodes.values()].map((node) => node.url));
+      listed.forEach((url) => wereListed.add(url));
+      const seeds = this.#search.urls.filter((url) => listed.has(url) || !wereListed.has(url));
+      const urls = [...near.flatMap((node) => node?.url ?? []), ...(seeds.length ? seeds : listed)];
       try {
         const search = { ...this.#search, urls, token: identity.token };
         const topology = this.#detour((await findTopology(this.#platform, search)).topology);

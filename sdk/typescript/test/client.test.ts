@@ -148,6 +148,18 @@ test("a newer catalog brings new nodes, and ends the streams of removed ones", a
   );
 });
 
+test("a removed node is not asked for the topology, though it was a seed", async () => {
+  const world = await World.create(1, { addresses: ["https://n3", "https://balancer"] });
+  world.topology.catalog_version = world.node(0).advice.catalog_version = 2;
+  world.topology.zones[0]!.sites[1]!.nodes = [2, 12];
+  world.node(3).advice.catalog_version = 3;
+  world.node(3).say({});
+  await world.run(600);
+  world.askedHosts = [];
+  await world.run(2000);
+  assert.deepEqual([...new Set(world.askedHosts)], ["balancer"]);
+});
+
 test("a message that is no batch ends its stream, and nothing else", async () => {
   const world = await World.create();
   await world.learn(3);

@@ -63,6 +63,8 @@ export class World implements Platform {
   /** The attempts that no step has taken yet. */
   untaken: { name: string; node: number; timeoutMs: number }[] = [];
   topology = { catalog_version: 1, zones: structuredClone(TABLE.zones) };
+  /** Those that have been asked for the topology. */
+  askedHosts: string[] = [];
   client!: Client;
   #session!: Session;
   /** The label of the call that has each. */
@@ -97,7 +99,8 @@ export class World implements Platform {
     return () => this.#timers.delete(timer);
   }
 
-  async get(): Promise<string> {
+  async get(url: string): Promise<string> {
+    this.askedHosts.push(new URL(url).host);
     const withAddress = (_: string, value: unknown) =>
       _ === "nodes" ? (value as number[]).map((id) => ({ id, client_address: `n${id}` })) : value;
     return JSON.stringify(this.topology, withAddress);

@@ -22,9 +22,10 @@ namespace Edgeward.Net
         private const string BasicConstraintsOid = "2.5.29.19";
         private const string NameConstraintsOid = "2.5.29.30";
         private const string ExtendedKeyUsageOid = "2.5.29.37";
-        private const string ServerAuthOid = "1.3.6.1.5.5.7.3.1";
         private const byte IntegerTag = 0x02;
         private const byte BitStringTag = 0x03;
+        private const byte OctetStringTag = 0x04;
+        private const byte OidTag = 0x06;
         private const byte SequenceTag = 0x30;
         private const byte DnsNameTag = 0x82;
         private const byte IpAddressTag = 0x87;
@@ -35,6 +36,8 @@ namespace Edgeward.Net
         private const int MaxRemembered = 4096;
 
         private static readonly string[] KnownExtensions = { KeyUsageOid, SubjectAltNameOid, BasicConstraintsOid, ExtendedKeyUsageOid };
+        private static readonly byte[] NameTags = { 0xa0, 0x81, DnsNameTag, 0xa3, 0xa4, 0xa5, 0x86, IpAddressTag, 0x88 };
+        private static readonly byte[] ServerAuthOid = { 0x2b, 0x06, 0x01, 0x05, 0x05, 0x07, 0x03, 0x01 };
         private static readonly byte[] P256Oid = { 0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07 };
         private static readonly byte[] P384Oid = { 0x2b, 0x81, 0x04, 0x00, 0x22 };
 
@@ -105,16 +108,33 @@ namespace Edgeward.Net
             certificate.Extensions.OfType<X509BasicConstraintsExtension>().Any(constraints => constraints.CertificateAuthority);
 
         private static bool IsForServer(X509Certificate2 certificate) =>
-            !IsAuthority(certificate)
+            !IsAuthority(certificate) && MaySignHandshakes(certificate)
             && certificate.Extensions.Cast<X509Extension>().All(extension => !extension.Critical || KnownExtensions.Contains(extension.Oid.Value))
             && certificate.Extensions.OfType<X509EnhancedKeyUsageExtension>()
-                .All(extension => extension.EnhancedKeyUsages.Cast<Oid>().Any(usage => usage.Value == ServerAuthOid));
+                .All(extension => ReadList(extension, OidTag).Any(usage => usage.Content.SequenceEqual(ServerAuthOid)));
+
+        private static List<DerValue> ReadList(X509Extension extension, params byte[] tags)
+        {
+            DerValue list = DerValue.Parse(extension.RawData);
+            bool isSound = list.Tag == SequenceTag && list.Children.All(item => tags.Contains(item.Tag));
+            return isSound ? list.Children : throw new FormatException("An extension is malformed.");
+        }
+
+        private static bool MaySignHandshakes(X509Certificate2 certificate)
+        {
+            X509Extension extension = certificate.Extensions[KeyUsageOid];
+            if (extension == null) return true;
+            DerValue usage = DerValue.Parse(extension.RawData);
+            byte[] bits = usage.Content;
+            // The count of unused bits comes first, and then the bit for digital signatures.
+            return usage.Tag == BitStringTag && bits.Length > 1 && bits[0] < 8 && bits[1] >= 0x80;
+        }
 
         private static bool Names(X509Certificate2 certificate, string host)
         {
             X509Extension extension = certificate.Extensions[SubjectAltNameOid];
             if (extension == null) return false;
-            List<DerValue> names = DerValue.Parse(extension.RawData).Children;
+            List<DerValue> names = ReadList(extension, NameTags);
             return IPAddress.TryParse(host, out IPAddress address)
                 ? names.Any(name => name.Tag == IpAddressTag && name.Content.SequenceEqual(address.GetAddressBytes()))
                 : names.Any(name => name.Tag == DnsNameTag && host.Equals(Encoding.ASCII.GetString(name.Content), StringComparison.OrdinalIgnoreCase));
@@ -137,6 +157,8 @@ namespace Edgeward.Net
             List<DerValue> parts = whole.Children;
             if (whole.Tag != SequenceTag || parts.Count != 3 || parts[2].Tag != BitStringTag || parts[2].Content.FirstOrDefault() != 0) return false;
             if (!parts[1].Encoded.SequenceEqual(parts[0].Children[AlgorithmField].Encoded)) return false;
+            List<DerValue> fields = parts[0].Children, extensions = fields[fields.Count - 1].Children[0].Children;
+            if (extensions.Any(extension => extension.Children.LastOrDefault()?.Tag != OctetStringTag)) return false;
             DerValue signature = DerValue.Parse(parts[2].Content.Skip(1).ToArray());
             List<byte[]> numbers = signature.Children.ConvertAll(ReadPositive);
             return signature.Tag == SequenceTag && numbers.Count == 2 && _authorities.Any(verify => verify(parts[0], numbers[0], numbers[1]));

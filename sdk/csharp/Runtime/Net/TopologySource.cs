@@ -22,6 +22,7 @@ namespace Edgeward.Net
 
         private readonly Dialer _dialer;
         private readonly IReadOnlyList<Uri> _seeds;
+        private readonly HashSet<Uri> _wereListed = new HashSet<Uri>();
         private readonly bool _usePublicUrls;
         private readonly TimeSpan _timeout;
 
@@ -40,6 +41,19 @@ namespace Edgeward.Net
         /// <summary>Returns the first answer from these nodes or the seeds. It asks round and round, since some may be starting.</summary>
         public Task<Topology> FetchAsync(IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken) =>
             SearchAsync(preferred.Concat(_seeds), _timeout, token, cancellationToken);
+
+        /// <summary>Like <see cref="FetchAsync"/>, for a client that has a topology.</summary>
+        public Task<Topology> RefreshAsync(Topology known, IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken) =>
+            SearchAsync(preferred.Concat(UsableSeeds(known)), _timeout, token, cancellationToken);
+
+        /// <summary>Leaves out the addresses of removed nodes, whose certificates are still valid. If that leaves none, the nodes take their place. It must be shown every topology.</summary>
+        public IEnumerable<Uri> UsableSeeds(Topology known)
+        {
+            var listed = new HashSet<Uri>(known.Zones.SelectMany(zone => zone.Nodes).Select(node => node.Url));
+            _wereListed.UnionWith(listed);
+            IEnumerable<Uri> usable = _seeds.Where(seed => listed.Contains(seed) || !_wereListed.Contains(seed));
+            return usable.Any() ? usable : listed.Where(url => url != null);
+        }
 
         /// <summary>
         /// If a seed such as a forwarded port has answered, and no node's own address does, then the seed stands in
