@@ -164,6 +164,11 @@ Tokens that had ended, and clients that could stop a node.
 - [A match that never began was called finished](refused-birth-retried.md): the retry of a birth that had found no room.
 - [One player stopped a zone with small transactions](costly-transactions.md): conditions that loaded a large value each, for free.
 - [Results that were never forgotten](results-never-forgotten.md): one time in all of a player's request IDs.
+- [Names from other keyspaces](names-from-other-keyspaces.md): in metrics, page tokens and exported changes.
+- [A stolen token could prevent its own revocation](a-full-list-of-revocations.md): by filling the list.
+- [The greedy and the modest were refused alike](room-for-the-modest.md): disks, buffers and memory.
+- [Clients went on asking a removed node](a-removed-seed.md): and what a cut-off zone cannot know.
+- [The C# SDK ignored a certificate's key usage](csharp-key-usage.md)
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.
 
 ## Recovery

@@ -43,7 +43,7 @@ and is now held to a player's share: one that creates many names needs a token f
 ## What is not bounded
 
 Nothing counts a subject's bytes across partitions, so one player can still use up the players' part of the disks, at its rate. The other players are then refused as much as it is,
-though the greedy should be refused first. `shares::known_issues` in the simulator shows that. We considered letting small partitions go on growing, but one player's 10,000 issued names
+though the greedy should be refused first. [A later line for large partitions](room-for-the-modest.md) mends most of that. We considered letting small partitions go on growing, but one player's 10,000 issued names
 of 64 KiB each are more than the reserve. A fix needs a count of bytes for each subject that follows its partitions as they move, and we have not tried one.
 
 Weighed again, and not built. A count in each leader's memory would be lost at every restart and move, and the disks are filled over days. A count in each partition's state would need an owner

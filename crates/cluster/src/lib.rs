@@ -79,6 +79,6 @@ pub use strain::Strain;
 pub use sync_waits::vote_wait;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{
-    View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late, puts_repairs_first,
-    zone_disks,
+    RoomFor, View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late,
+    puts_repairs_first, zone_disks,
 };

@@ -81,6 +81,11 @@ impl MemoryBudget {
         (self.total / (400 << 10)).try_into().unwrap_or(u32::MAX)
     }
 
+    /// How many replicas a node may be given. Each has a fixed record of about 1.3 KB.
+    pub fn replicas(self) -> u32 {
+        (self.total >> 11).try_into().unwrap_or(u32::MAX)
+    }
+
     /// How many connections each port may have that have not authenticated.
     pub fn unauthenticated_connections(self) -> usize {
         self.total.min(Self::USUAL.total) >> 21

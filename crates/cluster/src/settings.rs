@@ -48,6 +48,10 @@ pub struct PlacementSettings {
     pub copyset_after: Duration,
     /// Whether old intents are collected. Off only to show what happens without.
     pub collect: bool,
+    /// No partition is created on a node that has this many replicas.
+    pub max_replicas: u32,
+    /// With less room than this on their disks, only small partitions take more data from players.
+    pub ample_room_mb: u32,
 }
 
 impl Settings {
@@ -67,6 +71,8 @@ impl Settings {
             placement: PlacementSettings {
                 follow: true,
                 collect: true,
+                max_replicas: MemoryBudget::USUAL.replicas(),
+                ample_room_mb: 0,
                 repair_after: Duration::from_secs(20),
                 copyset_after: Duration::from_secs(30),
             },

@@ -52,6 +52,17 @@ struct Identity {
     zone: ZoneId,
 }
 
+/// Whose data would take room on a disk. A node is low sooner for each than for the next.
+#[derive(Clone, Copy)]
+pub enum RoomFor {
+    /// What players add to a large partition.
+    PlayersLarge,
+    /// What players add to a small one.
+    Players,
+    /// What servers add.
+    Servers,
+}
+
 impl<'a> View<'a> {
     /// The monotonic time.
     #[inline]
@@ -200,12 +211,19 @@ impl<'a> View<'a> {
     }
 
     /// Whether the data members that are not low on room could commit without those that are.
-    /// For a player a node is low sooner, so that servers have room left.
     #[inline]
-    pub fn has_room_to_grow(self, configuration: &Configuration, for_player: bool) -> bool {
+    pub fn has_room_to_grow(self, configuration: &Configuration, whom: RoomFor) -> bool {
         let is_low = |member: Member| {
             let load = self.load(member.node);
-            if for_player { load.is_tight_on_room } else { load.is_low_on_room }
+            match whom {
+                RoomFor::Servers => load.is_low_on_room,
+                RoomFor::Players => load.is_tight_on_room,
+                // A node that has told nothing has zero.
+                RoomFor::PlayersLarge => {
+                    load.is_tight_on_room
+                        || (1..self.settings().placement.ample_room_mb).contains(&load.free_mb)
+                }
+            }
         };
         !configuration.data_members().iter().copied().any(is_low)
             || configuration.is_replication_quorum(|it| self.is_up(it) && !is_low(it))

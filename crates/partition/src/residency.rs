@@ -104,6 +104,10 @@ pub(crate) fn load_for_changes(core: &mut Core, after: Version, env: &mut Env) -
     load(core, env, |state, _, pages| state.preload_for_changes(after, pages))
 }
 
+pub(crate) fn load_for_sizes(core: &mut Core, keys: &[&[u8]], env: &mut Env) -> bool {
+    load(core, env, |state, _, pages| state.preload_for_sizes(keys, pages))
+}
+
 pub(crate) fn load_for_export(core: &mut Core, start: &Bytes, env: &mut Env) -> bool {
     load_for_read(core, &export_scan(start), env)
 }

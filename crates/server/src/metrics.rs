@@ -51,7 +51,23 @@ impl Seconds {
 }
 
 /// A histogram of seconds for each keyspace, with visitors' requests apart.
-pub(crate) struct Latencies(Family<Caller, Histogram, fn() -> Histogram>);
+pub(crate) struct Latencies {
+    named: ByCaller,
+    /// The keyspaces that operators have named count as one here.
+    nameless: ByCaller,
+    others: Arc<str>,
+}
+
+type ByCaller = Family<Caller, Histogram, fn() -> Histogram>;
+
+/// Whether a page tells the names that operators have given to keyspaces.
+#[derive(Clone, Copy)]
+pub(crate) enum Names {
+    Shown,
+    Hidden,
+}
+
+const BUILT_IN_KEYSPACES: [&str; 2] = ["local", "regional"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct Caller {
@@ -62,25 +78,33 @@ struct Caller {
 
 impl Default for Latencies {
     fn default() -> Self {
-        Self(Family::new_with_constructor(|| Seconds::default().0))
+        let family = || ByCaller::new_with_constructor(|| Seconds::default().0);
+        Self { named: family(), nameless: family(), others: "(others)".into() }
     }
 }
 
 impl Latencies {
     pub(crate) fn observe_us(&self, keyspace: &Arc<str>, visitor: bool, micros: u64) {
-        self.0
-            .get_or_create(&Caller { keyspace: keyspace.clone(), visitor })
-            .observe(micros as f64 * 1e-6);
+        let public =
+            if BUILT_IN_KEYSPACES.contains(&&**keyspace) { keyspace } else { &self.others };
+        for (family, keyspace) in [(&self.named, keyspace), (&self.nameless, public)] {
+            let caller = Caller { keyspace: keyspace.clone(), visitor };
+            family.get_or_create(&caller).observe(micros as f64 * 1e-6);
+        }
     }
 
     /// A series that appears only with its first event hides that event from `rate`.
-    fn register(&self, name: &str, help: &str, registry: &mut Registry) {
+    fn register(&self, name: &str, help: &str, registry: &mut Registry, names: Names) {
+        let family = match names {
+            Names::Shown => &self.named,
+            Names::Hidden => &self.nameless,
+        };
         for (keyspace, visitor) in
-            ["local", "regional"].into_iter().flat_map(|it| [(it, false), (it, true)])
+            BUILT_IN_KEYSPACES.into_iter().flat_map(|it| [(it, false), (it, true)])
         {
-            drop(self.0.get_or_create(&Caller { keyspace: keyspace.into(), visitor }));
+            drop(family.get_or_create(&Caller { keyspace: keyspace.into(), visitor }));
         }
-        registry.register(name, help, self.0.clone());
+        registry.register(name, help, family.clone());
     }
 }
 
@@ -193,10 +217,10 @@ impl Metrics {
     }
 
     /// In the OpenMetrics text format.
-    pub(crate) fn render(&self, status: Option<&Status>, ready: bool) -> String {
+    pub(crate) fn render(&self, status: Option<&Status>, ready: bool, names: Names) -> String {
         let mut registry = Registry::with_prefix("edgeward");
         registry.register("ready", "Whether the node serves", ConstGauge::new(i64::from(ready)));
-        self.register_histograms(&mut registry);
+        self.register_histograms(&mut registry, names);
         self.register_numbers(&mut registry);
         if let Some(status) = status {
             register_status(&mut registry, status);
@@ -206,16 +230,18 @@ impl Metrics {
         text
     }
 
-    fn register_histograms(&self, registry: &mut Registry) {
+    fn register_histograms(&self, registry: &mut Registry, names: Names) {
         self.commit.register(
             "commit_seconds",
             "From a write's arrival to its answer, sampled",
             registry,
+            names,
         );
         self.read.register(
             "read_seconds",
             "From a read's arrival to its answer, sampled",
             registry,
+            names,
         );
         let histograms = [
             ("sync_seconds", "Writing and syncing one batch of the log", &self.sync.0),

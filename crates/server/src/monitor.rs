@@ -1,4 +1,4 @@
-//! The routes that monitoring reads. They need no token, and name no partition.
+//! The routes that monitoring reads. They need no token, and name no partition, nor any keyspace that was created.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 use bytes::Bytes;
 use edgeward_node::Phase;
 use hyper::server::conn::http1;
@@ -21,10 +21,13 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::listener::accept;
+use crate::metrics::Names;
 use crate::unauthenticated::Pool;
 use crate::{NodeHandle, rebinding};
 
 pub(crate) const METRICS_PATH: &str = "/metrics";
+/// The same page with all keyspaces' names, which only the client port has, behind its gate.
+pub(crate) const NAMED_METRICS_PATH: &str = "/metrics/named";
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Anybody may ask for a page, and it is rendered on the node's thread.
 const REST_BETWEEN_PAGES: Duration = Duration::from_millis(20);
@@ -73,21 +76,27 @@ pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener, pool: Pool
 
 /// `/metrics`, `/livez` and `/readyz`.
 pub fn routes(handle: NodeHandle) -> Router {
-    let pages = Arc::new(Pages::default());
     Router::new()
-        .route(
-            METRICS_PATH,
-            get(move |handle| metrics(handle, pages.clone())).layer(from_fn(rebinding::refuse)),
-        )
+        .route(METRICS_PATH, scrapes(Names::Hidden).layer(from_fn(rebinding::refuse)))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(readiness))
         .with_state(handle)
 }
 
-async fn metrics(State(handle): State<NodeHandle>, pages: Arc<Pages>) -> impl IntoResponse {
+/// Serves the page of metrics to whoever gets here.
+pub(crate) fn scrapes(names: Names) -> MethodRouter<NodeHandle> {
+    let pages = Arc::new(Pages::default());
+    get(move |handle| metrics(handle, pages.clone(), names))
+}
+
+async fn metrics(
+    State(handle): State<NodeHandle>,
+    pages: Arc<Pages>,
+    names: Names,
+) -> impl IntoResponse {
     let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     let render =
-        || handle.metrics().render(handle.status().as_deref(), handle.is_fit_for_clients());
+        || handle.metrics().render(handle.status().as_deref(), handle.is_fit_for_clients(), names);
     ([(header::CONTENT_TYPE, format)], pages.next(render).await)
 }
 

@@ -161,14 +161,17 @@ impl Body {
         whole(self.0.strip_prefix(&[RESTORE])?).ok()
     }
 
-    /// Whether it can leave a partition holding more than a small result. What a get returns is kept too.
-    pub fn may_grow_state(&self) -> bool {
-        let deletes = |it: &ActionView| {
-            matches!(it, ActionView::Delete { .. } | ActionView::DeleteRange { .. })
+    /// Whether it can store a key or a value.
+    pub fn may_add_data(&self) -> bool {
+        let stores = |it: &ActionView| {
+            !matches!(
+                it,
+                ActionView::Delete { .. } | ActionView::DeleteRange { .. } | ActionView::Get { .. }
+            )
         };
         match WriteView::parse(own_part(&self.0)) {
             Ok(WriteView::Trade { .. }) => false,
-            Ok(WriteView::Transaction { actions, .. }) => !actions.iter().all(deletes),
+            Ok(WriteView::Transaction { actions, .. }) => actions.iter().any(stores),
             Ok(WriteView::Put(_) | WriteView::Restore(_)) => true,
             Ok(WriteView::DeletePartition | WriteView::ExpirePartition(_)) | Err(_) => false,
         }

@@ -155,9 +155,9 @@ test("a removed node is not asked for the topology, though it was a seed", async
   world.node(3).advice.catalog_version = 3;
   world.node(3).say({});
   await world.run(600);
-  world.askedHosts = [];
+  const asked = (world.askedInVain = new Set<string>());
   await world.run(2000);
-  assert.deepEqual([...new Set(world.askedHosts)], ["balancer"]);
+  assert.deepEqual([asked.has("balancer"), asked.has("n3")], [true, false]);
 });
 
 test("a message that is no batch ends its stream, and nothing else", async () => {

@@ -63,8 +63,8 @@ export class World implements Platform {
   /** The attempts that no step has taken yet. */
   untaken: { name: string; node: number; timeoutMs: number }[] = [];
   topology = { catalog_version: 1, zones: structuredClone(TABLE.zones) };
-  /** Those that have been asked for the topology. */
-  askedHosts: string[] = [];
+  /** Once it is set, nobody gives the topology, and this collects who was asked. */
+  askedInVain?: Set<string>;
   client!: Client;
   #session!: Session;
   /** The label of the call that has each. */
@@ -100,7 +100,7 @@ export class World implements Platform {
   }
 
   async get(url: string): Promise<string> {
-    this.askedHosts.push(new URL(url).host);
+    if (this.askedInVain?.add(new URL(url).host)) throw new Error("it does not answer");
     const withAddress = (_: string, value: unknown) =>
       _ === "nodes" ? (value as number[]).map((id) => ({ id, client_address: `n${id}` })) : value;
     return JSON.stringify(this.topology, withAddress);

@@ -199,6 +199,8 @@ impl Tuning {
             placement: PlacementSettings {
                 follow: !self.no_follow,
                 repair_after: self.repair_after_s.map_or(usual.placement.repair_after, seconds),
+                max_replicas: memory.replicas(),
+                ample_room_mb: self.min_free_mb.saturating_mul(4),
                 ..usual.placement
             },
             snapshot_bytes_per_second: snapshot_rate.unwrap_or(usual.snapshot_bytes_per_second),

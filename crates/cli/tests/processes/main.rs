@@ -34,6 +34,7 @@ mod released;
 mod scrub;
 mod sdk;
 mod seals;
+mod secrecy;
 mod stale_catalog;
 mod stopping;
 mod support;

@@ -216,12 +216,19 @@ fn found(found: Found, leader: Option<u32>) -> Reply {
     }
 }
 
-/// Takes the marks of trades out of some changes.
+/// Takes the marks of trades out of some changes. A party has no name unless the caller `may_read` its keyspace.
 pub(super) fn take_trades(
     changes: &mut [store::Change],
+    may_read: impl Fn(&str) -> bool,
 ) -> Vec<api::export_changes_response::Trade> {
     use api::export_changes_response::{Party, Trade};
-    let party = |it: store::Party| Party { keyspace: it.keyspace, partition: it.name };
+    let party = |it: store::Party| {
+        if may_read(&it.keyspace) {
+            Party { keyspace: it.keyspace, partition: it.name }
+        } else {
+            Party::default()
+        }
+    };
     let take = |change: &mut store::Change| {
         let mark = change.edits.extract_if(.., |it| matches!(it, Edit::Traded { .. })).next();
         let Some(Edit::Traded { attempt, others }) = mark else { return None };

@@ -196,15 +196,7 @@ impl Caller {
             return Err(Error::new(Reason::Forbidden, "this needs a token with admin access"));
         };
         let allowed = self.check_keyspace(Access::Admin, keyspace);
-        tracing::info!(
-            subject = token.claims().subject(),
-            token = token.claims().id(),
-            key = token.key().id,
-            remote = %self.connection.remote,
-            allowed = allowed.is_ok(),
-            action,
-            "admin request"
-        );
+        token.log_admin_request(self.connection.remote, allowed.is_ok(), action);
         allowed.map(|()| &**token)
     }
 

@@ -39,6 +39,7 @@ mod quota;
 mod refusal;
 mod request_ids;
 mod requests;
+mod revocations;
 mod root;
 mod splitter;
 mod stream;
@@ -85,6 +86,7 @@ use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
 use crate::listener::Throttle;
+use crate::metrics::Names;
 use crate::tls::Tls;
 use crate::unauthenticated::Permit;
 use crate::{AllowedOrigin, NodeHandle, console, monitor};
@@ -157,7 +159,13 @@ impl Frontend {
             .layer(axum::middleware::from_fn(gate::judge_again))
             .layer(axum::middleware::from_fn(gate::restrict_methods))
             .layer(axum::middleware::map_response(refusal::explain_status));
-        let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
+        let named_metrics = monitor::scrapes(Names::Shown)
+            .layer(axum::middleware::from_fn(gate::restrict_to_readers_of_all))
+            .with_state(handle.clone());
+        let guarded = http::routes(grpc.clone())
+            .route(monitor::NAMED_METRICS_PATH, named_metrics)
+            .merge(grpc)
+            .fallback(refusal::no_such_route);
         let limit = ConnectionLimit::new(handle.clone(), max_connections.min(memory.connections()));
         let gate = Gate::new(handle.clone(), keys, limit, is_plaintext);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
@@ -271,6 +279,9 @@ impl Frontend {
                 if WARNINGS.allows() {
                     tracing::warn!(%remote, "closed the connection with the most unfinished requests");
                 }
+            }
+            () = connection.quota.hoarded() => {
+                tracing::warn!(%remote, "closed a stalled connection, whose room others need");
             }
             () = serving => {}
             () = stopped => {}

@@ -4,11 +4,13 @@
 //! alone gets two thirds of a pool. Greedy ones squeeze each other, and leave room for a modest one,
 //! with nobody counting them. That relies on room being given back. A client can keep uploads and
 //! replies for ever, so in those pools each connection also has a little room of its own,
-//! and players together may take only three quarters.
+//! and players together may take only three quarters. A connection that sits on
+//! such room while a modest one is refused is closed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use edgeward_api::{Error, Reason};
 use edgeward_node::MemoryBudget;
@@ -18,6 +20,10 @@ const SHARE: usize = 2;
 const UNIT_BYTES: usize = 1024;
 /// Replies from this size up need room of their own while they wait.
 pub(super) const LARGE_REPLY_BYTES: usize = 2048;
+
+/// The pools whose room comes back at the client's pace.
+const PACED_BY_CLIENTS: [Pool; 2] = [Pool::Replies, Pool::Uploads];
+const PACE_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pool {
@@ -69,12 +75,14 @@ impl Pool {
 /// What all connections use of each [`Pool`].
 pub(super) struct Pools {
     used: [AtomicUsize; 5],
+    /// How often a connection was refused that held no more than its reserve.
+    shortages: [AtomicUsize; 5],
     memory: MemoryBudget,
 }
 
 impl Pools {
     pub(super) fn new(memory: MemoryBudget) -> Self {
-        Self { used: Default::default(), memory }
+        Self { used: Default::default(), shortages: Default::default(), memory }
     }
 }
 
@@ -82,6 +90,8 @@ impl Pools {
 pub(super) struct Quota {
     all: Arc<Pools>,
     own: [AtomicUsize; 5],
+    /// All that it has ever given back.
+    returned: [AtomicUsize; 5],
     is_player: AtomicBool,
 }
 
@@ -95,7 +105,7 @@ pub(super) struct Room {
 
 impl Quota {
     pub(super) fn new(all: Arc<Pools>) -> Self {
-        Self { all, own: Default::default(), is_player: false.into() }
+        Self { all, own: Default::default(), returned: Default::default(), is_player: false.into() }
     }
 
     pub(super) fn set_players(&self, is_player: bool) {
@@ -118,6 +128,8 @@ impl Quota {
         let capacity = pool.capacity(self.all.memory, self.is_player.load(Relaxed));
         let (free, units) = (capacity.saturating_sub(all.load(Relaxed)), 1 + bytes / UNIT_BYTES);
         if own.load(Relaxed) + units > pool.reserve().max(SHARE * free) {
+            let is_modest = own.load(Relaxed) <= pool.reserve();
+            self.all.shortages[pool as usize].fetch_add(is_modest.into(), Relaxed);
             return Err(pool.refusal());
         }
         all.fetch_add(units, Relaxed);
@@ -128,6 +140,34 @@ impl Quota {
     pub(super) fn give_back(&self, room: Room) {
         self.all.used[room.pool as usize].fetch_sub(room.units, Relaxed);
         self.own[room.pool as usize].fetch_sub(room.units, Relaxed);
+        if PACED_BY_CLIENTS.contains(&room.pool) {
+            self.returned[room.pool as usize].fetch_add(room.units, Relaxed);
+        }
+    }
+
+    /// Resolves after a period in which a modest connection was refused, and this one sat on its room: a
+    /// player's gave back under half of it, or a server's took no large reply. A server's uploads may
+    /// well be waiting for the node.
+    pub(super) async fn hoarded(&self) {
+        let read = |pool: Pool| {
+            [&self.own, &self.returned, &self.all.shortages]
+                .map(|it| it[pool as usize].load(Relaxed))
+        };
+        let has_hoarded = |(pool, [held, returned, shortages]): (Pool, [usize; 3])| {
+            let due = match self.is_player.load(Relaxed) {
+                true => held / 2,
+                false => usize::from(pool == Pool::Replies),
+            };
+            let [_, returned_now, shortages_now] = read(pool);
+            held > pool.reserve() && shortages_now > shortages && returned_now - returned < due
+        };
+        loop {
+            let before = PACED_BY_CLIENTS.map(|pool| (pool, read(pool)));
+            tokio::time::sleep(PACE_PERIOD).await;
+            if before.into_iter().any(has_hoarded) {
+                return;
+            }
+        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! A token that has been verified against a trusted key, and the ways in which it can end.
 
-use bytes::Bytes;
+use std::net::SocketAddr;
+
 use edgeward_api::{Access, Error, Reason, SigningKey};
 use edgeward_node::Catalog;
 use edgeward_token::{Claims, PublicKey, Scope};
 
 use super::keyring::Retirement;
+use super::revocations::REVOKED;
 use crate::NodeHandle;
 use crate::handle::LOG_TIME_EVERY_MS;
 
@@ -15,12 +17,6 @@ const DEFAULT_RATE: u32 = 100;
 const CLOCK_LEEWAY_MS: u64 = 60_000;
 /// How far the time on a node's disk may lag behind the last by which the node judged a token.
 const UNLOGGED_TIME_MS: u64 = LOG_TIME_EVERY_MS + 5000;
-
-/// Begins the names of the catalog's extras that are revocations.
-const REVOKED: &str = "revoked-token/";
-/// A revocation outlives its token by this much, in case the clock that drops it is ahead.
-const REVOCATION_MARGIN_MS: u64 = 30 * 24 * 60 * 60 * 1000;
-const MAX_REVOCATIONS: usize = 10_000;
 
 /// Invariant: `claims` were signed by `key`, and lie within its rules and its rate.
 pub(super) struct Token {
@@ -72,6 +68,11 @@ impl Token {
     /// Player tokens have a rate, and no other token has.
     pub(super) fn rate(&self) -> Option<u32> {
         self.rate
+    }
+
+    pub(super) fn log_admin_request(&self, remote: SocketAddr, allowed: bool, action: &str) {
+        let (subject, token) = (self.claims.subject(), self.claims.id());
+        tracing::info!(subject, token, key = self.key.id, %remote, allowed, action, "admin request");
     }
 
     /// Whether the token is good now, as far as `catalog` shows.
@@ -138,35 +139,4 @@ impl Token {
         }
         Ok(())
     }
-}
-
-/// Whether `new` revokes a token or retires a key, and `old` does not.
-pub(super) fn are_more_ended(old: &Catalog, new: &Catalog) -> bool {
-    new.extras.iter().any(|(name, value)| {
-        (name.starts_with(REVOKED) || name.starts_with(super::keyring::RETIRED))
-            && old.extras.get(name) != Some(value)
-    })
-}
-
-/// Adds a revocation, and drops those whose tokens are long expired.
-pub(super) fn revoke(catalog: &mut Catalog, id: &str, now_ms: u64) -> Result<(), Error> {
-    let advice = "give the token's ID, such as 1a2f53b9c3b-aedcc37258bf03fa, and not its secret";
-    let (expires_at_ms, hash) =
-        parse_id(id).ok_or_else(|| Error::new(Reason::Malformed, advice))?;
-    catalog.extras.retain(|name, _| {
-        let revoked = name.strip_prefix(REVOKED).and_then(parse_id);
-        revoked.is_none_or(|(expiry, _)| expiry.saturating_add(REVOCATION_MARGIN_MS) > now_ms)
-    });
-    catalog.extras.insert(format!("{REVOKED}{expires_at_ms:x}-{hash:016x}"), Bytes::new());
-    if catalog.extras.keys().filter(|name| name.starts_with(REVOKED)).count() > MAX_REVOCATIONS {
-        let message =
-            format!("{MAX_REVOCATIONS} tokens are revoked already: retire the signing key");
-        return Err(Error::new(Reason::CatalogFull, message));
-    }
-    Ok(())
-}
-
-fn parse_id(id: &str) -> Option<(u64, u64)> {
-    let (expiry, hash) = id.split_once('-').filter(|(_, hash)| hash.len() == 16)?;
-    Some((u64::from_str_radix(expiry, 16).ok()?, u64::from_str_radix(hash, 16).ok()?))
 }

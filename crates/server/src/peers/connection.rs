@@ -13,12 +13,11 @@ use tokio::task::JoinHandle;
 
 use super::handshake::Stream;
 use super::pulse::{Pulse, Traffic, Verdict};
+use super::queue::{KEPT_BYTES, Queue};
 use super::{Arrival, Network, PeerError, Wire, framing};
 use crate::listener::Counted;
 
 const READ_BYTES: usize = 32 << 10;
-/// A buffer that one burst grew beyond this is let go.
-const KEPT_BYTES: usize = 1 << 20;
 /// While a frame that holds up heartbeats takes longer than this to arrive, the node is told so this often.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(40);
 const PARTING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,7 +27,7 @@ pub(super) struct Connection {
     pub(super) opened: Instant,
     writer: WriteHalf<Stream>,
     /// Whole frames, of which the start may be sent already. They die with the connection.
-    writing: Cursor<Vec<u8>>,
+    writing: Cursor<Queue>,
     reader: JoinHandle<()>,
     traffic: Arc<Traffic>,
     pulse: Pulse,
@@ -53,7 +52,7 @@ impl Connection {
             }
         });
         let _counted = Counted::new(&network.handle.metrics().peer_connections);
-        let (opened, writing) = (Instant::now(), Cursor::default());
+        let (opened, writing) = (Instant::now(), Cursor::new(Queue::new(&network.queue_room)));
         Self {
             dialler,
             opened,
@@ -68,7 +67,7 @@ impl Connection {
 
     /// Writes all of `queue`, and then waits until the connection ends. It may be cancelled at any
     /// point, and called again with more in the queue.
-    pub(super) async fn carry(&mut self, queue: &mut Vec<u8>) {
+    pub(super) async fn carry(&mut self, queue: &mut Queue) {
         let Self { writer, writing, reader, traffic, .. } = self;
         tokio::select! {
             biased;
@@ -99,21 +98,20 @@ impl Drop for Connection {
 
 async fn write(
     writer: &mut WriteHalf<Stream>,
-    writing: &mut Cursor<Vec<u8>>,
-    queue: &mut Vec<u8>,
+    writing: &mut Cursor<Queue>,
+    queue: &mut Queue,
     traffic: &Traffic,
 ) -> io::Result<()> {
     // Empty only once flushed, so that a cancelled flush is taken up again.
     while !(writing.get_ref().is_empty() && queue.is_empty()) {
         if writing.get_ref().is_empty() {
             std::mem::swap(writing.get_mut(), queue);
-            traffic.sent_frames.fetch_or(*writing.get_ref() != framing::RECEIPT, Relaxed);
+            traffic.sent_frames.fetch_or(writing.get_ref().as_ref() != framing::RECEIPT, Relaxed);
         }
         writer.write_all_buf(writing).await?;
         writer.flush().await?;
         writing.set_position(0);
         writing.get_mut().clear();
-        writing.get_mut().shrink_to(KEPT_BYTES);
     }
     Ok(())
 }

@@ -16,10 +16,10 @@ use tokio::time::{Instant, sleep};
 use super::connection::Connection;
 use super::handshake::{Stream, dial};
 use super::pulse::{BEAT, Verdict};
-use super::{Network, Wire, framing};
+use super::queue::Queue;
+use super::{Network, Wire};
 
 const MOST_FRAMES: usize = 1024;
-const MOST_QUEUED_BYTES: usize = 16 << 20;
 /// Connections opened within this time of each other are taken to have crossed.
 const CROSSING: Duration = Duration::from_secs(2);
 const REDIAL_STEP: Duration = Duration::from_millis(25);
@@ -46,7 +46,7 @@ pub(super) fn spawn<F: Wire>(network: &Arc<Network<F>>, peer: NodeId, lane: Lane
         lane,
         frames: frames_in,
         offers: offers_in,
-        queue: Vec::new(),
+        queue: Queue::new(&network.queue_room),
         failures: 0,
         has_warned: false,
         detour: None,
@@ -62,7 +62,7 @@ struct Link<F> {
     frames: mpsc::Receiver<F>,
     offers: mpsc::Receiver<Stream>,
     /// Whole frames that no connection has begun to write.
-    queue: Vec<u8>,
+    queue: Queue,
     /// Dials in a row that led to no lasting connection.
     failures: u32,
     /// Whether the log has said why, since the last connection.
@@ -120,7 +120,7 @@ impl<F: Wire> Link<F> {
                     tracing::warn!(%peer, address = node.peer_address, %error, "cannot reach a peer");
                 }
                 // A peer that returns wants news, not a backlog.
-                self.queue = Vec::new();
+                self.queue = Queue::new(&network.queue_room);
                 if matches!(lane, Lane::Bulk) {
                     self.detour = Some(network.link(peer, Lane::Commit).frames);
                 }
@@ -147,7 +147,7 @@ impl<F: Wire> Link<F> {
                         }
                         Verdict::Hung if has_receipts => break,
                         Verdict::OwesReceipt if has_receipts && self.queue.is_empty() => {
-                            self.queue.extend(framing::RECEIPT);
+                            self.queue.push_receipt();
                         }
                         Verdict::Hung | Verdict::OwesReceipt | Verdict::Sound => {}
                     }
@@ -178,9 +178,7 @@ impl<F: Wire> Link<F> {
         for frame in std::iter::once(first).chain(rest) {
             let is_taken = match &self.detour {
                 Some(commit_lane) => commit_lane.try_send(frame).is_ok(),
-                None => {
-                    self.queue.len() < MOST_QUEUED_BYTES && framing::put(&frame, &mut self.queue)
-                }
+                None => self.queue.push(&frame),
             };
             if !is_taken {
                 self.network.handle.metrics().dropped_frames.inc();

@@ -9,6 +9,7 @@ mod handshake;
 mod hello;
 mod link;
 mod pulse;
+mod queue;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub(crate) use self::framing::Wire;
 use self::link::LinkHandle;
+use self::queue::SharedRoom;
 use crate::NodeHandle;
 use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
@@ -51,6 +53,7 @@ pub(crate) struct Network<F> {
     /// Connections stop reading while `inbox_bytes` wait for the node.
     inbox_room: Arc<Semaphore>,
     inbox_bytes: usize,
+    queue_room: Arc<SharedRoom>,
     warnings: Throttle,
 }
 
@@ -110,6 +113,7 @@ impl<F: Wire> Peers<F> {
             inbox,
             inbox_room,
             inbox_bytes,
+            queue_room: SharedRoom::new(memory),
             warnings,
         };
         Self { arrivals, network: Arc::new(network), queues: Vec::new() }

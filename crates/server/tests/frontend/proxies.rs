@@ -198,3 +198,25 @@ async fn a_json_reply_that_has_no_room_is_refused_and_a_players_has_less_on_a_se
     }
     assert!(counts[1] <= counts[0] * 4 / 5, "{counts:?} replies were waiting");
 }
+
+#[tokio::test]
+async fn players_who_read_nothing_lose_the_room_that_another_needs() {
+    let server = Server::start().await;
+    server.client().await.partition("local", "p").put("k", vec![1; 1_000_000]).await.unwrap();
+    let (mut stalled, mut was_refused) = (Vec::new(), false);
+    for number in 0.. {
+        assert!(number < 100, "the stalled connections keep their room");
+        let mut connection = slow_reader(&server).await;
+        let get = request("GET", "/v1/kv/local/p/k", &player(&number.to_string()));
+        let response = connection.send_request(get).await.unwrap();
+        if response.status() != 200 {
+            assert_eq!(error_of(response).await.map(|it| it.reason()), Some(Reason::Overloaded));
+            was_refused = true;
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        } else if was_refused {
+            break;
+        } else {
+            stalled.push((connection, response));
+        }
+    }
+}

@@ -8,7 +8,9 @@ use edgeward_paxos::{Configuration, Floor};
 use edgeward_schema::creation::Update;
 use edgeward_schema::issued::{IssuedName, registry_zone};
 use edgeward_schema::shares::Claim;
-use edgeward_schema::{Descriptor, Failure, Level, Operation, Pace, Request, birth_record};
+use edgeward_schema::{
+    Descriptor, Failure, Level, Operation, Pace, Request, SYSTEM_KEYSPACE, birth_record,
+};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{Rejection, State, Version};
 use edgeward_topology::NodeId;
@@ -70,15 +72,11 @@ pub(super) fn plan_creation(
     if is_passed_to(leader) {
         return Ok(Creation::At(leader));
     }
-    let names_site = matches!(pending.operation(), Operation::Create { .. });
-    let (leader, configuration) = match placer.configure(leader) {
-        Some(configuration) => (leader, configuration),
-        None if names_site => return Err(too_few_nodes()),
-        None => placer.configure_elsewhere(leader).ok_or_else(too_few_nodes)?,
-    };
+    let (leader, configuration) = first_members(pending.operation(), leader, &placer)?;
     if is_passed_to(leader) {
         return Ok(Creation::At(leader));
     }
+    check_memory(&configuration, pending.request(), view)?;
     // A name that has a tombstone has its entry already.
     let player = pending.request().player.filter(|_| tombstone.is_none());
     let is_tentative =
@@ -120,6 +118,36 @@ fn first_leader(request: &Request, placer: &Placer, view: View) -> Result<Option
     match &request.operation {
         Operation::Create { site } => leader_at(site, placer, view),
         _ => placer.transferee_near(view.site_of(request.origin).unwrap_or(view.site())).map(Some),
+    }
+}
+
+/// The leader may change, unless the operation names its site.
+fn first_members(
+    operation: &Operation,
+    leader: NodeId,
+    placer: &Placer,
+) -> Result<(NodeId, Configuration), Failure> {
+    match placer.configure(leader) {
+        Some(configuration) => Ok((leader, configuration)),
+        None if matches!(operation, Operation::Create { .. }) => Err(too_few_nodes()),
+        None => placer.configure_elsewhere(leader).ok_or_else(too_few_nodes),
+    }
+}
+
+/// Every replica keeps a record in memory. The system's partitions are few, and an inquiry must be able to end a hold.
+fn check_memory(
+    configuration: &Configuration,
+    request: &Request,
+    view: View,
+) -> Result<(), Failure> {
+    let is_exempt = **request.address.keyspace() == *SYSTEM_KEYSPACE
+        || matches!(&request.operation, Operation::Write { body, .. } if body.is_inquiry());
+    let mut nodes = configuration.members().iter().map(|member| member.node);
+    match nodes.find(|node| view.load(*node).replicas >= view.settings().placement.max_replicas) {
+        Some(node) if !is_exempt => Err(Failure::NotPlaced(format!(
+            "{node} has no memory for more partitions: add nodes or memory, or delete partitions"
+        ))),
+        _ => Ok(()),
     }
 }
 

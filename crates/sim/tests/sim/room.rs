@@ -1,6 +1,6 @@
 //! Nodes that are low on room refuse only the writes that grow the state.
 
-use edgeward_node::{Failure, Operation};
+use edgeward_node::{Address, Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
 use edgeward_store::{Action, Read, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -114,4 +114,31 @@ fn a_low_node_that_was_offered_a_snapshot_is_a_whole_copy_when_a_drain_counts_on
     cluster.wait(20_000)?;
     cluster.put(0).expect("only one disk is lost");
     cluster.finish()
+}
+
+#[test]
+fn a_full_zone_takes_a_transaction_whose_gets_are_small() -> Result<(), Violation> {
+    let (mut cluster, node) = written([1, 3, 1], Tolerance::LOCAL)?;
+    let address = Address::new(cluster.address(0).keyspace().clone(), "other".into());
+    let transact = |cluster: &mut Cluster, actions| {
+        let transaction = Transaction { conditions: Vec::new(), actions };
+        let write = cluster.identify(&Write::Transaction(transaction));
+        cluster.ask_as(None, node, &address, write)
+    };
+    let put = |(key, bytes): (&'static str, usize)| Action::Put {
+        key: key.into(),
+        value: vec![0; bytes].into(),
+        ttl_ms: None,
+    };
+    let get = |key: &'static str| Action::Get { key: key.into() };
+    transact(&mut cluster, [("k01", 200), ("k02", 50_000)].map(put).into())?.unwrap();
+    cluster.inflict(Harm::InReserve.on(cluster.all()));
+    // The idle partition leaves memory.
+    cluster.wait(60_000)?;
+    transact(&mut cluster, vec![get("k01")])?.expect("its result is small");
+    assert_eq!(transact(&mut cluster, vec![get("k02")])?, Err(Failure::NoRoom));
+    assert_eq!(transact(&mut cluster, vec![get("k01"); 50])?, Err(Failure::NoRoom));
+    let take = vec![get("k01"), Action::Delete { key: "k01".into() }];
+    transact(&mut cluster, take)?.expect("its result is small");
+    Ok(())
 }

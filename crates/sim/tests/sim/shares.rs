@@ -127,24 +127,41 @@ fn players_leave_the_last_of_the_disks_to_servers() -> Result<(), Violation> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_player_who_fills_the_disks_is_refused_before_the_other_players() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    // The disks have less room than this, but enough for players.
+    plan.settings.placement.ample_room_mb = 2048;
+    let (cluster, eve) = (&mut Cluster::start(plan)?, Some("eve"));
+    cluster.settle()?;
+    let names = names(cluster, 3);
+    let hoard = |key: &'static str, bytes| {
+        let put = Action::Put { key: key.into(), value: vec![0; bytes].into(), ttl_ms: None };
+        Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] })
+    };
+    assert_eq!(write(cluster, eve, 0, &names[1], &hoard("a", 1 << 20))?, Err(Failure::NoRoom));
+    write(cluster, eve, 0, &names[2], &hoard("a", 20_000))?.expect("it is small");
+    assert_eq!(write(cluster, eve, 1, &names[2], &hoard("b", 20_000))?, Err(Failure::NoRoom));
+    put(cluster, Some("ada"), 0, &names[0])?.expect("she stores two bytes");
+    write(cluster, None, 0, &names[2], &hoard("b", 1 << 20))?.expect("it is a server's");
+    write(cluster, eve, 0, &names[2], &Write::DeletePartition)?.expect("it may free room");
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "she has stored two bytes: NoRoom")]
-    fn a_player_who_fills_the_disks_is_refused_before_the_other_players() {
-        let cluster = &mut start().unwrap();
-        let names = names(cluster, 9);
-        put(cluster, Some("ada"), 0, &names[0]).unwrap().unwrap();
-        let value = vec![0; 1 << 20].into();
-        let actions = vec![Action::Put { key: "k".into(), value, ttl_ms: None }];
-        let hoard = Write::Transaction(Transaction { conditions: Vec::new(), actions });
-        for name in &names[1..] {
-            write(cluster, Some("eve"), 0, name, &hoard).unwrap().expect("there is room");
-        }
-        cluster.inflict(Harm::NearReserve.on(cluster.all()));
-        cluster.wait(5000).unwrap();
-        assert!(write(cluster, Some("eve"), 0, &names[1], &hoard).unwrap().is_err());
-        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("she has stored two bytes");
+#[test]
+fn nodes_that_have_all_the_replicas_that_fit_in_memory_get_no_new_ones() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.max_replicas = 20;
+    let cluster = &mut Cluster::start(plan)?;
+    cluster.settle()?;
+    let (names, mut outcomes) = (names(cluster, 21), Vec::new());
+    for name in &names {
+        outcomes.push(put(cluster, None, 0, name)?);
+        cluster.wait(1000)?;
     }
+    assert!(outcomes[..10].iter().all(Result::is_ok));
+    let last = &outcomes[20];
+    assert!(matches!(last, Err(Failure::NotPlaced(why)) if why.contains("memory")), "{last:?}");
+    put(cluster, None, 1, &names[0])?.expect("it exists");
+    Ok(())
 }

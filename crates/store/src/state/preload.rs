@@ -99,6 +99,16 @@ impl State {
         }
     }
 
+    /// Gets ready for [`Self::size_of`]. It loads no large value.
+    pub fn preload_for_sizes(
+        &mut self,
+        keys: &[&[u8]],
+        pages: &mut dyn Pages,
+    ) -> Result<(), Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        keys.iter().try_for_each(|key| contents.keys.preload_leaf(key, &mut pager).map(drop))
+    }
+
     /// Gets ready to tell of the changes after version `after`.
     pub fn preload_for_changes(
         &mut self,

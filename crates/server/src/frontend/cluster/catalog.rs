@@ -1,7 +1,7 @@
 //! Reads and changes the catalog, which is one key of the root partition.
 //!
 //! A change reads the catalog and writes it if it is still the same, so the nearer of two rivals
-//! always wins. **Therefore every few versions one must last a while, unless tokens are ended.**
+//! always wins. **Therefore every few versions one must last a while, unless the change is [urgent](revocations).**
 //! No run of other changes, through however many nodes, can then hold a revocation off.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::NodeHandle;
 use crate::frontend::caller::{Caller, DEFAULT_TIMEOUT};
 use crate::frontend::root::ask_root;
 pub(super) use crate::frontend::root::newest_catalog;
-use crate::frontend::{answers, token};
+use crate::frontend::{answers, revocations};
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long to wait for the new catalog version to reach this node's disk, so that its next
@@ -95,16 +95,19 @@ async fn try_change(
     if new == old && old.version > 0 {
         return Ok(old);
     }
-    if !token::are_more_ended(&old, &new) {
+    let is_urgent = revocations::is_urgent(&old, &new, handle.unix_ms());
+    new.succeed(&old, 1);
+    let value = new.encode();
+    if !is_urgent {
+        revocations::check_room(&old, value.len())?;
         await_respite(handle, old.version, deadline).await?;
     }
-    new.succeed(&old, 1);
     let write = Write::Transaction(Transaction {
         conditions: vec![Condition {
             key: key.clone(),
             test: Test::Version(Compare::Equal, version),
         }],
-        actions: vec![Action::Put { key, value: new.encode(), ttl_ms: None }],
+        actions: vec![Action::Put { key, value, ttl_ms: None }],
     });
     let body = Body::encode(&write).map_err(|it| answers::rejection(&it))?;
     let id = RequestId::new(handle.unix_ms(), rand::random());

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use edgeward_api::{Error, Reason};
+use edgeward_node::name_index;
 
 /// One page reads this many directory partitions, and this many entries from them all together.
 const PARTITIONS_AT_ONCE: usize = 64;
@@ -46,6 +47,12 @@ impl DirectoryCursor {
         open.extend(fresh.map(|index| (index, Bytes::new())));
         let limit = (ENTRIES_AT_ONCE / open.len()) as u32;
         open.into_iter().map(|(index, start)| (index, start, limit)).collect()
+    }
+
+    /// Whether it holds a key that may stand for a partition outside `keyspace`.
+    pub(super) fn shows_more_than(&self, keyspace: &str) -> bool {
+        let own = name_index::prefix(keyspace, b"");
+        self.open.iter().any(|(_, key)| !key.is_empty() && !key.starts_with(&own))
     }
 
     pub(super) fn resume(&mut self, index: u16, start: Bytes) {

@@ -7,6 +7,7 @@ mod dropping;
 mod finalize;
 mod membership;
 mod own_host;
+mod page_tokens;
 mod recovery;
 mod refounding;
 mod refusing;
@@ -43,7 +44,7 @@ use super::data::timeout;
 use super::keyring::Keyring;
 use super::other_nodes::OtherNodes;
 use super::requests::check_keyspace_name;
-use super::token;
+use super::revocations;
 use crate::tls::Tls;
 
 const MAX_KEYSPACES: usize = 1000;
@@ -135,8 +136,10 @@ impl Cluster for Service {
         let (caller, timeout) = Caller::once_started(&request).await?;
         let id = &request.get_ref().id;
         // The ID is logged only once it has proved not to be a secret that was given by mistake.
-        caller.admin(None, "revoke token")?;
-        let revoke = |catalog: &mut Catalog| token::revoke(catalog, id, caller.handle.unix_ms());
+        let revoker = caller.admin(None, "revoke token")?.claims().id();
+        let revoke = |catalog: &mut Catalog| {
+            revocations::revoke(catalog, id, revoker, caller.handle.unix_ms())
+        };
         change_catalog(&caller, timeout, revoke).await?;
         tracing::info!(token = id, "revoked a token");
         Ok(Response::new(api::RevokeTokenResponse {}))

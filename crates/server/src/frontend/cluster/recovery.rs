@@ -28,8 +28,8 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
-use super::directory_cursor::DirectoryCursor;
 use super::directory_reader::{DirectoryReader, Page};
+use super::page_tokens::PageTokens;
 use super::unwritten;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
@@ -65,7 +65,10 @@ impl Recovery {
         let registry = registry_address(&keyspace, &registry)?;
         let count =
             if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
-        let mut cursor = DirectoryCursor::decode(&request.page_token, count)?;
+        let (caller, timeout) = (&*self.caller, self.timeout);
+        let tokens =
+            PageTokens { caller, timeout, keyspace: &keyspace, is_registry: registry.is_some() };
+        let mut cursor = tokens.open(&request.page_token, count).await?;
         let is_wanted = |(index, ..): &(u16, _, _)| {
             registry.is_some() || !request.skipped.contains(&(*index).into())
         };
@@ -118,7 +121,7 @@ impl Recovery {
             entries.swap_remove(at);
         }
         entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
-        let next_page_token = cursor.encode();
+        let next_page_token = tokens.issue(&cursor).await?;
         let rest = api::ListPartitionsResponse { agreed_ms, ..self.fences_listed(&keyspace) };
         Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
     }
@@ -255,10 +258,11 @@ impl Recovery {
         let export = Operation::ExportChanges { after, prefix, keep_ms: check_keep(keep_ms)? };
         let answer = answer(self.call(address(&keyspace, &partition)?, export, None).await)?;
         let Answer::ExportedChanges(mut it) = answer else { unreachable!("it exported changes") };
+        let may_read = |name: &str| self.caller.check_keyspace(Access::Read, Some(name)).is_ok();
         Ok(api::ExportChangesResponse {
             after: it.after.0,
             expiries: answers::take_expiries(&mut it.changes.changes),
-            trades: answers::take_trades(&mut it.changes.changes),
+            trades: answers::take_trades(&mut it.changes.changes, may_read),
             changes: it.changes.changes.into_iter().map(answers::change).collect(),
             through: it.changes.through.0,
             version: it.version.0,
