@@ -272,20 +272,29 @@ impl Frontend {
         tokio::select! {
             biased;
             // Not gracefully, which would wait for the client to read.
-            () = connection.backlog.evicted() => {
-                tracing::warn!(%remote, "closed the connection with the most unread replies");
-            }
-            () = connection.intake.evicted() => {
-                if WARNINGS.allows() {
-                    tracing::warn!(%remote, "closed the connection with the most unfinished requests");
-                }
-            }
-            () = connection.quota.hoarded() => {
-                tracing::warn!(%remote, "closed a stalled connection, whose room others need");
-            }
+            () = held_too_much(&connection) => {}
             () = serving => {}
             () = stopped => {}
             () = connection.outlived_token(&self.handle) => {}
+        }
+    }
+}
+
+/// Resolves when a connection must be closed for the sake of the others, and logs why.
+async fn held_too_much(connection: &Connection) {
+    let remote = connection.remote;
+    tokio::select! {
+        biased;
+        () = connection.backlog.evicted() => {
+            tracing::warn!(%remote, "closed the connection with the most unread replies");
+        }
+        () = connection.intake.evicted() => {
+            if WARNINGS.allows() {
+                tracing::warn!(%remote, "closed the connection with the most unfinished requests");
+            }
+        }
+        () = connection.quota.hoarded() => {
+            tracing::warn!(%remote, "closed a stalled connection, whose room others need");
         }
     }
 }
