@@ -71,6 +71,8 @@ pub enum Effect {
     WantsPlacementTurn(Priority),
     /// Queue it for [`crate::Input::RoutineTurn`].
     WantsRoutineTurn,
+    /// Something is due to expire, and waits for [`crate::Input::ExpiryTurn`].
+    WantsExpiryTurn,
     /// Queue it for [`crate::Input::SnapshotTurn`]. It has been wanted since that time.
     WantsSnapshotTurn(Receiver, Rank, Instant),
     /// Queue it for [`crate::Input::ElectionTurn`].

@@ -71,6 +71,8 @@ pub enum Input<'a> {
     SheddingTurn,
     /// It may do what no request waits for: expire what is due, record its election, and tell the directory of that.
     RoutineTurn,
+    /// It may expire what is due.
+    ExpiryTurn,
     /// It may send this node an offer, or one piece of a snapshot.
     SnapshotTurn(NodeId),
 }

@@ -57,11 +57,6 @@ impl<'a> Likeness<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// Whether this node leads it, and its next routine turn would expire something.
-    pub fn is_due_to_expire(self, view: View) -> bool {
-        self.role.leading().is_some_and(|it| it.is_due_to_expire(view))
-    }
-
     pub(crate) fn new(core: &'a Core, role: &'a Role) -> Self {
         Self { core, role }
     }

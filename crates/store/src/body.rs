@@ -151,6 +151,14 @@ impl Body {
         *self.0 == [DELETE_PARTITION]
     }
 
+    /// The time to live that it gives its whole partition.
+    pub fn partition_ttl_ms(&self) -> Option<u64> {
+        match WriteView::parse(&self.0) {
+            Ok(WriteView::ExpirePartition(ttl_ms)) => ttl_ms,
+            _ => None,
+        }
+    }
+
     /// Whether it holds a [`Write::Restore`].
     pub fn is_restore(&self) -> bool {
         is_restore(&self.0)

@@ -6,8 +6,8 @@
 
 use std::num::NonZeroU64;
 
-use crate::Clock;
 use crate::codec::{Cursor, Encode};
+use crate::{Clock, Level};
 
 /// Stands for "no expiry" where the earliest of several is kept.
 pub(crate) const NEVER: u64 = u64::MAX;
@@ -15,7 +15,7 @@ pub(crate) const NEVER: u64 = u64::MAX;
 /// Every partition has room for one, so its fields are chosen to keep an `Option` of it at 16 bytes.
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline {
-    /// What clients are shown. Nothing expires before it.
+    /// What clients are shown. It is only a guess while the deadline is provisional.
     at_ms: NonZeroU64,
     /// [`NEVER`] unless the deadline is provisional.
     ttl_ms: u64,
@@ -48,8 +48,9 @@ impl Deadline {
     }
 
     /// What a provisional deadline becomes at the agreed time `now_ms`, or `None` if it was final.
-    pub(crate) fn confirm(self, now_ms: u64) -> Option<Self> {
-        Some(Self::new(now_ms.saturating_add(self.provisional_ttl_ms()?).max(self.at_ms()), None))
+    pub(crate) fn confirm(self, now_ms: u64, level: Level) -> Option<Self> {
+        let earliest_ms = if level < Level::THIRD { self.at_ms() } else { 0 };
+        Some(Self::new(now_ms.saturating_add(self.provisional_ttl_ms()?).max(earliest_ms), None))
     }
 
     /// It takes one byte if there is no deadline.

@@ -262,6 +262,10 @@ impl Claim {
         Self { start: Vec::new(), end: None, is_write }
     }
 
+    pub(crate) fn keys(&self) -> KeyRange<'_> {
+        KeyRange { start: &self.start, end: self.end.as_deref() }
+    }
+
     /// The same keys, shared with nobody.
     pub(crate) fn alone(self) -> Self {
         Self { is_write: true, ..self }

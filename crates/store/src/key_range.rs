@@ -20,6 +20,13 @@ impl<'a> KeyRange<'a> {
             && outer.end.is_none_or(|it| self.end.is_some_and(|end| end <= it))
     }
 
+    /// The keys that are in both, if there can be any.
+    pub(crate) fn common(self, other: Self) -> Option<Self> {
+        let (start, end) =
+            (self.start.max(other.start), self.end.into_iter().chain(other.end).min());
+        end.is_none_or(|end| start < end).then_some(Self { start, end })
+    }
+
     pub(crate) fn contains(self, key: &[u8]) -> bool {
         self.start <= key && self.end.is_none_or(|end| key < end)
     }

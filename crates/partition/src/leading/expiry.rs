@@ -1,18 +1,23 @@
 //! Expires keys and large results, and retires a deleted partition, when their time has come.
 //!
 //! Each of these goes through the log, so that replicas agree on it whatever their clocks say.
+//!
+//! **The rule: a leader with an agreed time answers no read with what was due when that read came.**
 
 use std::num::NonZeroU64;
 
 use edgeward_cluster::{View, ms};
 use edgeward_schema::Descriptor;
-use edgeward_store::{Clock, Command, State};
+use edgeward_store::limits::MAX_STEPS;
+use edgeward_store::{
+    Body, Clock, Command, Condition, Finding, Read, RequestId, State, Test, Transaction, Write,
+};
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
 use super::watchers::{has_time_jumped, may_expire};
 use super::writes::Writes;
 use crate::core::Core;
-use crate::effect::Effect;
+use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 use crate::residency;
 
@@ -72,7 +77,7 @@ impl Expiry {
             forget_large_results(generation, writes, core, env);
             env.wake(env.now() + ms(1000));
         } else if !self.has_turn {
-            env.push(Effect::WantsRoutineTurn);
+            env.push(Effect::WantsExpiryTurn);
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             self.has_turn = false;
             expire_or_retire(generation, core, env);
@@ -85,6 +90,55 @@ impl Expiry {
             env.wake(env.now() + ms(wait_ms));
         }
     }
+}
+
+/// Whether a read must wait, since it has found something that was due when it came. Expiry then takes a step
+/// out of turn, which begins with the read's keys. What falls due later does not count, or a scan could wait for ever.
+#[inline]
+pub(super) fn comes_first(
+    key: RequestKey,
+    (read, finding): (&Read, &Finding),
+    generation: &mut Generation,
+    core: &mut Core,
+    env: &mut Env,
+) -> bool {
+    let view = env.view();
+    let left_ms = env
+        .shard()
+        .deadline(key)
+        .map_or(0, |it| (it.max(view.now()) - view.now()).as_millis() as u64);
+    let timeout_ms = env.shard().request(key).map_or(0, |it| u64::from(it.timeout_ms));
+    let asked_ms = view.agreed_ms().saturating_sub(timeout_ms.saturating_sub(left_ms + 1));
+    let is_due = generation.is_clients()
+        && may_expire(core, view)
+        && core.with_state(env, |it, pages| it.shows_due((read, finding), asked_ms, pages))
+            != Some(false);
+    let is_put_off = |it: &State| it.is_end_put_off(it.now_ms());
+    if is_due
+        && generation.may_propose(core)
+        && core.content().cached().is_some_and(|it| !is_put_off(it))
+    {
+        let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
+        let clock =
+            Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level };
+        generation.propose(&step_for(finding, clock), core, env);
+    }
+    is_due
+}
+
+/// A command that changes nothing by itself, and names the keys of `finding` that are due.
+fn step_for(finding: &Finding, clock: Clock) -> Command {
+    let items = match finding {
+        Finding::Item(item) => item.as_slice(),
+        Finding::Items { items, .. } => items,
+        Finding::Outcome(_) | Finding::Count(_) => &[],
+    };
+    let due = items.iter().filter(|it| it.expires_at_ms.is_some_and(|at| at <= clock.now_ms));
+    let conditions =
+        due.take(MAX_STEPS).map(|it| Condition { key: it.key.clone(), test: Test::Absent });
+    let tests = Transaction { conditions: conditions.collect(), actions: Vec::new() };
+    let write = |body| Command::Write { id: RequestId::REPEATABLE, body, clock };
+    Body::encode(&Write::Transaction(tests)).map_or(Command::Tick(clock), write)
 }
 
 fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env) {

@@ -538,17 +538,28 @@ pub(crate) fn send_stream_marks(partitions: &mut Partitions, traffic: &mut Traff
     }
 }
 
-/// Gives one partition its routine turn, if any is waiting, and says whether that was to expire.
+/// Gives one partition its routine turn, if any is waiting, and says whether it did.
 pub(crate) fn give_routine_turn(
     partitions: &mut Partitions,
     traffic: &mut Traffic,
     view: View,
-) -> Option<bool> {
-    let index = partitions.queues.pop_routine()?;
-    let expires = partitions.table[index].survey().is_due_to_expire(view);
+) -> bool {
+    let Some(index) = partitions.queues.pop_routine() else { return false };
     partitions.table.entry_mut(index).1.leave_routine();
     partitions.handle(index, Input::RoutineTurn, traffic, view);
-    Some(expires)
+    true
+}
+
+/// The same for a turn to expire what is due.
+pub(crate) fn give_expiry_turn(
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> bool {
+    let Some(index) = partitions.queues.pop_expiring() else { return false };
+    partitions.table.entry_mut(index).1.leave_expiring();
+    partitions.handle(index, Input::ExpiryTurn, traffic, view);
+    true
 }
 
 /// Takes what a neighbour holds of a partition, of which an old disk may have lost the record.

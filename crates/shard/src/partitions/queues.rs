@@ -28,6 +28,7 @@ pub(crate) struct Queues {
     awaiting: Awaiting,
     placements: Lines,
     routine: VecDeque<Index>,
+    expiring: VecDeque<Index>,
     snapshots: SnapshotQueue,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
     /// The names that the node may have forgotten and is asking about, each with the peers whose
@@ -50,6 +51,7 @@ pub(super) struct Places {
     in_unsaved: bool,
     in_awaiting: bool,
     in_routine: bool,
+    in_expiring: bool,
     /// Whether it is in the table's lists of touched and of untidy partitions.
     in_used: [bool; 2],
     /// Whether the partition has been forgotten, so that another may take its place in the table.
@@ -67,6 +69,7 @@ impl Default for Places {
             in_unsaved,
             in_awaiting,
             in_routine,
+            in_expiring: false,
             in_used,
             is_vacant,
             in_placements,
@@ -113,6 +116,10 @@ impl Places {
         self.in_routine = false;
     }
 
+    pub(super) fn leave_expiring(&mut self) {
+        self.in_expiring = false;
+    }
+
     pub(super) fn is_in_placements(&self) -> bool {
         self.in_placements.is_in_any()
     }
@@ -144,6 +151,9 @@ impl Queues {
             Effect::WantsRoutineTurn if joins(&mut places.in_routine) => {
                 self.routine.push_back(index);
             }
+            Effect::WantsExpiryTurn if joins(&mut places.in_expiring) => {
+                self.expiring.push_back(index);
+            }
             Effect::WantsPlacementTurn(line) => {
                 self.placements.join(line, index, &mut places.in_placements);
             }
@@ -154,7 +164,7 @@ impl Queues {
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.
             Effect::Wake(_) | Effect::Flush | Effect::Unsaved => {}
-            Effect::AwaitsAnswers | Effect::WantsRoutineTurn => {}
+            Effect::AwaitsAnswers | Effect::WantsRoutineTurn | Effect::WantsExpiryTurn => {}
             other => return Some(other),
         }
         None
@@ -196,6 +206,10 @@ impl Queues {
         self.routine.pop_front()
     }
 
+    pub(super) fn pop_expiring(&mut self) -> Option<Index> {
+        self.expiring.pop_front()
+    }
+
     pub(crate) fn snapshots(&mut self) -> &mut SnapshotQueue {
         &mut self.snapshots
     }
@@ -232,5 +246,6 @@ impl Queues {
         self.timers.shrink_to_fit();
         self.unsaved.shrink_to_fit();
         self.routine.shrink_to_fit();
+        self.expiring.shrink_to_fit();
     }
 }

@@ -30,7 +30,27 @@ pub(super) enum Creation {
     Later,
 }
 
+/// A hold waits for its inquiry's fence, so that goes into the directory whenever no partition can be made for it.
 pub(super) fn plan_creation(
+    key: RequestKey,
+    tombstone: Option<&Floor>,
+    watched: Watched,
+    traffic: &mut Traffic,
+    view: View,
+) -> Result<Creation, Failure> {
+    plan_partition(key, tombstone, watched, traffic, view).or_else(|failure| {
+        let request = traffic.requests()[key].request();
+        match &request.operation {
+            Operation::Write { id, body } if body.is_inquiry() => {
+                let update = Update::fence(&request.address, tombstone, *id, view.agreed_ms());
+                Ok(Creation::Here(Box::new(update)))
+            }
+            _ => Err(failure),
+        }
+    })
+}
+
+fn plan_partition(
     key: RequestKey,
     tombstone: Option<&Floor>,
     watched: Watched,
@@ -47,13 +67,7 @@ pub(super) fn plan_creation(
     }
     let was_lost = tombstone.is_some_and(|it| Descriptor::of(it).lost_with.is_some());
     let may_begin = drops::may_begin(address.keyspace(), was_lost, view.catalog());
-    if let Operation::Write { id, body } = pending.operation()
-        && (fences_name(pending.request()) || !may_begin && body.is_inquiry())
-    {
-        let update = Update::fence(address, tombstone, *id, view.agreed_ms());
-        return Ok(Creation::Here(Box::new(update)));
-    }
-    if !may_begin {
+    if !may_begin || fences_name(pending.request()) {
         return Err(Failure::Unavailable("its keyspace is being dropped".into()));
     }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;

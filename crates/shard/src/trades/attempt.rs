@@ -85,9 +85,9 @@ impl Attempt {
         self.decide_if_prepared(errand);
     }
 
-    /// The decider's answer has the results of all parts.
+    /// The decider's answer has the results of all parts, unless the trade only reads.
     pub(super) fn read_bytes_beside(&self, part: Option<u8>) -> usize {
-        part.map_or(0, |_| self.read_bytes)
+        if part.is_some() || self.trade.only_reads() { self.read_bytes } else { 0 }
     }
 
     /// With no `part`, the answer is the decider's.
@@ -186,6 +186,15 @@ impl Attempt {
                 errand,
             );
         }
+        let bare = Prepared {
+            conditions_before: self.trade.steps_before(self.decider).0,
+            ends_ms: self.trade.parts.iter().filter_map(ends_ms).min(),
+            ..Prepared::default()
+        };
+        // Nobody asks for a view's result again, so its decider need not have it.
+        if self.trade.only_reads() {
+            return self.ask_decider(Verdict::Prepared(bare), errand);
+        }
         if self.read_bytes > MAX_HELD_READ_BYTES {
             let (size, limit) = (self.read_bytes as u64, MAX_HELD_READ_BYTES as u64);
             let too_large = Rejection::TransactionTooLarge { size, limit };
@@ -195,10 +204,9 @@ impl Attempt {
             self.keyspaces_shown().filter(|_| errand.view().catalog().level >= Level::THIRD);
         let mut results = std::mem::take(&mut self.results).into_iter().flatten();
         let prepared = Prepared {
-            conditions_before: self.trade.steps_before(self.decider).0,
             results_before: results.by_ref().take(self.decider).flatten().collect(),
             results_after: results.flatten().chain(keyspaces).collect(),
-            ends_ms: self.trade.parts.iter().filter_map(ends_ms).min(),
+            ..bare
         };
         self.ask_decider(Verdict::Prepared(prepared), errand);
     }
@@ -297,6 +305,10 @@ impl Attempt {
     fn on_result(&mut self, mut written: Written, errand: &mut Errand) -> Progress {
         // Without the mark it is another attempt's result, or all have committed already.
         let is_own = written.results.pop_if(|it| *it == ActionResult::Committed).is_some();
+        if self.trade.only_reads() && written.failed_condition.is_none() {
+            self.results[self.decider] = Some(written.results);
+            written.results = self.results.drain(..).flatten().flatten().collect();
+        }
         let held = self.trade.parts.iter().enumerate().filter(|it| it.0 != self.decider);
         let writers = (0..).zip(held).filter(|(_, (_, part))| !part.body.only_reads());
         let writers = Vec::from_iter(writers.map(|(place, _)| place));

@@ -1,6 +1,8 @@
 //! Transactions across partitions.
 
+mod answers;
 mod endings;
+mod expiry;
 mod neighbours;
 
 use edgeward_node::{

@@ -14,7 +14,7 @@ use crate::large::LargeValues;
 use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
 use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES};
 use crate::paged::{Ledger, Paged, Pager, Sealer};
-use crate::{Damage, Item, PageId, Version};
+use crate::{Damage, Item, Level, PageId, Version};
 
 /// A leaf less full than this joins a neighbour, if together they are at most [`MERGED_FILL`].
 const SPARSE_FILL: usize = 20;
@@ -173,10 +173,13 @@ impl Keys {
         &mut self,
         key: &[u8],
         now_ms: u64,
+        level: Level,
         pager: &mut Pager,
     ) -> Result<bool, Damage> {
         let deadline = self.record(key, pager)?.and_then(|record| record.deadline);
-        let Some(deadline) = deadline.and_then(|it| it.confirm(now_ms)) else { return Ok(false) };
+        let Some(deadline) = deadline.and_then(|it| it.confirm(now_ms, level)) else {
+            return Ok(false);
+        };
         let index = self.locate(key);
         let branch = &mut self.branches[index];
         branch.leaf.edit(pager, |leaf| leaf.set_deadline(key, deadline))?;

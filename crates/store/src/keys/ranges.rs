@@ -43,6 +43,25 @@ impl Keys {
         Ok(keys)
     }
 
+    /// Whether any key of the range is due. It loads no leaf but the first and the last.
+    pub(crate) fn has_due(
+        &mut self,
+        now_ms: u64,
+        range: KeyRange,
+        pager: &mut Pager,
+    ) -> Result<bool, Damage> {
+        let span = self.span(range);
+        let mut branches = self.branches[span].iter_mut();
+        let ends = [branches.next(), branches.next_back()].into_iter().flatten();
+        for branch in ends.filter(|it| it.next_expiry_ms <= now_ms) {
+            let mut records = branch.leaf.load(pager)?.range(range.start, range.end);
+            if records.any(|record| record.due_ms().is_some_and(|at| at <= now_ms)) {
+                return Ok(true);
+            }
+        }
+        Ok(branches.any(|it| it.next_expiry_ms <= now_ms))
+    }
+
     pub(crate) fn scan(
         &mut self,
         range: KeyRange,

@@ -4,32 +4,91 @@
 //! expiry, and every other request comes after it.
 //!
 //! - A held key stays, and its holds shut everybody else out until they have ended.
-//! - A partition or a match outlasts its holds, and takes no write meanwhile. It can be read, as any can whose
-//!   expiry is late. If it expired at once, a trade could be decided after somebody had seen that.
+//! - A partition or a match outlasts its holds, and serves nobody else meanwhile.
+//!   If it expired at once, a trade could be decided after somebody had seen that.
+//! - One command expires only so many keys, and begins with those that it names. If any of them is left, it waits.
 //!
 //! Below [`Level::THIRD`] a hold only puts expiry off, and leaders keep back the writes that this endangers.
 
-use super::Contents;
+use std::collections::BTreeSet;
+
+use super::{Contents, State};
+use crate::body::{WriteView, own_part};
 use crate::deadline::{Deadline, NEVER};
 use crate::holds::{Claim, Holds};
 use crate::key_range::KeyRange;
 use crate::limits::MAX_EXPIRED_PER_STEP;
 use crate::paged::Pager;
-use crate::{Clock, Damage, Level};
+use crate::{Clock, Damage, Finding, Level, Pages, Read};
+
+impl State {
+    /// When the whole partition expires, if that is known.
+    #[inline]
+    pub fn end_ms(&self) -> Option<u64> {
+        let is_open = self.contents.stage == super::Stage::Open;
+        Some(self.contents.deletion_ms()).filter(|it| *it != NEVER && is_open)
+    }
+
+    /// Whether only its holds keep the partition from expiring at this time.
+    pub fn is_end_put_off(&self, now_ms: u64) -> bool {
+        self.contents.is_end_put_off(now_ms)
+    }
+
+    /// Whether what `read` has just found shows anything that is due at the agreed time `now_ms`.
+    /// It needs no page that the read did not.
+    #[inline]
+    pub fn shows_due(
+        &mut self,
+        (read, finding): (&Read, &Finding),
+        now_ms: u64,
+        pages: &mut dyn Pages,
+    ) -> Result<bool, Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        if contents.next_expiry_ms() > now_ms || read.request_id().is_some() {
+            return Ok(false);
+        }
+        let past_last;
+        let range = match (read, finding) {
+            _ if contents.deletion_ms() <= now_ms => return Ok(true),
+            (Read::Count { start, end }, _) => KeyRange::new(start, end),
+            (_, Finding::Item(Some(item))) => {
+                past_last = [&item.key[..], &[0]].concat();
+                KeyRange { start: &item.key, end: Some(&past_last) }
+            }
+            (_, Finding::Items { items, .. }) if !items.is_empty() => {
+                let (one, other) = (&items[0].key, &items[items.len() - 1].key);
+                past_last = [&one.max(other)[..], &[0]].concat();
+                KeyRange { start: one.min(other), end: Some(&past_last) }
+            }
+            _ => return Ok(false),
+        };
+        contents.keys.has_due(now_ms, range, &mut pager)
+    }
+}
 
 impl Contents {
     /// Deletes what is due, except that a provisional deadline is only made final.
     #[cold]
-    pub(super) fn expire(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+    pub(super) fn expire(&mut self, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
         let (now_ms, shuts_out) = (self.now_ms, self.level >= Level::THIRD);
-        self.deadline = self.deadline.map(|it| it.confirm(now_ms).unwrap_or(it));
+        self.deadline = self.deadline.map(|it| it.confirm(now_ms, self.level).unwrap_or(it));
         if self.deletion_ms() <= now_ms && !self.holds_any() {
             return self.delete_partition(true, pager);
         }
-        let (mut expired, ranges) = (Vec::new(), searched(self.holds.as_deref(), self.level));
-        for key in self.keys.due(now_ms, &ranges, MAX_EXPIRED_PER_STEP, pager)? {
+        let (mut expired, named) = (Vec::new(), Claim::of_write(own_part(body)));
+        let ranges = searched(self.holds.as_deref(), self.level);
+        let first = searched_first(&named, &ranges, self.level);
+        let mut due =
+            BTreeSet::from_iter(self.keys.due(now_ms, &first, MAX_EXPIRED_PER_STEP, pager)?);
+        if let room @ 1.. = MAX_EXPIRED_PER_STEP - due.len() {
+            let others = self.keys.due(now_ms, &ranges, MAX_EXPIRED_PER_STEP, pager)?.into_iter();
+            due.extend(Vec::from_iter(others.filter(|it| !due.contains(it)).take(room)));
+        }
+        for key in due {
             let is_held = self.is_held(|| Some(Claim::key(&key, true)));
-            if is_held && !shuts_out || self.keys.confirm_deadline(&key, now_ms, pager)? {
+            if is_held && !shuts_out
+                || self.keys.confirm_deadline(&key, now_ms, self.level, pager)?
+            {
                 continue;
             }
             if is_held {
@@ -46,12 +105,43 @@ impl Contents {
     }
 
     /// For [`Self::expire`], in a command with this clock.
-    pub(super) fn preload_expiry(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
+    pub(super) fn preload_expiry(
+        &mut self,
+        clock: Clock,
+        body: &[u8],
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
         if self.keys.next_expiry_ms() > clock.now_ms {
             return Ok(());
         }
-        let ranges = searched(self.holds.as_deref(), self.level.max(clock.level));
+        let (level, named) = (self.level.max(clock.level), Claim::of_write(own_part(body)));
+        let ranges = searched(self.holds.as_deref(), level);
+        named.iter().try_for_each(|it| self.keys.preload_count(it.keys(), pager))?;
+        self.keys.preload_due(clock.now_ms, &searched_first(&named, &ranges, level), pager)?;
         self.keys.preload_due(clock.now_ms, &ranges, pager)
+    }
+
+    /// Whether a write names a key that is still due after its own step of expiry.
+    #[inline]
+    pub(super) fn names_due(
+        &mut self,
+        body: &[u8],
+        clock: Clock,
+        pager: &mut Pager,
+    ) -> Result<bool, Damage> {
+        if self.keys.next_expiry_ms() > self.now_ms || !clock.is_agreed || self.level < Level::THIRD
+        {
+            return Ok(false);
+        }
+        let part = own_part(body);
+        if matches!(WriteView::parse(part), Ok(WriteView::Transaction { .. })) {
+            for claim in Claim::of_write(part) {
+                if self.keys.has_due(self.now_ms, claim.keys(), pager)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether only its holds keep the partition from being deleted, with whatever is written meanwhile.
@@ -68,4 +158,14 @@ fn searched(holds: Option<&Holds>, level: Level) -> Vec<KeyRange<'_>> {
         Some(holds) if level >= Level::THIRD => holds.readable_ranges(),
         _ => vec![KeyRange { start: &[], end: None }],
     }
+}
+
+/// The parts of `ranges` that a write names. They may overlap.
+fn searched_first<'a>(
+    named: &'a [Claim],
+    ranges: &[KeyRange<'a>],
+    level: Level,
+) -> Vec<KeyRange<'a>> {
+    let named = named.iter().filter(|_| level >= Level::THIRD);
+    named.flat_map(|it| ranges.iter().filter_map(|range| range.common(it.keys()))).collect()
 }

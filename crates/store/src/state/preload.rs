@@ -58,7 +58,7 @@ impl State {
                 contents.results.preload(id, sender, &mut pager)
             }
             Some(CommandView::Write { id, sender, body, clock }) => {
-                contents.preload_for_clock(clock, &mut pager)?;
+                contents.preload_for_clock(clock, body, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)?;
                 contents.preload_other_results(id, body, &mut pager)?;
                 // A commit reads no value.
@@ -70,7 +70,7 @@ impl State {
                 contents.preload_for_write(own_part(body), turn, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
-                contents.preload_for_clock(clock, &mut pager)
+                contents.preload_for_clock(clock, &[], &mut pager)
             }
             Some(
                 CommandView::Annotate { .. }
@@ -123,9 +123,14 @@ impl State {
 
 impl Contents {
     /// For the keys that expire at this time, and for the record of any change.
-    fn preload_for_clock(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
+    fn preload_for_clock(
+        &mut self,
+        clock: Clock,
+        body: &[u8],
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
         self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
-        self.preload_expiry(clock, pager)
+        self.preload_expiry(clock, body, pager)
     }
 
     /// A decision looks for a result under its attempt's ID too, and its end for those under the client's.

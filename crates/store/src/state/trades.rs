@@ -297,11 +297,14 @@ impl Contents {
         }
         let (at, results) = (results_before.len(), [results_before, results_after].concat());
         let mut whole = Written { version: Version(0), failed_condition: None, results };
-        let Some(read_room) = self.read_room(fingerprint).checked_sub(whole.read_bytes()) else {
-            return Ok(Err(Rejection::ResultsFull { limit: limits::MAX_REMEMBERED_READ_BYTES }));
-        };
+        let read_room = self.read_room(fingerprint).checked_sub(whole.read_bytes());
+        let full = Err(Rejection::ResultsFull { limit: limits::MAX_REMEMBERED_READ_BYTES });
+        if read_room.is_none() && self.level < Level::THIRD {
+            return Ok(full);
+        }
         let version = if self.level >= Level::THIRD { self.next_version() } else { Version(0) };
-        let plan = match self.plan_part(part, version, read_room, clock, pager)? {
+        let plan = match self.plan_part(part, version, read_room.unwrap_or(0), clock, pager)? {
+            Ok(_) if read_room.is_none() => return Ok(full),
             Ok(plan) => plan,
             Err(Ok(failed)) => return Ok(Ok(failed.after_conditions(conditions_before))),
             Err(Err(rejection)) => return Ok(Err(rejection.after_actions(at as u32))),

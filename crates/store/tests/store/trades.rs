@@ -418,3 +418,58 @@ fn a_decision_whose_result_awaits_a_holders_version_needs_the_third_level() {
     assert_eq!(Body::of_trade(Some(&part([add("gold", 1)])), step).trade_level(), Level::THIRD);
     assert_eq!(decision(attempt).trade_level(), Level::TRADES);
 }
+
+#[test]
+fn a_deciders_condition_comes_before_its_budget_for_results() {
+    let mut replica = Replica::at(Level::THIRD);
+    replica.act([put("map", vec![0; MAX_VALUE_BYTES])]);
+    let results_after = replica.act([get("map")]).results;
+    while replica.write(&actions_only([get("map")])).is_ok() {}
+    let mut decide = |test| {
+        let (id, attempt) = (replica.next_id(), replica.next_id());
+        let prepared = Prepared { results_after: results_after.clone(), ..Prepared::default() };
+        let (holders, verdict) = (vec![party()], Verdict::Prepared(prepared));
+        let conditions = vec![Condition { key: text("map"), test }];
+        let own = Body::encode(&Write::Transaction(Transaction { conditions, actions: vec![] }));
+        let step = TradeStep::Decide(Decision { attempt, fingerprint: 7, holders, verdict });
+        replica.step(id, Some(&own.unwrap()), step).map(|it| it.failed_condition)
+    };
+    assert_eq!(decide(Test::Absent), Ok(Some(0)));
+    assert!(matches!(decide(Test::Exists), Err(Rejection::ResultsFull { .. })));
+}
+
+#[test]
+fn a_transaction_sees_no_due_key_however_many_there_are() {
+    let mut replica = Replica::at(Level::THIRD);
+    for batch in 0..8 {
+        replica.act((0..250).map(|it| put_for(&format!("best/{batch}/{it}"), 10)));
+    }
+    replica.act([put_for("lock", 10)]);
+    replica.reopen();
+    replica.now_ms += 10;
+    assert_eq!(replica.act([get("lock")]).results, [ActionResult::Got(None)]);
+    let conditions = vec![Condition { key: text("best/"), test: Test::FewerKeys(1) }];
+    let (id, count) = (replica.next_id(), Transaction { conditions, actions: vec![] });
+    let mut tries = (0..8).map(|_| replica.write_as(id, &Write::Transaction(count.clone())));
+    let answer = tries.find(|it| *it != Err(Rejection::Held)).expect("each try expires some");
+    assert_eq!(answer.unwrap().failed_condition, None);
+}
+
+#[test]
+fn a_provisional_deadline_keeps_the_error_of_a_fast_clock_only_below_level_3() {
+    for level in [Level::TRADES, Level::THIRD] {
+        for expiry in [actions_only([put_for("lock", 1000)]), Write::ExpirePartition(Some(1000))] {
+            let mut replica = Replica::at(level);
+            replica.act([put("lock", "1")]);
+            let id = replica.next_id();
+            replica.now_ms += 3_600_000;
+            replica.write_without_agreed_time(id, &expiry).unwrap();
+            replica.now_ms = START_MS;
+            let is_there = [0, 999, 1].map(|elapsed_ms| {
+                replica.tick(elapsed_ms);
+                replica.value("lock").is_some()
+            });
+            assert_eq!(is_there, [true, true, level < Level::THIRD]);
+        }
+    }
+}
