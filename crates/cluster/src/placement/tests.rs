@@ -182,7 +182,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
         (Member::founding(me), 1),
         position,
         catalog,
-        (watermarks, Marks::new((Member::founding(me), 1), &[], Default::default())),
+        (watermarks, Marks::new((Member::founding(me), 1), &[], Default::default(), false)),
         now,
     );
     known.lifecycle_mut().begin_serving();

@@ -94,7 +94,7 @@ mod tests {
             let mut buffer = BytesMut::from(&(noise.len() as u32).to_le_bytes()[..]);
             buffer.extend(&noise);
             if let Ok(frames) = take::<Frame>(&mut buffer, NodeId(0)) {
-                prop_assert_eq!((frames.len(), buffer.len()), (1, 0));
+                prop_assert_eq!((frames.len(), buffer.len()), (usize::from(!noise.is_empty()), 0));
             }
         }
     }

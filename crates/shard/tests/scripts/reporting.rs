@@ -319,7 +319,7 @@ fn an_old_disk_heals_once_it_has_logged_the_names_in_doubt_and_gives_them_no_vot
     let heals = |script: &mut Script| {
         (0..3).any(|_| {
             script.run(ms(100));
-            script.shard.review_healing(false, script.cluster.view())
+            script.shard.review_healing(false, script.cluster.view()).is_some()
         })
     };
     script.cluster.marks_mut().found_old("it was put back".into());

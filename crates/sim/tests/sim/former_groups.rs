@@ -745,9 +745,9 @@ fn after_a_power_cut_the_wait_for_a_dead_keeper_ends_with_its_return_or_a_word()
         cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 100);
         cluster.wait(5000)?;
         if returns {
-            cluster.heal()
+            cluster.heal();
         } else {
-            cluster.vouch(cluster.awaiting(dead))?
+            cluster.vouch(cluster.awaiting(dead))?;
         }
         cluster.wait(5000)?;
         assert!(cluster.try_put(A, 0)?.is_ok());
