@@ -7,7 +7,7 @@
 **Cause.** A disk with no tie got one merely by being opened. Only a file that few nodes have stood in the way.
 
 **Fix.** The cluster decides. Such a disk is tied once it is current. Until then, or until a keeper at level 3 shows the mark of one of its runs, its node reads nothing else from peers at that level.
-It exits once most keepers know none of its runs.
+It exits once most keepers know none of its runs. A disk that has never run is tied at once: without that, a cluster that the old `init` had founded could not start.
 
 | other option | why not |
 |---|---|

@@ -43,6 +43,15 @@ fn an_untied_disk_is_taken_by_its_own_cluster_and_by_no_other() {
 }
 
 #[test]
+fn untied_disks_that_have_never_run_found_a_cluster() {
+    let cluster = TestCluster::create(crate::support::grid(1), &[]);
+    run(&cluster, 0, "rm $OUT/n*/data/disk/tie*");
+    fs::remove_file(cluster.secrets().ca_path().with_file_name("founding")).unwrap();
+    cluster.start_and_wait();
+    until_well(&cluster);
+}
+
+#[test]
 fn remains_are_not_pruned_on_the_word_of_another_founding() {
     let [own, other] = ["own", "other"].map(with_gold);
     fs::create_dir(own.data_folder(FIRST).join("remains-1")).unwrap();
