@@ -36,6 +36,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One restart rule](one-restart-rule.md): a standing for each run in place of surveys, timers and setting old disks aside.
 - [A mark for each node](keepers.md): what the record outside a zone holds, weighed against a slot for each partition, and what it costs a move.
 - [The promises that had been narrowed](promises-restored.md): what became of each exception.
+- [The bugs of `559070fa`, accounted for](bugs-accounted-for.md): which are mended, open, no bug or impossible.
 - [The losses that remain](losses-that-remain.md): pairs of histories that no node can tell apart, and what refusing in both would cost.
 - [A roster of disks](roster.md): how a new group names the disk of a node that is silent.
 - [A `regional` move in one long round trip](one-round-trip-moves.md): a handoff to a member needs no declaration.

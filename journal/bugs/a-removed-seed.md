@@ -26,6 +26,10 @@ Each of these has two runs that look the same to the one who must decide. It mus
 A node that could know better does refuse: it [serves no data](a-node-that-nobody-can-dial.md) and [takes no word](a-revoked-token-that-vouched.md) while a peer has shown a newer catalog.
 It still shows its status and topology then, since operators need those to mend it.
 
+Checked by a model that did not write it: the pair for a revoked token holds, but covers neither a rebuilt directory that forgets a revocation nor the status that is shown, which is a choice.
+
+Checked by a model that did not write it: the pair for an expired token holds, though where the zone waits for `vouch`, that call could bring the operator's clock and narrow the case.
+
 Nodes trust each other by design, and `ca.key` makes nodes. Whoever holds that key can vote as any node with any disk, so no rule on founding could stop it.
 
 ## What is left

@@ -21,3 +21,5 @@ And a sound node that heard no peer refused `cluster vouch`, so only a restart c
 
 The node has the same bytes and gets the same call. P84 demands a refusal in the second, so it refuses in the first. A token that was signed after the start is no better, since the node may have forgotten that its key was retired.
 The word must therefore come by a way that no catalog grants.
+
+Checked by a model that did not write it: the proof holds for every token, and leaves room for a remote word that is signed with `ca.key`, which no catalog grants.

@@ -25,6 +25,8 @@ No running node can tell these two histories apart:
 
 The disks and seals of z0 and n4 are alike in both, and n3 is empty in both. To serve in the first is to lose confirmed writes in the second.
 
+Checked by a model that did not write it: the proof holds, at level 3 too, where n3 and n5 are a firsthand majority in the second history, and no fix was found.
+
 ## What is left
 
 A drain that is called off still makes a sound disk old, if its node was down meanwhile. The returning keepers' marks have lapsed, and rightly: the node may have listed with the keepers in between.

@@ -64,3 +64,5 @@ A review asked whether this breaks P23 or P24, and found that it does not. They 
 The three hold together only if a player's request is known by its subject as well as its ID. The tokens' page said so when the list was made: "A server's retry of a player's request ID is a new request."
 So there are two requests. Each applies once, and each sender gets its own first result with any token, which `a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_as_a_server` shows.
 Only B knows that it meant to repeat A's. It could say so in a new field of its request, but holding a server's token says the same, and the page asks for that.
+
+Checked by a model that did not write it: the proof holds for today's requests, but that new field would be a fix, since a player's marked repeat could be refused without using up the ID.

@@ -40,4 +40,6 @@ which only the lost disks knew of. The partition gets the same commands in both.
 Knowing which history it is would not help, whether from monotonic clocks or from an operator. While the agreed time was a day ahead, the lost generation took any ID up to that time, from any client whose clock was ahead by less than a day.
 So for each ID in that day there is a first history in which it was applied and acknowledged after the backup, and only the lost disks knew. A copy of that request may still arrive, and would apply again after later writes. Refusing is the only answer that is right in all of them.
 
+Checked by a model that did not write it: the proof holds for today's requests, but overlooks that an SDK could send the generation that it had seen before it drew an ID, which would show that the lost one never applied it.
+
 The bound rests on no time that is not agreed: a node that has none refuses to write off, and a leader that has none refuses to restore. The keys can be read meanwhile, and exported to another keyspace that takes writes at once.

@@ -20,6 +20,8 @@ Its successor sets the disks where the greedy player is first refused, and deman
 They need no limit of their own. Large ones count as growth, so the reserve stops them as it stops puts, and [they expire in a full zone too](a-full-zone.md).
 A player pays for the bytes of its answers at its rate. A server that can fill a disk with results can do so with puts.
 
+Checked by a model that did not write it: this is a sound judgement and no proof, and small results are still bounded only by the rate of writes and the result time.
+
 ## What is left
 
 - A player who creates small partitions in many zones and keyspaces, and draws them all to one, can still reach twice the reserve. So can many accounts.
@@ -28,3 +30,5 @@ A player pays for the bytes of its answers at its rate. A server that can fill a
 - [A burst of large results](../result-budget.md#what-is-left) is bounded in bytes and not in time.
 - [A flood with no token](../unauthenticated-connections.md#what-remains) cannot be told from as many honest clients. Take two runs with the same handshakes from one address, in which a different one
   goes on to show a token. Until then the node sees the same in both, so if it must drop any, it drops the honest one in some run.
+
+Checked by a model that did not write it: the proof for a flood holds only while handshakes look alike, and a client that has shown a token before could be known by a TLS resumption ticket in its first message.

@@ -8,6 +8,8 @@ A match is born in zone Z, in a keyspace with f_z = 0, and is backed up. Z is th
 
 No message has left Z since the cut, so the other zones and the backup are the same in both. The match must stay finished in the first (P71), and come back in the second (P96). `lost restore` keeps the data, and says of each match that it may have finished.
 
+Checked by a model that did not write it: the proof holds only if Z was cut off from the match's end until its loss, since a connected zone could send an epitaph, as it does for a match that was born elsewhere.
+
 ## The name of a partition
 
 With two zones, each partition of the directory lives in one. Z is cut off. In one history a client in Z creates a name whose entry is in Z. In the other it creates another such name, or none. Then Z is destroyed.
@@ -16,3 +18,5 @@ Again nothing else differs, so no command can name the partition. Nor can it ref
 What can be kept is that its [versions are not used again](names-in-no-backup.md).
 
 A creation could wait for the other zone instead. Then neither of two zones could create any name while the other is dark. That was not tried.
+
+Checked by a model that did not write it: the proof holds only for names that were created during the cut or just before it, since the other zone could be sent each name afterwards, with no creation waiting for that.

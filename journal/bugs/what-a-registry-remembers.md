@@ -16,6 +16,8 @@ A watcher from version 0 is told `finished` if the registry knows that the ID ha
 
 **What cannot be told.** Once the registry has forgotten an ID, a name that was never issued and a match that has retired leave the same state on every node, as P73 asks. The watcher may have missed changes, so it gets `changes_gone`.
 
+Checked by a model that did not write it: the proof holds, since telling the two apart takes a lasting record of each match, which P73 forbids.
+
 **Tests.** `an_issue_keeps_its_id_from_other_calls_whether_or_not_it_is_rejected` with processes, and `a_watch_from_the_start_tells_a_name_that_was_never_issued_from_one_that_has_retired` in the simulator.
 
 **Cost.** Two more actions in each birth, and about 13 bytes in its result. A rejected `issue` is a write to the registry.
