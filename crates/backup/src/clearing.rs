@@ -18,6 +18,8 @@ use crate::loader::{Loader, hash};
 #[derive(Default)]
 pub(crate) struct Clearing {
     pub(crate) doomed: BTreeSet<Bytes>,
+    /// Whether an earlier run has recorded the plan, and so has taken its risks.
+    pub(crate) is_resumed: bool,
     /// Records the plan. `None` if an earlier run has carried it out.
     request: Option<TrackRestoreRequest>,
 }
@@ -57,6 +59,7 @@ impl Clearing {
         let is_planned = |it: &Entry| plan.get(&home(it)) >= Some(&it.entry_version);
         Ok(Self {
             doomed: others.into_iter().filter(is_planned).map(|it| it.partition).collect(),
+            is_resumed: !earlier.plan.is_empty(),
             request: Some(TrackRestoreRequest {
                 plan: serde_json::to_vec(&plan)?.into(),
                 ..request

@@ -162,12 +162,33 @@ impl<'a> Loader<'a> {
         any.map_err(|error| anyhow!("cannot tell what an earlier run restored: {error}"))
     }
 
-    /// A part that is out of turn is never loaded, but a restore that is done says so first.
+    /// Whether this restore has closed the partition, or loaded it. Below level 3 it only tells the latter.
+    pub(crate) async fn has_begun(&self, name: &Bytes) -> Result<bool, Error> {
+        let image = &Image { name: name.clone(), ..Image::default() };
+        for mark in [self.mark, self.mark_with_tickets()] {
+            if matches!(self.probe(image, mark).await?, Outcome::Done | Outcome::Loaded) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if no part could get to that name.
+    pub(crate) async fn reach(&self, name: &Bytes) -> Result<(), Error> {
+        self.probe(&Image { name: name.clone(), ..Image::default() }, self.mark).await.map(drop)
+    }
+
     async fn is_done(&self, image: &Image, mark: u64) -> Result<bool, Error> {
+        Ok(self.probe(image, mark).await? == Outcome::Done)
+    }
+
+    /// Sends a part that is never loaded. A restore that is done says so, and one under way says `Loaded`.
+    async fn probe(&self, image: &Image, mark: u64) -> Result<Outcome, Error> {
         let part = RestorePartitionRequest { mark, number: u32::MAX, ..self.first_part(image) };
-        match self.send(&part).await {
-            Err(error) if error.reason() == Reason::Finished => Ok(false),
-            outcome => Ok(outcome? == Outcome::Done),
+        self.admin.pay(0).await;
+        match self.admin.call(async |mut it| it.restore_partition(part.clone()).await).await {
+            Err(error) if error.reason() == Reason::Finished => Ok(Outcome::Overtaken),
+            response => Ok(response?.outcome()),
         }
     }
 
@@ -276,9 +297,11 @@ impl<'a> Loader<'a> {
                 && pin.is_none()
                 && !(self.closes_first && part.number == 0);
             part.items.extend(tickets.iter().filter(|_| part.last).cloned());
-            if part.last && image.has_trades() {
+            // The first part announces them, so that the partition does not deny them meanwhile.
+            if (part.last || part.number == 0) && image.has_trades() {
                 match self.admin.has_third_level(self.keyspace).await? {
                     true => part.unsettled = image.moment.unsettled.clone(),
+                    false if !part.last => {}
                     false => self.restored.borrow_mut().dropped_trades.push(image.name.clone()),
                 }
             }
@@ -296,6 +319,7 @@ impl<'a> Loader<'a> {
             }
             (part.number, part.items) = (part.number + 1, Vec::new());
             part.provisional_ttls_ms.clear();
+            part.unsettled.clear();
         }
     }
 

@@ -179,9 +179,9 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     };
     let here = admin.cluster_id(keyspace).await?;
     let is_foreign = loader.is_copy || manifest.cluster_id.as_ref().is_some_and(|it| *it != here);
-    let (saved, doomed) = (&versions, &clearing.doomed);
-    let comparison = Comparison { admin, manifest, target, is_foreign, saved, names, doomed };
-    let sides = comparison.sides().await?;
+    let (saved, clearing) = (&versions, &clearing);
+    let comparison = Comparison { admin, manifest, target, is_foreign, saved, names, clearing };
+    let sides = comparison.sides(&loader).await?;
     let extent = Extent {
         // No transfer or trade names a copy.
         names: if loader.is_copy { &BTreeSet::new() } else { names },

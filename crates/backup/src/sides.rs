@@ -11,6 +11,7 @@ use edgeward_client::api::{ExportPartitionRequest, ListKeyspacesRequest, is_regi
 use edgeward_client::{ClusterClient, Error};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::clearing::Clearing;
 use crate::clock::unix_ms;
 use crate::image::Image;
 use crate::loader::Loader;
@@ -43,12 +44,13 @@ pub(crate) struct Comparison<'a> {
     pub(crate) saved: &'a Versions,
     /// The partitions to load, and those to delete.
     pub(crate) names: &'a BTreeSet<Bytes>,
-    pub(crate) doomed: &'a BTreeSet<Bytes>,
+    pub(crate) clearing: &'a Clearing,
 }
 
 /// The partitions of a keyspace that have changed since its backup.
 #[derive(Default)]
 pub(crate) struct Sides {
+    /// They are overwritten, or deleted.
     replaced: BTreeSet<Bytes>,
     /// They have been deleted, and come back.
     revived: BTreeSet<Bytes>,
@@ -59,55 +61,76 @@ pub(crate) struct Sides {
     pub(crate) closed: BTreeSet<Bytes>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Live {
     At(u64),
+    /// Its leader answers, but it cannot be read.
+    Held(Error),
     Closed,
     Deleted,
 }
 
 impl Comparison<'_> {
-    /// Fails if a partition that is to be loaded cannot be reached, since all the others would stay closed for it.
-    pub(crate) async fn sides(&self) -> Result<Sides> {
-        let Self { admin, names, target: Target { keyspace, overwrite, .. }, .. } = *self;
+    /// Fails if a name that is to be loaded or deleted cannot be reached, since all the others would stay closed for it.
+    pub(crate) async fn sides(&self, loader: &Loader<'_>) -> Result<Sides> {
+        let Self { admin, names, clearing, target: Target { keyspace, .. }, .. } = *self;
         let (listed, unread) = admin.partitions(keyspace, Bytes::new()).await?;
+        let listed = BTreeSet::from_iter(listed.into_iter().map(|it| it.partition));
+        let reach =
+            async |name: &Bytes| loader.reach(name).await.map_err(|it| self.failure(name, &it));
+        let unlisted = stream::iter(names.difference(&listed)).map(&reach);
+        unlisted.buffer_unordered(admin.pace.reads).try_collect::<()>().await?;
+
         let mut sides = Sides { kept: BTreeSet::from_iter(unread), ..Sides::default() };
-        let read = async |name: Bytes| {
-            let found = match self.read(&name).await {
-                Ok(live @ Live::At(_)) if !overwrite && names.contains(&name) => {
-                    self.has_keys(&name).await.map(|is_occupied| (live, is_occupied))
-                }
-                Err(_) if !names.contains(&name) => Ok((Live::Closed, true)),
-                live => live.map(|live| (live, !names.contains(&name))),
-            };
-            let found = found.map_err(|error| {
-                let name = name.escape_ascii();
-                anyhow!("cannot restore {keyspace}/{name}: {error}. No partition was changed")
-            });
-            found.map(|it| (name, it))
-        };
-        let listed = listed.into_iter().map(|it| it.partition);
-        let reads = stream::iter(listed.filter(|it| !self.doomed.contains(it))).map(&read);
-        let (mut reads, mut deleted) =
-            (reads.buffer_unordered(admin.pace.reads), self.saved.0.clone());
+        let read = async |name: &Bytes| (name.clone(), self.weigh(name).await);
+        let mut reads = stream::iter(&listed).map(&read).buffer_unordered(admin.pace.reads);
+        let (mut deleted, mut held) = (self.saved.0.clone(), None);
         // A fork has other writes under the same versions.
         let is_comparable = !self.is_foreign && self.manifest.salvaged.is_none();
-        while let Some((name, (live, stays))) = reads.try_next().await? {
-            if live == Live::Deleted {
+        while let Some((name, found)) = reads.next().await {
+            let (live, stays) = found.map_err(|it| self.failure(&name, &it))?;
+            if matches!(live, Live::Deleted) {
                 continue;
             }
-            let is_same = deleted.remove(&name).map(Live::At) == Some(live) && is_comparable;
+            if let Live::Held(error) = &live {
+                held.get_or_insert_with(|| self.failure(&name, error));
+            }
+            let saved = deleted.remove(&name).filter(|_| is_comparable);
             match live {
-                _ if is_same => false,
+                _ if clearing.doomed.contains(&name) => {
+                    !clearing.is_resumed && sides.replaced.insert(name)
+                }
+                Live::At(version) if saved == Some(version) => false,
                 _ if stays => sides.kept.insert(name),
                 Live::Closed => sides.closed.insert(name),
                 _ => sides.replaced.insert(name),
             };
         }
-        if !self.is_foreign {
-            (sides.revived, sides.gone) = deleted.into_keys().partition(|it| names.contains(it));
+        // A hold may be waiting for a closed partition, which only going on can open.
+        if let Some(failure) = held.filter(|_| sides.closed.is_empty()) {
+            return Err(failure);
         }
+        let were_here = deleted.into_keys().filter(|it| !self.is_foreign || listed.contains(it));
+        (sides.revived, sides.gone) = were_here.partition(|it| names.contains(it));
         Ok(sides)
+    }
+
+    /// How a listed partition stands, and whether it stays as it is.
+    async fn weigh(&self, name: &Bytes) -> Result<(Live, bool), Error> {
+        let (is_loaded, live) = (self.names.contains(name), self.read(name).await);
+        if !is_loaded && !self.clearing.doomed.contains(name) {
+            return Ok((live.unwrap_or(Live::Closed), true));
+        }
+        let may_stay = is_loaded && !self.target.overwrite;
+        Ok(match live {
+            Ok(live @ Live::At(_)) => (live, may_stay && self.has_keys(name).await?),
+            Ok(live) => (live, false),
+            Err(error) => (Live::Held(error), self.has_keys(name).await? && may_stay),
+        })
+    }
+
+    fn failure(&self, name: &Bytes, error: &Error) -> anyhow::Error {
+        let (keyspace, name) = (&self.target.keyspace, name.escape_ascii());
+        anyhow!("cannot restore {keyspace}/{name}: {error}. No partition was changed")
     }
 
     /// Names both sides, if an item may have passed between them.
@@ -122,10 +145,11 @@ impl Comparison<'_> {
             return Ok(None);
         }
         let if_due = async |name: &Bytes| {
-            let is_done = loader.has_loaded_any(std::slice::from_ref(name)).await?;
-            anyhow::Ok((!is_done).then(|| full_name(name)))
+            let has_begun = loader.has_begun(name).await.map_err(|it| self.failure(name, &it))?;
+            anyhow::Ok((!has_begun).then(|| full_name(name)))
         };
-        let asked = stream::iter(sides.replaced.iter().chain(revived)).map(&if_due);
+        let asked =
+            stream::iter(sides.replaced.iter().chain(&sides.closed).chain(revived)).map(&if_due);
         let due = asked.buffered(self.admin.pace.parallel).try_filter_map(async |it| Ok(it));
         let going_back: Vec<_> = due.take(NAMED + 1).try_collect().await?;
         Ok((!going_back.is_empty()).then(|| {

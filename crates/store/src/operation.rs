@@ -128,7 +128,8 @@ pub struct Restore {
     pub items: Vec<Item>,
     /// As in [`crate::Export`].
     pub provisional_ttls_ms: BTreeMap<u32, u64>,
-    /// Likewise, in the last part. It needs level 3. Nothing follows it in a write, so it is left out if empty.
+    /// Likewise, in the last part. In an earlier one, it only says that they will come. It needs level 3.
+    /// Nothing follows it in a write, so it is left out if empty.
     #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "unless_ended")]
     pub unsettled: Bytes,
 }

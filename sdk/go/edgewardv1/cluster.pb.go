@@ -4099,6 +4099,7 @@ type RestorePartitionRequest struct {
 	// A registry, or a partition of the directory, is given these in place of items.
 	Entries []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// In the last part, as `ExportPartitionResponse` gave it. It needs level 3, and write access to the trades' keyspaces.
+	// Give it in the first part too, or the partition denies those trades until the last has come.
 	Unsettled []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// As `TrackRestoreResponse` gave it. A later keyspace of that name refuses the part.
 	KeyspaceBirth *uint64 `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`

@@ -25,7 +25,7 @@ use edgeward_paxos::{Ballot, Configuration, Member, Slot};
 use edgeward_schema::creation::Confirmation;
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Answer, Failure, Fence, SYSTEM_KEYSPACE};
-use edgeward_store::{Command, Rejection, Stage, State, Version};
+use edgeward_store::{Body, Command, Rejection, Stage, State, Version};
 use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
 
@@ -379,4 +379,12 @@ fn is_short(core: &Core, view: View) -> bool {
 
 pub(super) fn being_restored() -> Failure {
     Failure::Unavailable("it is being restored from a backup".into())
+}
+
+/// Whether a partition that is being restored takes this write.
+#[cold]
+pub(super) fn is_taken_closed(body: &Body, core: &mut Core, env: &mut Env) -> bool {
+    body.is_restore()
+        || body.settles_trade()
+            && core.with_state(env, |it, _| Ok(it.settles_while_restored())) == Some(true)
 }

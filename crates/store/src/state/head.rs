@@ -67,7 +67,7 @@ impl Contents {
         head.number(self.ends_ms.map_or(0, NonZeroU64::get));
         head.push(self.deleted.into());
         head.push(self.stage as u8);
-        head.push(self.restores.is_some().into());
+        head.push(self.restores.as_ref().map_or(0, |it| 1 + u8::from(it.awaits_trades)));
         if let Some(restores) = &self.restores {
             head.number(restores.time.0);
             head.number(restores.mark);
@@ -104,7 +104,8 @@ impl Contents {
                 .get(usize::from(head.byte()?))?,
             restores: match head.byte()? {
                 0 => None,
-                _ => Some(Box::new(Restores {
+                kind => Some(Box::new(Restores {
+                    awaits_trades: kind == 2,
                     time: RestoreTime(head.number()?),
                     mark: head.number()?,
                     parts: head.number()?.try_into().ok()?,

@@ -1,4 +1,7 @@
 //! The two stages in which a partition takes no requests: while it is restored, and once retired.
+//!
+//! **The rule: a partition that is being restored still settles trades, unless it lacks some that it will have.**
+//! A restore keeps its decisions and records, and the holders that wait for those cannot be closed until they hear.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +30,7 @@ pub enum Stage {
     /// It does.
     #[default]
     Open,
-    /// Only the parts of a restore, until the last has come.
+    /// Only the parts of a restore and the steps that settle trades, until the last part has come.
     Restoring,
     /// Nothing changes it any more. Its name goes on in a later generation.
     Retired,
@@ -61,9 +64,14 @@ pub(super) struct Restores {
     /// Of those that finished before it, oldest first.
     pub(super) earlier_marks: Vec<u64>,
     pub(super) time: RestoreTime,
+    /// Whether the last part, which is yet to come, brings holds or decisions.
+    pub(super) awaits_trades: bool,
 }
 
 impl Restore {
+    /// The number of a part that loads nothing. From level 3, it succeeds if its restore is under way there.
+    pub const PROBE: u32 = u32::MAX;
+
     /// Whether an earlier run left alone the partition that has these `marks`. It left its mark there, inverted.
     pub fn has_passed_over(&self, marks: &[u64]) -> bool {
         marks.contains(&!self.mark)
@@ -106,6 +114,13 @@ impl State {
     /// Whether it takes requests.
     pub fn stage(&self) -> Stage {
         self.contents.stage
+    }
+
+    /// Whether a restore is under way that will add nothing to what it knows of trades.
+    pub fn settles_while_restored(&self) -> bool {
+        let Contents { stage, restores, .. } = &self.contents;
+        *stage == Stage::Restoring
+            && restores.as_ref().is_some_and(|it| it.parts > 0 && !it.awaits_trades)
     }
 
     /// When [`crate::Command::Retire`] will succeed, if results are kept for `result_ttl_ms` and
@@ -211,6 +226,10 @@ impl Contents {
             }
             self.load(part, pager)?;
         }
+        if let Some(it) = self.restores.as_mut().filter(|_| self.level >= crate::Level::THIRD) {
+            it.awaits_trades =
+                self.stage == Stage::Restoring && (it.awaits_trades || !part.unsettled.is_empty());
+        }
         Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
     }
 
@@ -259,6 +278,13 @@ impl Contents {
         match self.stage {
             // Clients may have written since, so not even `Anything` lets it begin again.
             Stage::Open if self.restore_marks().contains(&part.mark) => Some(Obstacle::Done),
+            Stage::Restoring
+                if part.number == Restore::PROBE
+                    && self.level >= crate::Level::THIRD
+                    && self.parts_applied(part.mark) > 0 =>
+            {
+                None
+            }
             _ if part.number > self.parts_applied(part.mark) => Some(Obstacle::Overtaken),
             Stage::Open if !is_allowed => Some(Obstacle::Occupied),
             _ => None,
@@ -278,7 +304,12 @@ impl Contents {
         self.retention.forget_before(self.now_ms);
         let time = RestoreTime(self.restores.as_ref().map_or(0, |it| it.time.0).max(self.now_ms));
         (self.stage, self.deleted, self.deadline) = (Stage::Restoring, false, None);
-        self.restores = Some(Box::new(Restores { mark: part.mark, parts: 0, earlier_marks, time }));
+        self.restores = Some(Box::new(Restores {
+            mark: part.mark,
+            earlier_marks,
+            time,
+            ..Restores::default()
+        }));
     }
 
     fn load(&mut self, part: &Restore, pager: &mut Pager) -> Result<(), Damage> {

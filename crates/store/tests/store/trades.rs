@@ -372,6 +372,27 @@ fn a_restore_brings_back_a_salvages_holds_and_decisions_unless_a_commit_could_fa
 }
 
 #[test]
+fn a_closed_partition_settles_trades_unless_its_restore_brings_some() {
+    let mut lost = Replica::new();
+    lost.hold(add("gems", 5));
+    let saved = lost.state.export(b"", &mut lost.pages).unwrap().unwrap().unsettled;
+    let Write::Restore(blank) = empty_restore() else { unreachable!() };
+    for (unsettled, settles) in [(Default::default(), true), (saved, false)] {
+        let mut replica = Replica::new();
+        replica.level = Level::THIRD;
+        let first = Restore { is_last: false, unsettled, ..*blank.clone() };
+        let later = |number| Restore { is_last: false, number, ..*blank.clone() };
+        for part in [first, later(Restore::PROBE), later(1)] {
+            replica.write(&Write::Restore(Box::new(part))).unwrap();
+            assert_eq!(replica.state.settles_while_restored(), settles);
+        }
+        let reopened = State::open(&replica.state.seal().head).unwrap();
+        assert_eq!(reopened.settles_while_restored(), settles);
+    }
+    assert!(!State::awaiting_restore(Version(1), Retention::default()).settles_while_restored());
+}
+
+#[test]
 fn a_fence_outlasts_a_restore_and_clocks_that_are_then_set_back() {
     let restore = empty_restore();
     for is_finished in [false, true] {

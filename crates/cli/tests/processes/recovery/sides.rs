@@ -1,13 +1,16 @@
 //! Restores beside partitions that have traded since the backup, or that go on trading.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use edgeward_client::api::TransferRecord;
+use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::{RestorePartitionRequest, TransferRecord};
 use edgeward_client::{Partition, Transaction, TransferKey};
+use futures_util::future::join_all;
 
 use super::backup::make_large;
 use super::text;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, until};
 
 async fn give(from: &Partition, to: &Partition) {
     let give = Transaction::new().if_exists("sword").delete("sword");
@@ -86,4 +89,111 @@ async fn a_recovery_names_the_transfers_in_doubt_before_it_is_confirmed() {
     bob.delete("sword").await.unwrap();
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     cluster.refused(&format!("lost restore z2 --from {backup}"), "transfer the-id came");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_ends_while_its_partitions_trade() {
+    let cluster = TestCluster::running(2, &[]);
+    let clients = [cluster.client_at("z0-s0").await, cluster.client_at("z1-s0").await];
+    let player =
+        |number: usize| clients[number % 2].partition("local", format!("p{}", number % 12));
+    for number in 0..12 {
+        player(number).put("hat", "").await.unwrap();
+    }
+    let backup = cluster.back_up("local", "");
+    let (is_over, traded) = (Cell::new(false), Cell::new(0));
+    let trade = async |number: usize| {
+        let all = [0, 1, 5].map(|it| player(number + it));
+        let add = |delta| Transaction::new().add(format!("gold{number}"), delta);
+        while !is_over.get() {
+            let parts = [(&all[0], add(-3)), (&all[1], add(1)), (&all[2], add(2))];
+            match all[0].client().trade(parts).timeout(Duration::from_secs(2)).await {
+                Ok(_) => traded.set(traded.get() + 1),
+                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let restore = async {
+        for label in 0..3 {
+            traded.set(0);
+            while traded.get() < 50 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let command = format!("restore {backup} --overwrite --label {label}");
+            let mut restoring = cluster.operator(&command).spawn().unwrap();
+            while restoring.try_wait().unwrap().is_none() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            assert!(restoring.wait().unwrap().success());
+        }
+        is_over.set(true);
+    };
+    tokio::join!(join_all((0..12).map(&trade)), restore);
+    for key in (0..12).map(|it| format!("gold{it}")) {
+        let mut sum = 0;
+        for number in 0..12 {
+            let item = player(number).get(key.clone()).await.unwrap().item;
+            sum += item.map_or(0, |it| String::from_utf8_lossy(&it.value).parse::<i64>().unwrap());
+        }
+        assert_eq!(sum, 0, "{key}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_in_a_dark_zone_stops_a_restore_before_it_closes_anything() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
+    ada.put("gold", "old").await.unwrap();
+    let (far, first) = (cluster.client_at("z2-s0").await, Transaction::new().put("map", ""));
+    far.issue("local", Duration::from_secs(3600), first).birth_zone("z2").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    ada.put("gold", "new").await.unwrap();
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let restore = format!("restore {backup} --overwrite --accept-loss");
+    // Until the directory has new leaders, it cannot even list the partitions.
+    until("the restore fails on the match", || {
+        let output = cluster.operator_for(&restore, Duration::from_secs(3)).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("~z2~3600000~")
+    });
+    assert_eq!(text(&ada, "gold").await, Some("new".into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newer_partition_that_may_have_traded_is_not_deleted_unasked() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create other");
+    let client = cluster.client().await;
+    let (shop, carl) = (client.partition("other", "shop"), client.partition("local", "carl"));
+    client.partition("local", "ada").put("hat", "").await.unwrap();
+    shop.put("sword", "rare").await.unwrap();
+    let restore = format!("restore {} --overwrite --delete-others", cluster.back_up("local", ""));
+    give(&shop, &carl).await;
+    cluster.refused(&restore, "would go back: local/carl");
+    assert_eq!(text(&carl, "sword").await, Some("rare".into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_giver_that_another_restore_closed_or_that_a_copy_deleted_does_not_return_unasked() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    client.partition("local", "ada").put("sword", "rare").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    cluster.run(&format!("restore {backup} --into copy --partition ada"));
+    for keyspace in ["local", "copy"] {
+        give(&client.partition(keyspace, "ada"), &client.partition(keyspace, "zed")).await;
+    }
+    client.partition("copy", "ada").delete_partition().await.unwrap();
+    cluster.refused(&format!("restore {backup} --into copy"), "would go back: copy/ada");
+
+    let closing = RestorePartitionRequest {
+        keyspace: "local".into(),
+        partition: "ada".into(),
+        site: "z0-s0".into(),
+        replaces: Replaces::Anything.into(),
+        ..Default::default()
+    };
+    client.cluster(None).await.unwrap().restore_partition(closing).await.unwrap();
+    let restore = format!("restore {backup} --overwrite --partition ada");
+    cluster.refused(&restore, "would go back: local/ada");
 }
