@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use edgeward_node::Address;
 use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_store::{Action, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const PARTITIONS: usize = 400;
@@ -169,5 +171,41 @@ fn matches_that_end_at_one_time_take_turns_to_expire() -> Result<(), Violation> 
     assert!((1..150).contains(&(slots(&cluster) - before)));
     cluster.wait(400)?;
     assert_eq!(slots(&cluster) - before, PARTITIONS as u64);
+    Ok(())
+}
+
+/// It looks at the log, since a read would itself set expiry off.
+#[test]
+fn expiry_does_not_wait_behind_the_news_of_a_failover() -> Result<(), Violation> {
+    const CROWD: usize = 2000;
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; CROWD]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..CROWD {
+        cluster.put(partition)?;
+        cluster.move_to(partition, LEADER)?;
+    }
+    cluster.settle()?;
+    let room = Address::new(cluster.address(0).keyspace().clone(), "room".into());
+    let (survivor, start_ms) = (NodeId(1), cluster.now_ms());
+    let ttls_ms = (2000..20_000).step_by(500);
+    let lock =
+        |it: u64| Action::Put { key: it.to_string().into(), value: "1".into(), ttl_ms: Some(it) };
+    let locks =
+        Transaction { conditions: Vec::new(), actions: ttls_ms.clone().map(lock).collect() };
+    let write = cluster.identify(&Write::Transaction(locks));
+    cluster.ask_as(None, survivor, &room, write)?.expect("it is calm");
+    let logged =
+        |it: &Cluster| Some(it.node(survivor)?.replica(room.id())?.acceptor().log().last());
+    close_the_window(&mut cluster)?;
+    cluster.inflict(Harm::Kill.on(LEADER));
+    let mut late = Vec::new();
+    for ttl_ms in ttls_ms {
+        cluster.wait(start_ms + ttl_ms - 50 - cluster.now_ms())?;
+        let before = logged(&cluster);
+        cluster.wait(250)?;
+        late.extend((logged(&cluster) == before).then_some(ttl_ms));
+    }
+    assert!(late.is_empty(), "the keys with these times to live were late: {late:?}");
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Trades at the limits of what a decider can do.
 
+use edgeward_store::{Body, Decision, Item, Prepared, TradeStep, Verdict};
+
 use super::endings::steps;
 use super::*;
 
@@ -40,5 +42,39 @@ fn a_hold_ends_although_its_decider_cannot_be_placed() -> Result<(), Violation> 
     market.cluster.inflict_for(Harm::Kill.on(COORDINATOR), 1000);
     market.cluster.wait(10_000)?;
     assert_eq!(market.read(3, &bob)?, Ok(Some(0)));
+    Ok(())
+}
+
+/// No coordinator makes such a trade at this level now, so the story sends its decision as `559070fa` did.
+#[test]
+fn a_trade_that_needs_the_third_level_keeps_its_result_from_before_the_roll()
+-> Result<(), Violation> {
+    let mut plan = calm();
+    plan.settings.limits.level = Level::TRADES;
+    let mut market = Market::open_in([0, 1], plan)?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let get = Action::Get { key: "gems".into() };
+    let put = Action::Put { key: "gems".into(), value: "1".into(), ttl_ms: None };
+    let parts = [(&ada, steps([put.clone()])), (&bob, steps([put, get]))];
+    let gift = market.cluster.draw_trade(COORDINATOR, &parts);
+    let Operation::Trade(trade) = &gift else { unreachable!() };
+    let Operation::Write { id: attempt, .. } = market.cluster.identify(&Write::DeletePartition)
+    else {
+        unreachable!()
+    };
+    let item =
+        Item { key: "gems".into(), value: "1".into(), version: Version(0), expires_at_ms: None };
+    let results_after = vec![ActionResult::Put, ActionResult::Got(Some(item))];
+    let decision = Decision {
+        attempt,
+        fingerprint: edgeward_schema::trade::fingerprint(trade),
+        holders: Vec::new(),
+        verdict: Verdict::Prepared(Prepared { results_after, ..Prepared::default() }),
+    };
+    let body = Body::of_trade(Some(&trade.parts[0].body), TradeStep::Decide(decision));
+    let first = market.ask(Operation::Write { id: trade.id, body })?.expect("it is calm");
+    assert_eq!(market.ask(gift)?, Ok(first));
+    let another = market.cluster.draw_trade(COORDINATOR, &parts);
+    assert_eq!(market.ask(another)?, Err(Failure::NoVersionsYet));
     Ok(())
 }
