@@ -34,7 +34,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K25 | An ID applies twice if a player is first | Open and listed. [Impossible without a new field](bugs/request-ids-and-tokens.md). A trade with other partitions is another request |
 | K26 | `can-stop` allows an unsafe stop | [Mended in part](bugs/a-member-that-could-not-carry.md). It reserves nothing |
 | K27 | Copied parcels deliver to the old keyspace | [Mended](bugs/restores-that-only-warned.md). One end alone is refused, and [a pair is redirected](bugs/copied-transfers.md) |
-| K28 | A key is read after its time | Open and listed |
+| K28 | A key is read after its time | [Mended in part](bugs/reads-past-their-time.md). Open for a zone with no agreed time |
 | K29 | Whoever takes a node can change any data | Open and listed. Nodes trust each other by design |
 | K30 | Removed nodes are still trusted | [Mended in part](bugs/a-removed-seed.md). Only SDKs' seeds are mended |
 | K31 | A revoked token still works | Open and listed. [Impossible in a cut-off zone](bugs/a-removed-seed.md), but not for the rest |
@@ -139,10 +139,10 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | game/G2, G2b | A node keeps failing a new partition | [Mended](bugs/a-search-that-never-looked-again.md) |
 | game/G3 | A pause makes a lock expire early | [Mended](bugs/stamped-before-it-was-sent.md) |
 | game/G4 | As clients/S4 | [Mended](bugs/commands-of-several-calls.md) |
-| game/G5 | A provisional expiry keeps a clock's error | Open and listed |
+| game/G5 | A provisional expiry keeps a clock's error | [Mended at level 3](bugs/a-fast-provisional-deadline.md) |
 | game/G6 | A watcher misses a match's end | [Mended](bugs/a-watch-of-a-retired-match.md) |
 | game/G7 | A creation and a pin vanish | [Mended](bugs/created-and-retired.md) |
-| game/G8 | A key expires late behind a crowd | Open and listed |
+| game/G8 | A key expires late behind a crowd | [Mended in part](bugs/reads-past-their-time.md). Open for watchers |
 | game/G9 | Unled births stay in the registry | [Mended](bugs/remains-of-matches.md) |
 | game/G10 | Refused writes leave names | [Mended](bugs/refused-writes-that-left-names.md). The console lists them until they retire |
 | game/G11 | A refused pin moves a finished match | [Mended](bugs/refused-moves-with-effects.md) |
@@ -178,7 +178,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | operator/M11 | Checks overlook a mate that is low on room | [Mended](bugs/a-member-that-could-not-carry.md) |
 | operator/M12 | `can-stop` is wrong with f_d = 0 | [Mended in part](bugs/a-member-that-could-not-carry.md). As K26 |
 | operator/M13 | A stale catalog refuses for good | [Mended](bugs/refusals-by-an-old-catalog.md) |
-| operator/M14 | A drained zone stops expiry | Open and listed |
+| operator/M14 | A drained zone stops expiry | [Mended in part](bugs/a-drained-zone-stopped-expiry.md). Open if most zones are drained |
 | operator/M15 | `invite` refuses a sound host | [Mended](bugs/refused-invitations.md) |
 | outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [some older volumes](bugs/an-untied-disk-of-another-cluster.md) |
 | outside/O2, O3 | One bad byte ends in a disk that never opens | [Mended](bugs/too-many-runs.md). A table that parity cannot mend is listed |
@@ -220,7 +220,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | recovery/B13 | A stopped restore blocks another | [Mended](bugs/a-restore-that-was-run-again.md) |
 | recovery/B14 | As outside/O13 | [Mended](bugs/an-import-revived-expired-partitions.md) |
 | trades/T1, T1b | A view is stale, or sees half a trade | [Mended](bugs/a-view-in-an-older-slot.md) |
-| trades/T2 | A late expiry deletes confirmed writes | [Mended at level 3](bugs/a-part-that-lapsed.md) |
+| trades/T2 | A late expiry deletes confirmed writes | [Mended at level 3](bugs/a-part-that-lapsed.md), and [at level 2](bugs/a-late-write-at-level-2.md) |
 | trades/T3 | Trades keep a key from expiring | [Mended at level 3](bugs/expiry-under-a-hold.md) |
 | trades/T4, T4b | A refused trade leaves a future date | [Mended](bugs/a-trade-unlike-a-transaction.md) |
 | trades/T5 | Views take memory outside the budget | [Mended](bugs/results-that-trades-gather.md) |

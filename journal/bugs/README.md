@@ -319,6 +319,13 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Refused writes left partitions](refused-writes-that-left-names.md).
 - [A watch at a node that was cut off was silent for good](a-silent-watch.md).
 - [An unknown outcome came with no request ID](an-unknown-outcome-with-no-id.md).
+- [A refused trade locked a key for good](a-decider-that-could-not-be-placed.md).
+- [The retry of an applied trade was refused after a roll](a-retry-after-the-roll.md).
+- [Expiry waited behind the news of a failover](expiry-behind-a-failover.md).
+- [Requests were given what was past its time](reads-past-their-time.md).
+- [A write was confirmed after its partition's time, and then deleted](a-late-write-at-level-2.md).
+- [A provisional time to live kept the error of a fast clock](a-fast-provisional-deadline.md).
+- [Trades were refused for their decider's limits](trades-at-a-deciders-limits.md).
 - [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).
 - [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).
 - [A confirmed trade lost a part to an expiry](a-part-that-lapsed.md)

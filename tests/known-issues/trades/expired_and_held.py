@@ -1,4 +1,4 @@
-"""One stranded hold on "gold" keeps all of local/b from expiring, and stops all its writes and transactions.
+"""One stranded hold on "gold" keeps all of local/b from expiring, and stops all its reads and writes.
 DOOMED=1: the part is one that cannot be done. CONTROL=1: the same cut, with no trade."""
 
 import os
@@ -31,13 +31,13 @@ def test():
         time.sleep(0.03)
         rig.resume(3, 4, 5)
         time.sleep(due + 12 - time.time())
-        rig.say("get, 12 s after the expiry:", seen := rig.value(0, "local/b", "session"))
+        rig.say("get, 12 s after the expiry:", seen := rig.call(0, "get", at("local/b", key="session"), ms=2000))
         rig.say("put of another key:", noted := rig.call(0, "put", at("local/b", key="note", value="x"), ms=2000))
         rig.say("repeat of a confirmed write:", rig.call(0, "transact", first, ms=2000))
         rig.say("transaction that only reads:", rig.call(0, "transact", part("local/b", get("n")), ms=2000))
         rig.say("typo, with ID:", rig.call(0, "put", at("locl/b", key="k", value="x", request_id=new_id())))
         rig.say("typo, command line:", rig.cli("put", "locl/b", "k", "x", "--request-id", new_id()))
-        return seen is not None or "error" in noted, f"read {seen}, put {reason(noted)}"
+        return "item" in seen or "error" in seen or "error" in noted, f"get {seen.get('item') or reason(seen)}, put {reason(noted)}"
 
 
 run(test)
