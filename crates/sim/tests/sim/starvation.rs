@@ -713,13 +713,19 @@ fn an_idle_partition_elects_within_ten_seconds_on_nodes_that_are_late_for_every_
     assert!((0..PARTITIONS).all(is_led), "it has had no leader for 10 s");
 }
 
+#[test]
+fn a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart() {
+    let lost = lose_two_disks_around_restarts(1000).unwrap();
+    assert!(lost == 0, "{lost} partitions have lost two disks");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "partitions have lost two disks")]
-    fn a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart() {
-        let lost = lose_two_disks_around_restarts(1000).unwrap();
+    fn a_zone_with_one_turn_in_two_seconds_replaces_a_disk_in_time_although_its_mates_restart() {
+        let lost = lose_two_disks_around_restarts(2000).unwrap();
         assert!(lost == 0, "{lost} partitions have lost two disks");
     }
 
