@@ -31,6 +31,23 @@ test("the demo's link shows players, and partitions that follow them", () =>
     await sees("#panel li", /(write|read) at n\d+\s*[a-z]+\s*[\d,]+ ms/);
   }));
 
+// This needs the first process of its node, so it comes before any is killed.
+test("keys are not called live once their watch has fallen silent", () =>
+  withPage(browser, TRUSTING, async (page, sees) => {
+    demo.run("put", "local/quiet", "sign", "open");
+    const token = demo.run("token", "create", "viewer", "--access", "read").match(/eyJ\S+/)[0];
+    await page.goto(`${demo.node(4)}/console/#token=${token}`);
+    await page.getByRole("link", { name: "Data", exact: true }).click();
+    await page.locator("#keyspaces").getByText("local").click();
+    await page.getByLabel("Prefix of partitions").fill("quiet");
+    await page.locator("#partitions").getByText("quiet").click();
+    await sees("#keys", "Live: 1 key");
+    const pid = demo.firstPid(4);
+    process.kill(pid, "SIGSTOP");
+    await sees("#keys", "does not answer").finally(() => process.kill(pid, "SIGCONT"));
+    await sees("#keys", "Live: 1 key");
+  }));
+
 test("the buttons kill and revive a node, a site and a zone, and no write is lost", () =>
   withPage(browser, {}, async (page, sees) => {
     await page.goto(demo.link);
@@ -180,22 +197,6 @@ test("a player's token shows that player's keys, and nothing else", () =>
     await sees("#keys tbody", /^ada\/handace1never$/);
     demo.run("put", "local/match-1", "ada/hand", "two");
     await sees("#keys tbody", /^ada\/handtwo2never$/);
-  }));
-
-test("keys are not called live once their watch has fallen silent", () =>
-  withPage(browser, TRUSTING, async (page, sees) => {
-    demo.run("put", "local/quiet", "sign", "open");
-    const token = demo.run("token", "create", "viewer", "--access", "read").match(/eyJ\S+/)[0];
-    await page.goto(`${demo.node(4)}/console/#token=${token}`);
-    await page.getByRole("link", { name: "Data", exact: true }).click();
-    await page.locator("#keyspaces").getByText("local").click();
-    await page.getByLabel("Prefix of partitions").fill("quiet");
-    await page.locator("#partitions").getByText("quiet").click();
-    await sees("#keys", "Live: 1 key");
-    const pid = demo.firstPid(4);
-    process.kill(pid, "SIGSTOP");
-    await sees("#keys", "does not answer").finally(() => process.kill(pid, "SIGCONT"));
-    await sees("#keys", "Live: 1 key");
   }));
 
 test("a node's page shows its state and its peers, and says when it is gone", () =>
