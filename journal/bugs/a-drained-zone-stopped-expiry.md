@@ -9,12 +9,13 @@
 **A fix that was undone.** Counting a zone only while it had an active node mended it. A model that tried to break that fix drained two zones
 of five, and two fast zones then deleted a key an hour early.
 
-**Fix.** A drained zone counts while it answers. A node that has had no agreed time for 2 s passes over the silent ones, if the rest are at least half of all zones and all agree.
-One of those is right whenever most zones are.
+**A second that was undone.** A node that had had no agreed time for 2 s passed over silent drained zones, if the rest were at least half of all zones and all agreed.
+A model that read it saw that this half can be one zone, even of one node. In a story its clocks were a week ahead, and a key expired early.
+That loses data, where the bug only keeps it for too long.
 
-**Test.** `silent_drained_zones_are_passed_over_only_if_half_are_left_and_agree` in `cluster`. It tests the rule, and not its caller. A story in the simulator passed with and without the first fix, and was dropped.
-In one rerun of the case the key expired.
+**Why it stays open.** Zone A restarts, and hears nothing from B. Its clocks show a week more than its disks.
+In one history A was off for a week, and P62 demands that a key with a day to live goes. In the other it was off for a second, and its clocks jumped, so the key must stay.
+Its disks, clocks and messages are the same in both, so it does the same in both. Any fix therefore trusts A's clocks alone. P66 forbids that if A is one node, or fewer than half of the zones.
+For exactly half, with several nodes, no promise forbids it, and keeping the key is our choice. An operator chooses otherwise by removing B.
 
-**Cost.** By reading: if exactly half of the zones are left and their clocks are ahead alike, keys now expire early, where none expired before. That half can be one zone of one node.
-
-**What is left.** A cluster that restarts with most zones drained and silent expires nothing. Nor does a zone that restarts while cut off. Neither can tell that its clocks are right.
+**Tests.** `a_fast_zone_that_restarts_beside_a_drained_one_expires_no_key` in the simulator's `clocks` fails with the second fix. The `open_bug_` story beside it shows the bug.

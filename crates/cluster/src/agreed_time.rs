@@ -6,9 +6,6 @@
 //! polled nodes do, and the offset changes only if most of all zones vouch that it is too low, or
 //! that it is too high. A node or a zone that does not answer vouches for nothing, but still counts.
 //!
-//! A drained zone may be silent for good. A node that has no agreed time then takes the one that all other zones
-//! show, if those are at least half. So one of them is right whenever most zones are.
-//!
 //! Where there are many zones, it polls a *sample* of them, and all only if one of those disagrees with it.
 
 use std::collections::BTreeMap;
@@ -195,26 +192,6 @@ impl AgreedTime {
         silent
     }
 
-    /// Ends the wait for silent zones that are drained. `is_drained` says that of a node's zone.
-    pub(crate) fn pass_over_drained(&mut self, now: Instant, is_drained: impl Fn(NodeId) -> bool) {
-        let is_stuck = |it: &&Poll| {
-            !self.is_agreed() && !it.is_sample && now - it.began_at >= POLL_IN_DOUBT_EVERY
-        };
-        let Some(Poll { zones, wall_clocks, .. }) = self.poll.as_ref().filter(is_stuck) else {
-            return;
-        };
-        let counts = |node: &NodeId| wall_clocks.contains_key(node) || !is_drained(*node);
-        let of_node = |node| wall_clocks.get(node).copied().unwrap_or(Bounds::UNKNOWN);
-        let left = zones.iter().filter(|nodes| nodes.iter().any(counts));
-        let left = Vec::from_iter(left.map(|nodes| Bounds::of_majority(nodes.iter().map(of_node))));
-        let (least, most) =
-            (left.iter().map(|it| it.least).min(), left.iter().map(|it| it.most).max());
-        if let Some((least, most)) = least.zip(most).filter(|_| 2 * left.len() >= zones.len()) {
-            self.move_into(Bounds { least, most });
-            self.look_for_jump(now);
-        }
-    }
-
     pub(crate) fn reply(&self, asked_at_us: u64, now: Now) -> TimeReply {
         let agreed_ms = self.is_agreed().then(|| self.now_ms(now.instant));
         let (reached_ms, since_jump_ms) =
@@ -395,24 +372,6 @@ mod tests {
             ] {
                 assert_eq!(Bench::agreed(zones.len()).poll(zones), Some(0), "{zones:?}");
             }
-        }
-    }
-
-    #[test]
-    fn silent_drained_zones_are_passed_over_only_if_half_are_left_and_agree() {
-        let fast = wrong(WEEK);
-        for (zones, active, is_agreed) in [
-            (&[RIGHT, DARK][..], 1, true),
-            (&[RIGHT, RIGHT, DARK, DARK], 2, true),
-            (&[RIGHT, DARK], 2, false),
-            (&[fast, RIGHT], 1, false),
-            (&[fast, DARK, DARK], 1, false),
-            (&[fast, fast, RIGHT, DARK, DARK], 3, false),
-        ] {
-            let mut bench = Bench::start(zones[0][0].unwrap());
-            bench.poll(zones);
-            bench.0.pass_over_drained(bench.1 + POLL_IN_DOUBT_EVERY, |node| node.0 / 3 >= active);
-            assert_eq!(bench.deliver(Vec::new(), ms(0)), is_agreed.then_some(0), "{zones:?}");
         }
     }
 

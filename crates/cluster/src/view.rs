@@ -451,11 +451,6 @@ impl Knowledge {
 
     /// Returns the nodes that are to be asked for the time now.
     pub(crate) fn poll_clocks(&mut self, now: Now) -> Vec<NodeId> {
-        let topology = &self.catalog.topology;
-        self.time.pass_over_drained(now.instant, |node| {
-            let zone = topology.zones().iter().find(|it| it.nodes.contains(&node));
-            zone.is_some_and(|it| !it.nodes.iter().any(|node| topology.is_active(*node)))
-        });
         self.time.poll(now, || Gateways::timekeepers(self.me.member.node, &self.catalog.topology))
     }
 

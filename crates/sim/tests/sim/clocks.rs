@@ -435,3 +435,33 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
         cluster.await_leader(LOCAL, HOME.into()).map(drop)
     })
 }
+
+/// Whether a key is there `wait_ms` after its zone restarts, with the only other zone drained and switched off.
+fn is_kept_beside_a_drained_zone(error_ms: i64, wait_ms: u64) -> Result<bool, Violation> {
+    let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(LOCAL)?;
+    cluster.move_to(LOCAL, HOME)?;
+    let (zone, drained) = (cluster.zone(ZoneId(0)), cluster.zone(ZoneId(1)));
+    drained.iter().try_for_each(|node| cluster.drain(node))?;
+    cluster.wait(20_000)?;
+    let put = put_expiring(&mut cluster, "k99");
+    assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+    cluster.inflict(Harm::Kill.on(drained));
+    cluster.inflict(Harm::ClockJump(error_ms).on(zone));
+    restart_cut_off(&mut cluster, zone)?;
+    cluster.wait(wait_ms)?;
+    has(&mut cluster, "k99")
+}
+
+#[test]
+fn a_fast_zone_that_restarts_beside_a_drained_one_expires_no_key() -> Result<(), Violation> {
+    assert!(is_kept_beside_a_drained_zone(WEEK_MS, TTL_MS / 3)?, "the key expired early");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the key outlived its time")]
+fn open_bug_a_right_zone_that_restarts_beside_a_drained_one_expires_none_either() {
+    let is_kept = is_kept_beside_a_drained_zone(0, 2 * TTL_MS).expect("no rule is broken");
+    assert!(!is_kept, "the key outlived its time");
+}
