@@ -326,6 +326,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A write was confirmed after its partition's time, and then deleted](a-late-write-at-level-2.md).
 - [A provisional time to live kept the error of a fast clock](a-fast-provisional-deadline.md).
 - [Trades were refused for their decider's limits](trades-at-a-deciders-limits.md).
+- [Reads failed behind a crowd of due keys, and exports had them](reads-behind-a-crowd.md).
 - [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).
 - [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).
 - [A confirmed trade lost a part to an expiry](a-part-that-lapsed.md)

@@ -18,4 +18,4 @@ The lock was taken 1 s after its time. That run had 100 s to write its scores, s
 A partition that is past its expiry, and has a hold whose decider is dark, now serves no read. It took no write before either, which is still the case `expired-and-held`.
 No cost was measured.
 
-**What is left.** A key that no request names still expires in its turn, so its watchers can hear late. Exports and backups do not wait for it.
+**What is left.** A key that no request names still expires in its turn, so its watchers can hear late. This fix [made reads fail behind a crowd](reads-behind-a-crowd.md), and left exports out.

@@ -7,10 +7,11 @@
 use std::num::NonZeroU64;
 
 use edgeward_cluster::{View, ms};
-use edgeward_schema::Descriptor;
+use edgeward_schema::{Answer, Descriptor, Operation};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{
-    Body, Clock, Command, Condition, Finding, Read, RequestId, State, Test, Transaction, Write,
+    Body, Clock, Command, Condition, Finding, Item, Level, RequestId, State, Test, Transaction,
+    Write,
 };
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
@@ -23,6 +24,10 @@ use crate::residency;
 
 /// The leader looks again this soon at the latest, in case the clocks are set meanwhile.
 const LONGEST_SLEEP_MS: u64 = 60_000;
+/// Reads add at most so many steps for each commit, since writes queue behind them.
+const MOST_EXTRA_STEPS: u8 = 128;
+/// A page of an export waits for so long, or for half its time. A backup with due keys is better than none.
+const LONGEST_EXPORT_WAIT_MS: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -30,6 +35,8 @@ pub(super) struct Expiry {
     next_ms: Option<NonZeroU64>,
     /// Whether it has had its turn, and waits only for its head. Thousands may be due at one time.
     has_turn: bool,
+    /// Steps that reads have added since the last one that waited for the leader's own commands to apply.
+    extra_steps: u8,
 }
 
 impl Expiry {
@@ -79,9 +86,82 @@ impl Expiry {
         } else if !self.has_turn {
             env.push(Effect::WantsExpiryTurn);
         } else if generation.may_propose(core) && residency::load_head(core, env) {
-            self.has_turn = false;
+            (self.has_turn, self.extra_steps) = (false, 0);
             expire_or_retire(generation, core, env);
         }
+    }
+
+    /// Whether a request must wait, since its `answer` has something that was due when it came.
+    /// What falls due later does not count, or a scan could wait for ever.
+    #[inline]
+    pub(super) fn comes_first(
+        &mut self,
+        (key, answer): (RequestKey, &Answer),
+        generation: &mut Generation,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> bool {
+        let (view, Some(request)) = (env.view(), env.shard().request(key)) else { return false };
+        let (read, items) = match (&request.operation, answer) {
+            (Operation::Read(read), Answer::Found(found)) => (Some(read), items_of(&found.finding)),
+            (_, Answer::Exported(it)) => (None, &it.page.items[..]),
+            _ => return false,
+        };
+        let deadline = env.shard().deadline(key);
+        let left_ms = deadline.map_or(0, |it| (it.max(view.now()) - view.now()).as_millis() as u64);
+        let waited_ms = u64::from(request.timeout_ms).saturating_sub(left_ms + 1);
+        let asked_ms = view.agreed_ms().saturating_sub(waited_ms);
+        let is_due = generation.is_clients()
+            && may_expire(core, view)
+            && (read.is_some() || waited_ms < left_ms.min(LONGEST_EXPORT_WAIT_MS))
+            && core.with_state(env, |it, pages| it.shows_due((read, items), asked_ms, pages))
+                != Some(false);
+        if !is_due {
+            return false;
+        }
+        if core.content().cached().is_some_and(|it| it.is_end_put_off(it.now_ms())) {
+            return read.is_some();
+        }
+        self.hurry(items, generation, core, env);
+        true
+    }
+
+    /// Takes a step out of turn, which begins with `items`. Behind a crowd it takes many, and waits for no commit.
+    #[cold]
+    fn hurry(
+        &mut self,
+        items: &[Item],
+        generation: &mut Generation,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        let (view, Some(state)) = (env.view(), core.content().cached()) else { return };
+        let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
+        let clock =
+            Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level };
+        // The other half is left for the keys of other reads.
+        let overdue = state.overdue_leaves(usize::from(MOST_EXTRA_STEPS / 2));
+        let may_add = self.extra_steps < MOST_EXTRA_STEPS && generation.is_confirmed();
+        if generation.may_propose(core) {
+            self.extra_steps = 0;
+            generation.propose(&step_for(items, clock), core, env);
+        } else if overdue > 0 && may_add && core.is_current() {
+            if level >= Level::THIRD && !items.is_empty() {
+                self.add_step(&step_for(items, clock), core, env);
+            }
+        } else {
+            return;
+        }
+        while usize::from(self.extra_steps) < overdue {
+            self.add_step(&Command::Tick(clock), core, env);
+        }
+    }
+
+    /// Like a client's write, it is right in any state, and no command of the leader's waits for it.
+    fn add_step(&mut self, step: &Command, core: &mut Core, env: &mut Env) {
+        self.extra_steps += 1;
+        core.replica_mut().propose(step.encode().into());
+        env.push(Effect::Flush);
     }
 
     fn set_timer(&self, env: &mut Env) {
@@ -92,47 +172,16 @@ impl Expiry {
     }
 }
 
-/// Whether a read must wait, since it has found something that was due when it came. Expiry then takes a step
-/// out of turn, which begins with the read's keys. What falls due later does not count, or a scan could wait for ever.
-#[inline]
-pub(super) fn comes_first(
-    key: RequestKey,
-    (read, finding): (&Read, &Finding),
-    generation: &mut Generation,
-    core: &mut Core,
-    env: &mut Env,
-) -> bool {
-    let view = env.view();
-    let left_ms = env
-        .shard()
-        .deadline(key)
-        .map_or(0, |it| (it.max(view.now()) - view.now()).as_millis() as u64);
-    let timeout_ms = env.shard().request(key).map_or(0, |it| u64::from(it.timeout_ms));
-    let asked_ms = view.agreed_ms().saturating_sub(timeout_ms.saturating_sub(left_ms + 1));
-    let is_due = generation.is_clients()
-        && may_expire(core, view)
-        && core.with_state(env, |it, pages| it.shows_due((read, finding), asked_ms, pages))
-            != Some(false);
-    let is_put_off = |it: &State| it.is_end_put_off(it.now_ms());
-    if is_due
-        && generation.may_propose(core)
-        && core.content().cached().is_some_and(|it| !is_put_off(it))
-    {
-        let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
-        let clock =
-            Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level };
-        generation.propose(&step_for(finding, clock), core, env);
-    }
-    is_due
-}
-
-/// A command that changes nothing by itself, and names the keys of `finding` that are due.
-fn step_for(finding: &Finding, clock: Clock) -> Command {
-    let items = match finding {
+fn items_of(finding: &Finding) -> &[Item] {
+    match finding {
         Finding::Item(item) => item.as_slice(),
         Finding::Items { items, .. } => items,
         Finding::Outcome(_) | Finding::Count(_) => &[],
-    };
+    }
+}
+
+/// A command that changes nothing by itself, and names those of `items` that are due.
+fn step_for(items: &[Item], clock: Clock) -> Command {
     let due = items.iter().filter(|it| it.expires_at_ms.is_some_and(|at| at <= clock.now_ms));
     let conditions =
         due.take(MAX_STEPS).map(|it| Condition { key: it.key.clone(), test: Test::Absent });

@@ -43,6 +43,14 @@ impl Keys {
         Ok(keys)
     }
 
+    /// How many leaves have a key that is due, up to `limit`.
+    pub(crate) fn due_leaves(&self, now_ms: u64, limit: usize) -> usize {
+        if self.next_expiry_ms() > now_ms {
+            return 0;
+        }
+        self.branches.iter().filter(|it| it.next_expiry_ms <= now_ms).take(limit).count()
+    }
+
     /// Whether any key of the range is due. It loads no leaf but the first and the last.
     pub(crate) fn has_due(
         &mut self,

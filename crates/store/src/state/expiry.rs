@@ -19,7 +19,7 @@ use crate::holds::{Claim, Holds};
 use crate::key_range::KeyRange;
 use crate::limits::MAX_EXPIRED_PER_STEP;
 use crate::paged::Pager;
-use crate::{Clock, Damage, Finding, Level, Pages, Read};
+use crate::{Clock, Damage, Item, Level, Pages, Read};
 
 impl State {
     /// When the whole partition expires, if that is known.
@@ -34,35 +34,36 @@ impl State {
         self.contents.is_end_put_off(now_ms)
     }
 
-    /// Whether what `read` has just found shows anything that is due at the agreed time `now_ms`.
-    /// It needs no page that the read did not.
+    /// Whether a `read`, or else a page of an export, that has just found `items` shows anything that is due at
+    /// the agreed time `now_ms`. It needs no page that those did not.
     #[inline]
     pub fn shows_due(
         &mut self,
-        (read, finding): (&Read, &Finding),
+        (read, items): (Option<&Read>, &[Item]),
         now_ms: u64,
         pages: &mut dyn Pages,
     ) -> Result<bool, Damage> {
         let (contents, mut pager) = self.parts(pages)?;
-        if contents.next_expiry_ms() > now_ms || read.request_id().is_some() {
+        if contents.next_expiry_ms() > now_ms || read.and_then(Read::request_id).is_some() {
             return Ok(false);
         }
         let past_last;
-        let range = match (read, finding) {
+        let range = match (read, items.first().zip(items.last())) {
             _ if contents.deletion_ms() <= now_ms => return Ok(true),
-            (Read::Count { start, end }, _) => KeyRange::new(start, end),
-            (_, Finding::Item(Some(item))) => {
-                past_last = [&item.key[..], &[0]].concat();
-                KeyRange { start: &item.key, end: Some(&past_last) }
-            }
-            (_, Finding::Items { items, .. }) if !items.is_empty() => {
-                let (one, other) = (&items[0].key, &items[items.len() - 1].key);
+            (Some(Read::Count { start, end }), _) => KeyRange::new(start, end),
+            (_, Some((Item { key: one, .. }, Item { key: other, .. }))) => {
                 past_last = [&one.max(other)[..], &[0]].concat();
                 KeyRange { start: one.min(other), end: Some(&past_last) }
             }
             _ => return Ok(false),
         };
         contents.keys.has_due(now_ms, range, &mut pager)
+    }
+
+    /// How many leaves have keys that the last command left although they were due, up to `limit`.
+    /// Each takes about one more step. It loads no page.
+    pub fn overdue_leaves(&self, limit: usize) -> usize {
+        self.contents.keys.due_leaves(self.contents.now_ms, limit)
     }
 }
 

@@ -59,6 +59,53 @@ fn a_key_behind_a_crowd_is_gone_at_its_time() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Asks a `regional` partition just after 60,000 of its keys have fallen due. Only `gold` stays.
+fn ask_behind_a_crowd(level: Level, operation: Operation) -> Outcome {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    (plan.settings.limits.level, plan.settings.placement.follow) = (level, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let board = Address::new(cluster.address(0).keyspace().clone(), "board".into());
+    let gold = cluster.identify(&Write::Transaction(add("gold", 1)));
+    cluster.ask_as(None, NodeId(3), &board, gold)?.expect("it is calm");
+    let due_ms = cluster.now_ms() + 120_000;
+    for batch in 100..340 {
+        let ttl_ms = Some(due_ms - cluster.now_ms());
+        let actions = (0..250).map(|it| put(format!("best/{batch}/{it}"), ttl_ms)).collect();
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let write = cluster.identify(&write);
+        cluster.ask_as(None, NodeId(3), &board, write)?.expect("it is calm");
+    }
+    cluster.wait(due_ms + 200 - cluster.now_ms())?;
+    cluster.ask_as(None, NodeId(3), &board, operation)
+}
+
+#[test]
+fn reads_are_answered_in_time_behind_a_crowd_that_takes_long_to_expire() -> Result<(), Violation> {
+    let get = Read::Get { key: "best/339/99".into() };
+    let count = Read::Count { start: "".into(), end: None };
+    for (level, read, expected) in [
+        (Level::TRADES, get.clone(), Finding::Item(None)),
+        (Level::THIRD, get, Finding::Item(None)),
+        (Level::THIRD, count, Finding::Count(1)),
+    ] {
+        let answer = ask_behind_a_crowd(level, Operation::Read(read))?;
+        assert!(matches!(&answer, Ok(Answer::Found(it)) if it.finding == expected), "{answer:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_export_has_no_key_of_a_crowd_that_is_due() -> Result<(), Violation> {
+    let export = Operation::Export { start: "".into(), own_copy: false };
+    let Ok(Answer::Exported(it)) = ask_behind_a_crowd(Level::THIRD, export)? else {
+        panic!("the export failed");
+    };
+    assert_eq!(it.page.items.len(), 1);
+    Ok(())
+}
+
 #[test]
 fn a_late_write_does_not_follow_a_hold_that_is_yet_to_apply() -> Result<(), Violation> {
     let mut plan = calm();
