@@ -25,8 +25,17 @@ So this order and those promises cannot all hold. The story is `open_bug_a_write
 | A holder with a shorter result time than its decider refuses a timely ID. | The attempt needs a later time than the client's ID. But the equal times are what refuses a repeat whose decider has changed, after a keyspace was made again. Without another such guard, a refusal would become a double payment. |
 | Holders cannot read more than 3.25 MiB together. | The decision would span several log entries. |
 | `Outcome` at the decider shows what other parts read, to a token that covers only the decider. Those values are also stored in the decider's zones. | A result must name its partitions, or each holder keep its own share of it. |
+| A part finds its partition full, room is made, and only then does the decider's condition come true. | The part's hold would cover every key. One that is stranded would then stop all writes to a full partition, deletes too, which is worse than the wrong error. Or the decider would first hold its own keys, and the full part be tried again, which is a new step of the protocol. |
 
-The first two have `open_bug_` stories.
+The first two have `open_bug_` stories, and the last is the case `full-of-no-moment`.
+
+## A reader cannot take a hold
+
+A token with `edit` for Ada and `read` for the shop is refused a trade that only tests a key of the shop. That was taken for a regression.
+But `559070fa` refuses it too, and both releases refuse a plain transaction with only that condition: all four were tried on real nodes.
+A transaction needs `edit` for some key of its partition, and may then test any key that it may read.
+
+It stays so. A part holds the keys that it tests, and the decider stores the result. A spectator could otherwise stop a partition's writers, for as long as a decider of its choice is dark.
 
 ## A second reading
 
