@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -134,7 +135,15 @@ func (d *dialer) sign(ctx context.Context) context.Context {
 // topology asks the nodes in order, without waiting long for a silent one, and takes the first
 // answer, which comes with the address that gave it.
 func (d *dialer) topology(ctx context.Context, addresses []string) (*pb.Topology, string, *Error) {
-	return firstAnswer(ctx, addresses, seedStagger, d.askTopology)
+	return d.topologyWith(ctx, addresses, "")
+}
+
+// topologyWith insists on a site, unless that is empty. A node that lacks it asks the root, and
+// refuses for good only if that lacks it too.
+func (d *dialer) topologyWith(ctx context.Context, addresses []string, site string) (*pb.Topology, string, *Error) {
+	return firstAnswer(ctx, addresses, seedStagger, func(ctx context.Context, address string) (*pb.Topology, *Error) {
+		return d.askTopology(ctx, address, site)
+	})
 }
 
 func firstAnswer(ctx context.Context, addresses []string, stagger time.Duration, ask func(context.Context, string) (*pb.Topology, *Error)) (*pb.Topology, string, *Error) {
@@ -171,22 +180,28 @@ func firstAnswer(ctx context.Context, addresses []string, stagger time.Duration,
 
 // askTopology asks several of a name's addresses, since it may stand for many nodes of which the
 // first is frozen. No dial is charged for a slow resolver.
-func (d *dialer) askTopology(ctx context.Context, address string) (*pb.Topology, *Error) {
+func (d *dialer) askTopology(ctx context.Context, address, site string) (*pb.Topology, *Error) {
+	ask := func(ctx context.Context, address string) (*pb.Topology, *Error) {
+		return d.askOnce(ctx, address, site)
+	}
 	if d.names == nil {
-		return d.askOnce(ctx, address)
+		return ask(ctx, address)
 	}
 	host, _ := splitAddress(address)
 	ips, err := d.names.lookUp(ctx, host)
 	if err != nil {
 		return nil, connectionError(address, err, nil)
 	}
-	topology, _, failure := firstAnswer(ctx, slices.Repeat([]string{address}, min(len(ips), mostAsks)), time.Second, d.askOnce)
+	topology, _, failure := firstAnswer(ctx, slices.Repeat([]string{address}, min(len(ips), mostAsks)), time.Second, ask)
 	return topology, failure
 }
 
-func (d *dialer) askOnce(ctx context.Context, address string) (*pb.Topology, *Error) {
+func (d *dialer) askOnce(ctx context.Context, address, site string) (*pb.Topology, *Error) {
 	ctx, cancel := context.WithTimeout(d.sign(ctx), dialTimeout)
 	defer cancel()
+	if site != "" && !strings.ContainsFunc(site, func(it rune) bool { return it < ' ' || it > '~' }) {
+		ctx = metadata.AppendToOutgoingContext(ctx, "edgeward-site", site)
+	}
 	conn, err := d.connect(address, new(atomic.Uint64))
 	if err != nil {
 		return nil, connectionError(address, err, nil)

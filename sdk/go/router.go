@@ -48,6 +48,9 @@ type catalogVersion struct {
 func startRouter(ctx context.Context, s *settings, seeds []string) (*router, *Error) {
 	dialer, began := newDialer(s, seeds), time.Now()
 	topology, seed, failure := dialer.topology(ctx, seeds)
+	if failure == nil && s.site != "" && !hasSite(topology, s.site) {
+		topology, seed, failure = dialer.topologyWith(ctx, seeds, s.site)
+	}
 	if failure != nil {
 		return nil, failure
 	}
@@ -209,4 +212,10 @@ func (r *router) setTopology(topology *pb.Topology) {
 	kept := slices.Concat(routes.tiers[:routes.reach]...)
 	r.stop(slices.DeleteFunc(before, func(l *link) bool { return slices.Contains(kept, l) }))
 	r.startLinks()
+}
+
+func hasSite(topology *pb.Topology, name string) bool {
+	return slices.ContainsFunc(topology.Zones, func(zone *pb.Topology_Zone) bool {
+		return slices.ContainsFunc(zone.Sites, func(site *pb.Topology_Site) bool { return site.Name == name })
+	})
 }

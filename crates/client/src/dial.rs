@@ -15,6 +15,7 @@ use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
+use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
 use tower::util::BoxCloneService;
@@ -97,6 +98,8 @@ pub(crate) struct Dialer {
     tls: Option<Trust>,
     authorization: Arc<Mutex<HeaderValue>>,
     is_observer: bool,
+    /// A site that any topology which it fetches must have.
+    site: Option<AsciiMetadataValue>,
 }
 
 impl Dialer {
@@ -110,11 +113,16 @@ impl Dialer {
             Security::Plaintext => None,
         };
         let authorization = Arc::new(Mutex::new(bearer(token)?));
-        Ok(Self { connector, tls, authorization, is_observer: false })
+        Ok(Self { connector, tls, authorization, is_observer: false, site: None })
     }
 
     pub(crate) fn observing(self, is_observer: bool) -> Self {
         Self { is_observer, ..self }
+    }
+
+    /// A node that lacks this site then asks the root, and refuses for good only if that lacks it too.
+    pub(crate) fn insisting_on(&self, site: &str) -> Self {
+        Self { site: site.parse().ok(), ..self.clone() }
     }
 
     pub(crate) fn is_observer(&self) -> bool {
@@ -256,7 +264,11 @@ impl Dialer {
         address: String,
     ) -> Result<(Topology, String), Error> {
         let mut cluster = self.cluster(node, &address).await?;
-        let asking = cluster.get_topology(GetTopologyRequest {});
+        let mut request = tonic::Request::new(GetTopologyRequest {});
+        if let Some(site) = self.site {
+            request.metadata_mut().insert(edgeward_api::SITE_HEADER, site);
+        }
+        let asking = cluster.get_topology(request);
         match tokio::time::timeout(DIAL_TIMEOUT, asking).await {
             Ok(Ok(response)) => Ok((response.into_inner(), address)),
             Ok(Err(status)) => match Error::from(status) {

@@ -37,7 +37,12 @@ impl Tasks {
     ) -> Result<Self, Error> {
         let seeds: Vec<_> = seeds.into_iter().map(|address| (None, address)).collect();
         let asked = Instant::now();
-        let (topology, seed) = dialer.topology(&seeds).await?;
+        let (mut topology, mut seed) = dialer.topology(&seeds).await?;
+        if let Some(site) = &site
+            && !topology.zones.iter().flat_map(|it| &it.sites).any(|it| it.name == *site)
+        {
+            (topology, seed) = dialer.insisting_on(site).topology(&seeds).await?;
+        }
         let seed_site = || find(&topology, topology.node).map(|(site, _)| site.name.clone());
         let site = site.or_else(seed_site).unwrap_or_default();
         let detour = Detour::find(&dialer, &topology, &site, seed, asked.elapsed()).await;

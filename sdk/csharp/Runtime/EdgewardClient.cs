@@ -82,6 +82,7 @@ namespace Edgeward
             var asking = Stopwatch.StartNew();
             Topology topology = await source.FetchAsync(seeds, token, cancellationToken).ConfigureAwait(false);
             string site = options.Site ?? topology.AnsweringSite;
+            topology = await source.InsistAsync(topology, site, token, cancellationToken).ConfigureAwait(false);
             topology = await source.DetourAsync(topology, topology.ZoneOf(site), asking.Elapsed, token, cancellationToken).ConfigureAwait(false);
 
             var client = new EdgewardClient(new SocketLoop(dialer), new Random(Guid.NewGuid().GetHashCode()), topology, site, options);

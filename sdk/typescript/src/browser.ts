@@ -11,8 +11,7 @@ const browser: Platform = {
   ...clock,
   hearsBytes: false,
 
-  async get(url, token, signal) {
-    const headers = { authorization: `Bearer ${token}` };
+  async get(url, headers, signal) {
     return (await fetch(url, { headers, signal, cache: "no-store" })).text();
   },
 

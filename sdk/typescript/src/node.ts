@@ -99,8 +99,8 @@ function platform(seeds: string[], ca?: string, agent?: http.Agent): Platform {
       signal?.removeEventListener("abort", stop);
     },
 
-    async get(url, token, signal) {
-      const headers = { authorization: `Bearer ${token}`, connection: "close" };
+    async get(url, given, signal) {
+      const headers = { ...given, connection: "close" };
       const { get } = url.startsWith("https:") ? https : http;
       const request = get(url, { ...optionsFor(url), headers, signal });
       // A request that is aborted after its response has come reports that as well.

@@ -11,8 +11,8 @@ export interface Platform {
   setTimer(ms: number, run: () => void): () => void;
   /** Waits until one of the hosts has an address, so that no timer is charged for a slow resolver. */
   lookUp?(urls: readonly string[], signal: AbortSignal | undefined): Promise<void>;
-  /** Makes an HTTP GET with a bearer token, and gives the body whatever its status. */
-  get(url: string, token: string, signal: AbortSignal): Promise<string>;
+  /** Makes an HTTP GET, and gives the body whatever its status. */
+  get(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<string>;
   /** Opens a WebSocket. No listener is called before this returns. */
   open(url: string, protocol: string, listeners: SocketListeners): Socket;
 }

@@ -64,8 +64,11 @@ export class Session {
     const { addresses, signal, timeoutMs = DEFAULT_TIMEOUT_MS } = options;
     const token = options.token.trim();
     const search = { urls: parseAddresses(addresses), token, timeoutMs, signal, urlOf };
-    const found = await findTopology(platform, search);
+    let found = await findTopology(platform, search);
     const site = options.site ?? found.node?.site ?? "";
+    if (site && !found.topology.zones.some((zone) => zone.sites.includes(site))) {
+      found = await findTopology(platform, { ...search, site });
+    }
     const detour = await findDetour(platform, search, found, site);
     const topology = detour(found.topology);
     const session = new Session(platform, search, detour, topology, { ...options, token, site });

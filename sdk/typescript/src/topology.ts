@@ -52,6 +52,8 @@ export interface Search {
   /** The nodes to ask, in order. */
   urls: readonly string[];
   token: string;
+  /** A node that lacks this site asks the root, and refuses for good only if that lacks it too. */
+  site?: string;
   timeoutMs: number;
   signal: AbortSignal | undefined;
   /** Chooses how to reach a node, given its `host:port` and its public URL if it has one. */
@@ -69,7 +71,9 @@ export interface Found {
 
 /** @internal Gives the first answer. */
 export async function findTopology(platform: Platform, search: Search): Promise<Found> {
-  const { urls, signal, timeoutMs } = search;
+  const { urls, signal, timeoutMs, site = "" } = search;
+  const headers: Record<string, string> = { authorization: `Bearer ${search.token}` };
+  if (/^[ -~]+$/.test(site)) headers["edgeward-site"] = site;
   const began = platform.now();
   if (platform.lookUp) await platform.lookUp(urls, signal);
   const over = new AbortController();
@@ -84,7 +88,7 @@ export async function findTopology(platform: Platform, search: Search): Promise<
   const ask = async (url: string) => {
     againAt.set(url, platform.now() + AGAIN_MS);
     try {
-      const body = await platform.get(`${url}/v1/get-topology`, search.token, over.signal);
+      const body = await platform.get(`${url}/v1/get-topology`, headers, over.signal);
       found ??= { ...parse(JSON.parse(body), search), url, tookMs: platform.now() - began };
       stop();
     } catch (error) {

@@ -10,6 +10,7 @@ mod bank;
 mod faults;
 mod history;
 mod market;
+mod new_site;
 mod relay;
 mod repeats;
 mod rolling;

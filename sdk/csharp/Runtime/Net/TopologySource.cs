@@ -42,6 +42,14 @@ namespace Edgeward.Net
         public Task<Topology> FetchAsync(IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken) =>
             SearchAsync(preferred.Concat(_seeds), _timeout, token, cancellationToken);
 
+        /// <summary>Fetches it again if it lacks the site. A node then asks the root, and refuses for good only if that lacks it too.</summary>
+        public Task<Topology> InsistAsync(Topology first, string site, string token, CancellationToken cancellationToken)
+        {
+            bool fitsHeader = !string.IsNullOrEmpty(site) && site.All(it => it >= ' ' && it <= '~');
+            if (!fitsHeader || first.Zones.Any(zone => zone.Sites.Contains(site))) return Task.FromResult(first);
+            return SearchAsync(_seeds, _timeout, token, cancellationToken, site);
+        }
+
         /// <summary>Like <see cref="FetchAsync"/>, for a client that has a topology.</summary>
         public Task<Topology> RefreshAsync(Topology known, IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken) =>
             SearchAsync(preferred.Concat(UsableSeeds(known)), _timeout, token, cancellationToken);
@@ -77,7 +85,7 @@ namespace Edgeward.Net
             return await FetchAsync(new[] { first.AnsweredAt }, token, cancellationToken).ConfigureAwait(false);
         }
 
-        private async Task<Topology> SearchAsync(IEnumerable<Uri> urls, TimeSpan timeout, string token, CancellationToken cancellationToken)
+        private async Task<Topology> SearchAsync(IEnumerable<Uri> urls, TimeSpan timeout, string token, CancellationToken cancellationToken, string site = null)
         {
             List<Uri> nodes = urls.Distinct().ToList();
             await _dialer.LookUpAsync(nodes, cancellationToken).ConfigureAwait(false);
@@ -90,7 +98,7 @@ namespace Edgeward.Net
                 CancellationToken overToken = over.Token;
                 Func<Uri, Task> ask = async node =>
                 {
-                    Failure error = await AskAsync(node, token, answer, overToken).ConfigureAwait(false);
+                    Failure error = await AskAsync(node, token, site, answer, overToken).ConfigureAwait(false);
                     if (error == null || overToken.IsCancellationRequested) return;
                     failure = error;
                     if (error.Fate == Fate.Refused) answer.TrySetResult(null);
@@ -129,6 +137,7 @@ namespace Edgeward.Net
                 case "token_expired": return ErrorReason.TokenExpired;
                 case "token_revoked": return ErrorReason.TokenRevoked;
                 case "forbidden": return ErrorReason.Forbidden;
+                case "no_such_site": return ErrorReason.NoSuchSite;
                 case "not_serving": return ErrorReason.NotServing;
                 case "overloaded": return ErrorReason.Overloaded;
                 case "too_many_connections": return ErrorReason.TooManyConnections;
@@ -136,13 +145,15 @@ namespace Edgeward.Net
             }
         }
 
-        private async Task<Failure> AskAsync(Uri node, string token, TaskCompletionSource<Topology> answer, CancellationToken cancellationToken)
+        private async Task<Failure> AskAsync(Uri node, string token, string site, TaskCompletionSource<Topology> answer, CancellationToken cancellationToken)
         {
+            var headers = new List<string> { "Authorization: Bearer " + token, "Connection: close" };
+            if (site != null) headers.Add("Edgeward-Site: " + site);
             Func<HttpConnection, Task<string>> get = async http =>
             {
                 using (http)
                 {
-                    await http.GetAsync("/v1/get-topology", "Authorization: Bearer " + token, "Connection: close").ConfigureAwait(false);
+                    await http.GetAsync("/v1/get-topology", headers.ToArray()).ConfigureAwait(false);
                     return await http.ReadBodyAsync().ConfigureAwait(false);
                 }
             };
