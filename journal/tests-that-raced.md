@@ -23,6 +23,10 @@ Those whose logs did not show the cause were then repeated, many at a time on fe
 Reading found races that no run showed. A node is ready before it has met its peers, its status is a second old, and it obeys a signal or new
 rules a little later. The tests' support now waits for each of those.
 
+`a_trade_applies_whole_or_says_why_not` failed once more. It wanted the exit code 1 for a trade with a keyspace that does not exist. A client sends a second copy
+if its node stalls for some 10 ms, and when one copy is refused the other is still in doubt, so the code is rightly 4. With nodes that were paused for 40 ms at a time, 6 of 150 such trades ended so.
+That test and two like it now ask again after that very answer, and still demand the 1.
+
 ## Wrong turns
 
 - We blamed the second row on the test's polling, which keeps the leader's state in memory. It failed again without the polling.

@@ -39,6 +39,24 @@ pub(crate) fn check(cluster: &TestCluster, steps: &[(&str, i32, &str)]) {
     }
 }
 
+/// Like [`check`], for steps that include refused writes and no fault. A client sends a second copy if its node
+/// stalls for milliseconds, and one copy's refusal leaves the other in doubt. Such a step is asked again.
+#[track_caller]
+pub(crate) fn check_with_refusals(cluster: &TestCluster, steps: &[(&str, i32, &str)]) {
+    for (arguments, code, expected) in steps {
+        until(&format!("an answer to every attempt of {arguments}"), || {
+            let output = shell(cluster, &format!("edgeward {arguments}"));
+            let text =
+                String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+            let is_in_doubt = *code == 1 && text.contains("an attempt went unanswered");
+            let code = if is_in_doubt { 4 } else { *code };
+            assert_eq!(output.status.code(), Some(code), "edgeward {arguments}\n{text}");
+            assert!(is_in_doubt || text.contains(expected), "edgeward {arguments}\n{text}");
+            !is_in_doubt
+        });
+    }
+}
+
 /// Unlike `status --check` alone, this takes in all that the test has done so far.
 #[track_caller]
 pub(crate) fn until_well(cluster: &TestCluster) {
@@ -73,7 +91,7 @@ fn a_python_client_needs_only_the_proto() {
 #[test]
 fn the_commands_read_write_and_say_what_went_wrong() {
     let cluster = TestCluster::running(1, &[]);
-    check(
+    check_with_refusals(
         &cluster,
         &[
             ("get local/a gold", 3, "local/a has no key gold"),
@@ -120,7 +138,7 @@ fn the_commands_read_write_and_say_what_went_wrong() {
 #[test]
 fn the_commands_place_partitions_and_report_without_a_quorum() {
     let cluster = TestCluster::running(2, &[]);
-    check(
+    check_with_refusals(
         &cluster,
         &[
             ("where local/a", 1, "does not exist"),

@@ -1,6 +1,6 @@
 //! Transactions across partitions, as their callers meet them.
 
-use crate::clients::{check, run};
+use crate::clients::{check_with_refusals, run};
 use crate::support::TestCluster;
 
 const SALE: &str = "trade --if 'local/bob: gold >= 30' --if 'local/ada: exists sword' \
@@ -10,7 +10,7 @@ const SALE: &str = "trade --if 'local/bob: gold >= 30' --if 'local/ada: exists s
 fn a_trade_applies_whole_or_says_why_not() {
     let cluster = TestCluster::running(1, &[]);
     let crowd: String = (0..33).map(|it| format!(" 'local/{it}: get gold'")).collect();
-    check(
+    check_with_refusals(
         &cluster,
         &[
             ("put local/ada sword sharp", 0, ""),
