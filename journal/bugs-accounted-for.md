@@ -180,7 +180,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | operator/M13 | A stale catalog refuses for good | [Mended](bugs/refusals-by-an-old-catalog.md) |
 | operator/M14 | A drained zone stops expiry | [Open and listed](bugs/a-drained-zone-stopped-expiry.md). Two fixes expired keys early, and were undone |
 | operator/M15 | `invite` refuses a sound host | [Mended](bugs/refused-invitations.md) |
-| outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [some older volumes](bugs/an-untied-disk-of-another-cluster.md) |
+| outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [many older volumes at once](bugs/foreign-volumes-as-witnesses.md) |
 | outside/O2, O3 | One bad byte ends in a disk that never opens | [Mended](bugs/too-many-runs.md). A table that parity cannot mend is listed |
 | outside/O4 | A repeated restore deletes newer partitions | [Mended at level 3](bugs/a-restore-that-was-run-again.md) |
 | outside/O5 | A restore after a drop loads nothing | [Mended at level 3](bugs/a-restore-that-was-run-again.md) |

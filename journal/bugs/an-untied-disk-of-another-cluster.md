@@ -22,4 +22,4 @@ Three leads went with it. A start without `founding` keeps the disk's. `disk pru
 
 **Cost.** After `finalize`, a node's own snapshot from before the upgrade is refused too, and does not heal unaided. A keeper holds one mark, so the two look alike.
 
-**What is left.** Before `finalize` the volume is taken as it was.
+**What was left.** Before `finalize` the volume was taken as it was, and two passed after it. [A later fix](foreign-volumes-as-witnesses.md) has both.

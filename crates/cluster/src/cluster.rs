@@ -141,6 +141,11 @@ impl Cluster {
         self.known.peers_mut().on_part_of_frame(from, self.clock.instant);
     }
 
+    /// Takes from a frame's header only that its sender lives, and how it is reached.
+    pub fn on_sign_of_life(&mut self, header: &Header, route: Route) {
+        self.known.peers_mut().on_header(header, route, self.clock.instant);
+    }
+
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///
@@ -260,7 +265,13 @@ impl Cluster {
                     ));
                 }
             }
-            PeerMessage::Keeping(message) => self.on_keeping(header, *message),
+            PeerMessage::Keeping(message)
+                if self.makes(Mistake::IgnoringVoidMarks)
+                    && matches!(*message, Keeping::Swap { new, .. } if new.is_void()) => {}
+            PeerMessage::Keeping(message) if !view.is_stopped() => {
+                let catalog = view.catalog().clone();
+                self.known.marks_mut().on_message(header, *message, &catalog, &mut self.outputs);
+            }
             PeerMessage::Suspect(node) => self.known.peers_mut().on_warning(node, clock.instant),
             PeerMessage::CatalogWanted => {
                 let catalog = PeerMessage::Catalog(Box::new(Catalog::clone(view.catalog())));
@@ -633,15 +644,6 @@ impl Cluster {
         let (theirs, own) = (header.catalog_version, self.view().catalog().version);
         if self.catalog_sync.on_stranger(theirs, own, self.clock.instant) {
             self.outputs.push(Output::AskStranger(header.from.node));
-        }
-    }
-
-    fn on_keeping(&mut self, header: &Header, message: Keeping) {
-        let is_ignored = self.makes(Mistake::IgnoringVoidMarks)
-            && matches!(message, Keeping::Swap { new, .. } if new.is_void());
-        if !is_ignored && !self.view().is_stopped() {
-            let catalog = self.view().catalog().clone();
-            self.known.marks_mut().on_message(header, message, &catalog, &mut self.outputs);
         }
     }
 }

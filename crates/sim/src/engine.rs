@@ -33,6 +33,7 @@ impl Engine {
             is_adopted: false,
             untied: None,
             last_seal: Default::default(),
+            host_legacy: None,
             reader: Arc::new(self.clone()),
             records: Records::default(),
             last: Lsn(0),

@@ -35,6 +35,8 @@ pub struct Recovered {
     pub lacks_founding: bool,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
+    /// For an untied disk, the legacy of the last run that any copy of it had on this host.
+    pub host_legacy: Option<Vec<u8>>,
     /// How much room it has, if the caller has measured that.
     pub free_bytes: Option<u64>,
     /// The saved state.
@@ -160,6 +162,7 @@ impl Verified {
             untied: None,
             lacks_founding: false,
             last_seal: LastSeal::Missing,
+            host_legacy: None,
             free_bytes: None,
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),

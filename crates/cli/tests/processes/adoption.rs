@@ -10,6 +10,9 @@ use crate::support::{TestCluster, until};
 
 const FIRST: NodeId = NodeId(0);
 const ADOPT: &str = "disk adopt --data $OUT/n0/data";
+const UNTIE_ALL: &str = "rm $OUT/n*/data/disk/tie*";
+const AWAITING: &str = "waiting for keepers";
+const REFUSAL: &str = "perhaps for an earlier cluster";
 
 /// Leaves the disk and the secrets as a release from before there were ties would have.
 fn untie(cluster: &TestCluster) {
@@ -40,6 +43,69 @@ fn an_untied_disk_is_taken_by_its_own_cluster_and_by_no_other() {
     until("a tie", || first.data_folder(FIRST).join("disk/tie").exists());
     until_well(&first);
     check(&first, &[("get local/ada gold", 0, "first")]);
+}
+
+/// A cluster as an earlier release founds it.
+fn before_finalize(zones: usize, gold: &str, node_args: &[&str]) -> TestCluster {
+    let cluster = TestCluster::create(crate::support::grid(zones), node_args);
+    run(&cluster, 0, UNTIE_ALL);
+    fs::remove_file(cluster.secrets().ca_path().with_file_name("founding")).unwrap();
+    cluster.start_and_wait();
+    until_well(&cluster);
+    check(&cluster, &[("status", 0, "at level 1")]);
+    run(&cluster, 0, &format!("edgeward put local/ada gold {gold}"));
+    until_tied(&cluster, cluster.nodes());
+    cluster
+}
+
+fn until_tied(cluster: &TestCluster, nodes: &[NodeId]) {
+    let is_tied = |node: &NodeId| cluster.data_folder(*node).join("disk/tie.copy").exists();
+    until("ties", || nodes.iter().all(is_tied));
+}
+
+/// Starts `nodes` on the disks of `earlier`, untied, and with their seals.
+fn start_on_disks_of(earlier: &TestCluster, cluster: &TestCluster, nodes: &[NodeId]) {
+    earlier.kill_all().unwrap();
+    run(earlier, 0, UNTIE_ALL);
+    nodes.iter().for_each(|node| cluster.kill(*node).unwrap());
+    for &node in nodes {
+        fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+        std::os::unix::fs::symlink(earlier.data_folder(node), cluster.data_folder(node)).unwrap();
+        cluster.start(node).unwrap();
+    }
+}
+
+#[test]
+fn an_untied_disk_of_another_cluster_is_refused_before_finalize() {
+    let [first, second] = ["first", "second"].map(|gold| before_finalize(1, gold, &[]));
+    start_on_disks_of(&first, &second, &[NodeId(2)]);
+    second.until_logged(NodeId(2), REFUSAL);
+    second.kill(NodeId(2)).unwrap();
+    check(&second, &[("get local/ada gold", 0, "second")]);
+}
+
+#[test]
+fn two_untied_disks_of_another_cluster_are_no_witnesses_for_each_other() {
+    let [first, second] = ["first", "second"].map(|gold| before_finalize(1, gold, &[]));
+    let foreign = [NodeId(1), NodeId(2)];
+    second.kill(FIRST).unwrap();
+    start_on_disks_of(&first, &second, &foreign);
+    foreign.iter().for_each(|node| second.until_logged(*node, AWAITING));
+    assert!(foreign.iter().all(|node| !second.is_ready(*node)));
+    second.start(FIRST).unwrap();
+    foreign.iter().for_each(|node| second.until_logged(*node, REFUSAL));
+    second.kill_all().unwrap();
+}
+
+#[test]
+fn untied_disks_that_all_start_at_once_need_no_operator_even_beside_a_dead_node() {
+    let cluster = before_finalize(3, "1", &["--mesh-limit", "3"]);
+    cluster.kill_all().unwrap();
+    run(&cluster, 0, UNTIE_ALL);
+    let live = &cluster.nodes()[..8];
+    live.iter().for_each(|node| cluster.start(*node).unwrap());
+    until_tied(&cluster, live);
+    until("a read", || shell(&cluster, "edgeward get local/ada gold").status.success());
 }
 
 #[test]

@@ -183,6 +183,11 @@ impl Marks {
         self.history.runs().iter().any(|run| run.run_id == mark.run_id)
     }
 
+    /// Those that keep its mark.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.keepers.iter().map(|it| it.node)
+    }
+
     /// Whether every listing has reached one of these nodes.
     pub fn is_quorum(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
         let among = self.keepers.iter().filter(|it| is_among(it.node));

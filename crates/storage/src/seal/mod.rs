@@ -129,7 +129,7 @@ fn words(numbers: &[u64]) -> Vec<u8> {
 }
 
 /// The machine, the run and the position, which hold even if the legacy is void.
-fn parse(mut bytes: &[u8]) -> Option<([u64; 3], Option<&[u8]>)> {
+pub(crate) fn parse(mut bytes: &[u8]) -> Option<([u64; 3], Option<&[u8]>)> {
     let mut word = || bytes.try_get_u64_le().ok();
     let head = [word()?, word()?, word()?];
     Some((head, parse_legacy(bytes)))

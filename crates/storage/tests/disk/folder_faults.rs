@@ -162,6 +162,24 @@ fn no_run_of_deleted_segments_goes_unnoticed() {
     }
 }
 
+/// The node is not told which saves are checkpoints, so it relies on none before the log is cut.
+#[test]
+fn a_lost_newest_checkpoint_is_damage_or_leaves_what_a_crash_before_it_would() {
+    let is_reported = |seed| {
+        let (home, mut model) = busy_folder(seed, 0);
+        let (past, mut disk) = (copy_of(home.path()), open(home.path()).unwrap());
+        (0..=seed * seed * 3).for_each(|_| model.append(&mut disk).unwrap());
+        model.clone().save(&mut disk, true).unwrap();
+        drop(disk);
+        for part in ["disk/engine", "disk/parity"] {
+            mirror(&past.path().join(part), &home.path().join(part));
+        }
+        model.check_or_damaged(open(home.path()))
+    };
+    let outcomes = Vec::from_iter((0..8).map(is_reported));
+    assert!(outcomes.contains(&false), "no disk opened, so none was compared");
+}
+
 #[test]
 fn a_log_and_an_engine_that_do_not_belong_together_are_damage() {
     let damage_with_engine = |home: &TempDir, donor: &TempDir| {

@@ -141,3 +141,23 @@ fn no_candidate_leads_with_less_than_its_floor_inherited() {
     let leads = |mistake| Story::new(script, mistake).world.node(member(2)).leader().is_some();
     assert_eq!((leads(None), leads(Some(Mistake::LeadingBelowHeritage))), (false, true));
 }
+
+/// Whether n2 keeps its copy if it first hears of n1 after so many elections there.
+fn outlasts(elections: usize) -> bool {
+    let terms = (0..elections).map(|it| format!("campaign n1 n1 \n propose n1 a{it} \n "));
+    let script = format!("{REVIVED} \n {} ask n2 n1", String::from_iter(terms));
+    Story::new(&script, None).world.node(member(2)).acceptor().is_some_and(Acceptor::is_forked)
+}
+
+#[test]
+fn a_true_copy_outlasts_four_elections_of_a_revived_group() {
+    assert!((1..=4).all(outlasts));
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "TrueCopyLost")]
+    fn a_true_copy_outlasts_any_number_of_elections() {
+        assert!(super::outlasts(8));
+    }
+}

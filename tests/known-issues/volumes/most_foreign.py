@@ -1,4 +1,4 @@
-"""559070fa ran an earlier cluster from the same file. Today's is at level 3, and has one zone of three nodes. n1 and n2 start
+"""559070fa ran an earlier cluster from the same file. Today's is at level 3, and has three zones of three nodes. n2 and all its keepers start
 on their volumes of the earlier one, with secrets that lack `founding`, while n0 pauses for 2 s. CONTROL=1: only n2 does. Needs $RELEASED."""
 
 import asyncio
@@ -7,8 +7,8 @@ import shutil
 from common import at, sleep
 from rig import BINARY, CONTROL, RELEASED, Rig, main
 
-SHAPE = eval(os.environ.get("SHAPE", "[[1, 1, 1]]"))
-FOREIGN = [2] if CONTROL else eval(os.environ.get("FOREIGN", "[1, 2]"))
+SHAPE = [[1, 1, 1]] * 3
+FOREIGN = [2] if CONTROL else list(range(2, 9))
 
 
 async def story():
