@@ -14,19 +14,19 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K5 | A partial restore doubles or loses traded items | [Impossible](promises-restored.md). The command now [asks first](bugs/restores-that-only-warned.md) |
 | K6 | A restore while clients trade | [Mended in part](bugs/restores-that-only-warned.md). Open for partitions that it does not load |
 | K7 | Over f_d disks go back, and lose their last writes | Open and listed |
-| K8 | A vouched run that nobody heard is lost | Open and listed |
+| K8 | A vouched run that nobody heard is lost | Open and listed. [Tried](losses-that-remain.md#a-run-that-was-vouched-for) |
 | K9 | A zone and most keepers go back to unused disks | [Mended in part](bugs/outvoted-keepers.md). As K3 |
-| K10 | A machine is resumed from a snapshot of its memory | Open and listed |
+| K10 | A machine is resumed from a snapshot of its memory | Open and listed. [Tried](losses-that-remain.md#a-machine-that-is-resumed) |
 | K11 | A given-up zone confirms writes, and deletes them | [Mended in part](bugs/a-given-up-zone-deleted-its-copies.md). It keeps most as forks |
 | K12 | A wrong `vouch` forks a partition, and the fork is dropped | [Mended in part](bugs/a-fork-that-went-with-its-name.md). It still forks. [A drop now spares the copy](bugs/a-drop-that-took-forks.md) too |
-| K13 | A fork goes unnoticed | Open and listed |
+| K13 | A fork goes unnoticed | Open and listed. [Tried](losses-that-remain.md#a-fork-that-no-floor-shows) |
 | K14 | A former member drops the last copy | [Mended](bugs/a-copy-dropped-on-hearsay.md) |
 | K15 | `vouch` goes by a stale status | [Mended](bugs/a-revoked-token-that-vouched.md) |
 | K16 | A backup that is no cut loses a travelling item | [Mended in part](bugs/a-salvage-over-live-partitions.md). The command asks first, but the loss stays |
 | K17 | An item is destroyed if either end goes | [Mended in part](bugs/a-sweep-after-a-match.md). Open for expiry and a program's delete |
 | K18 | Keys expire early if most clocks are ahead | Open and listed |
 | K19 | A lost partition starts empty and unnamed | [Mended in part](bugs/names-in-no-backup.md). Only its versions are mended. Naming it is [impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
-| K20 | Drives ignore syncs, or an engine loses a checkpoint | Open and listed |
+| K20 | Drives ignore syncs, or an engine loses a checkpoint | The syncs are open and listed. The checkpoint is [no loss](losses-that-remain.md#a-lost-checkpoint) |
 | K21 | `lost restore` revives a finished match | Open and listed. [Impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
 | K22 | A damaged registry is not read | [Mended](bugs/a-damaged-registry-was-not-read.md) |
 | K23 | A write is ordered before a trade's part | Open and listed. [Impossible only during a cut](bugs/what-trades-cannot-do.md) |

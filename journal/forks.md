@@ -43,3 +43,4 @@ Every model, story, walk and seed fails if a replica is ever forked. Five more m
 ## What is left
 
 A replica proves nothing if its floor is below the oldest ancestor, and what it knows to be committed ends below that one's heritage, or at it with the same digest. The digest of a log whose values are offloaded is not compared.
+[Three rules for the first case were tried](losses-that-remain.md#a-fork-that-no-floor-shows), and the second takes damage.

@@ -1,7 +1,7 @@
 # The losses that remain when disks go back
 
 Each section gives two histories that look the same to every node that runs. A rule must then serve in both, or in neither.
-Where refusing in both is possible, the loss is a choice and not an impossibility, and the section says so. [A second reader's check](#the-check) is at the end.
+Where refusing in both is possible, the loss is a choice and not an impossibility, and the section says so. [A second reader's check](#the-check) follows them, and then [what was tried](#later-attempts).
 
 ## Most disks go back, their hosts reboot, and the rest are silent
 
@@ -35,7 +35,7 @@ A keyspace with f_z = 1 does the latter.
 ## Drives ignore a sync
 
 This is the last pair again, with the drives doing the putting back as the power fails. Keepers notice once the write has been listed. A seal notices a lost end of the log if the host stayed up.
-The argument does not cover an engine that loses its newest checkpoint while the log survives. That has not been tried.
+An engine that loses its newest checkpoint while the log survives [loses nothing](#a-lost-checkpoint).
 
 ## A run that was vouched for is heard by no live node
 
@@ -79,3 +79,42 @@ A model that had not written these arguments checked them against the code, by r
 | A machine is resumed | The pair is incomplete. B's keepers see a difference unless they too are cut off, or the write is less than a second old. With that added it holds |
 | An operator vouches | It was wrong for `disk adopt`, which overrode what the nodes could tell. [That is mended](bugs/an-adoption-that-accepted-any-loss.md). More ancestors would only move the limit. A copy could be kept if the floor that drops it cannot be checked and does not name it as a leftover, but a healed disk that has forgotten being told would then keep one too |
 | A second disk is lost | The pair holds. The idea after it is unsound as it stands: once C has promised the repair, B and A's new disk can confirm writes without C, and after B's report. So C must also know of no live intent, and the idea then saves no write |
+
+## Later attempts
+
+Each probe was built, run against the tests that it concerns, and taken out again.
+
+### A lost checkpoint
+
+This is no loss. The node is told only that a save has been made, and never that it is durable, and any crash may take saves back. So only the cutting of the log relies on a checkpoint.
+If the log lacks a record after the checkpoint that is left, or has a batch from after the lost one, the start reports damage. Otherwise the disk is as a crash before the checkpoint would have left it.
+`a_lost_newest_checkpoint_is_damage_or_leaves_what_a_crash_before_it_would` puts back the engines of eight real folders. All open with every record.
+
+### A fork that no floor shows
+
+`a_true_copy_outlasts_any_number_of_elections` shows the loss. A floor is *unchecked* if its oldest ancestor is above the replica's own floor. Each of these rules kept the copy in that story, and each forked a replica within the tolerance:
+
+| a data member forks at | false forks in the walks of `paxos` |
+|---|---|
+| any unchecked floor | With no old disk at all |
+| one that names it neither as a member nor as a leftover | In three of the searches with old disks |
+| the same, but only while its disk is current | In the same three, at the seeds 3283, 45 and 851 |
+
+A false fork takes a replica out until an operator acts, against P35. Nor can the last two help a true copy that the revived group still names:
+
+1. C is away. A and B hold many elections, and write on.
+2. A and B first go back to before C's last write, and are vouched for.
+
+C has the same disk in both. A and B have only a digest of their whole log, and the last four ancestors, and C can check none of those. Telling the two apart takes a record of every election since any member left, which has no bound.
+
+Offloaded values hide no fork unless they are damaged. By reading, a replica offloads only when it has applied all that it knows to be committed, so its digest is at hand. It reads them back before it takes any message that could commit more.
+A floor of format 9 has nothing to check, so the first rule is the only one for it.
+
+### A run that was vouched for
+
+The probe let no seal stand in for the keepers in a cluster of one zone. Five of the 19 stories in the simulator's `seals` then refused with two sound disks of three up, among them `a_process_that_restarts_beside_a_dead_mate_serves`, which is P123.
+
+### A machine that is resumed
+
+The probe had a node take its disk for old after any gap of 2 s between its turns. `so_does_one_that_thaws`, which is the pair's first history, then failed, since a sound disk was judged old.
+A restart with no seal instead is a power cut, after which a node waits for its dead mate.
