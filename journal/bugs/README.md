@@ -363,3 +363,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A restart waited for keepers that had never run, or shared a dead host](keepers-that-could-not-answer.md).
 - [No start mended a bad sector in a large value](a-bad-sector-in-a-value.md).
 - [A late question from before a reboot spoils a seal](a-late-question.md).
+- [Two of the simulator's checks failed right histories](two-checks-that-cried-wolf.md).

@@ -63,7 +63,8 @@ impl Cluster {
         if self.catalog.is_closed(DROPPED_KEYSPACE) { self.finish_drop() } else { Ok(()) }
     }
 
-    /// Takes the steps of `keyspace drop`, and creates the keyspace again. It must then be empty.
+    /// Takes the steps of `keyspace drop`, and creates the keyspace again. It must then be empty,
+    /// unless a call that was still under way has begun a new generation since.
     fn finish_drop(&mut self) -> Result<(), Violation> {
         self.await_catalog()?;
         let limit = self.agenda.now() + RETIRED_WITHIN;
@@ -87,11 +88,14 @@ impl Cluster {
             (self.catalog.clone(), self.catalog.keyspaces[DROPPED_KEYSPACE].clone());
         catalog.finish_drop(DROPPED_KEYSPACE);
         self.replace_catalog(catalog)?;
+        let newest = |it: &Self| it.checks.agreement.newest(it.address(0).id());
+        let (dropped, was_idle) = (newest(self), self.clients.is_idle());
         let mut catalog = self.catalog.clone();
         catalog.add_keyspace(DROPPED_KEYSPACE, settings);
         self.replace_catalog(catalog)?;
         match self.insist(Some(0), |_| Operation::Read(Read::Count { start: key(0), end: None }))? {
             Answer::Found(Found { finding: Finding::Count(0), .. }) => Ok(()),
+            Answer::Found(_) if !was_idle && newest(self) > dropped => Ok(()),
             left => Err(Violation::WrongAnswer(format!("a drop left {left:?}"))),
         }
     }

@@ -58,6 +58,11 @@ impl Agreement {
         self.logs.range((log.0, 0)..log).next().is_some()
     }
 
+    /// The partition's last generation that has committed anything.
+    pub(crate) fn newest(&self, partition: PartitionId) -> Option<u32> {
+        self.logs.range((partition, 0)..=(partition, u32::MAX)).next_back().map(|(log, _)| log.1)
+    }
+
     /// The partitions that have committed anything, the system's included.
     pub(crate) fn partitions(&self) -> impl Iterator<Item = PartitionId> {
         self.logs.keys().map(|log| log.0)

@@ -78,6 +78,13 @@ fn a_replay_tells_the_same_story_and_telling_it_changes_nothing() {
 }
 
 #[test]
+fn a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace() {
+    for seed in [300_002_031, 300_005_841] {
+        assert_eq!(run(Plan::draw(seed), None).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
     let summary = run_seeds(100_009_066..100_009_067, 1);
     assert!(summary.violations.is_empty(), "{summary}");
