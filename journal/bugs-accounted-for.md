@@ -128,7 +128,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | clients/S17 | C# keeps sending a huge trade | [Mended](bugs/csharp-huge-trade.md) |
 | core/C1 | A forgotten partition of one starts empty | [Mended](bugs/a-forgotten-partition-of-one.md) |
 | core/C2 | Checks count on a lagging member | [Mended](bugs/a-member-that-could-not-carry.md) |
-| core/C3 | The directory is weaker than a keyspace | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md). Open for existing keyspaces |
+| core/C3 | The directory is weaker than a keyspace | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md). Open for existing keyspaces, and for f_d = 2 after a change of the topology |
 | core/C4 | A busy move needs an election | [Mended](bugs/a-handoff-with-a-gap.md) |
 | core/C5 | A refused move cancels a pin | [Mended](bugs/refused-moves-with-effects.md) |
 | core/C6 | A stop leaves large partitions behind | [Mended](bugs/a-member-that-could-not-carry.md). `can-stop` asks for a drain first |

@@ -20,3 +20,17 @@ All groups of a partition have one size, so in the second layout no directory su
 
 We made one with `559070fa`, on zones of three, three and one, and killed each large zone in turn for good. Five and four of the eight directory partitions went with it. `lost restore` rebuilt them from the surviving replicas,
 and all 24 partitions of the keyspace had their values. So we saw no data lost, but it takes that command.
+
+## More nodes than the directory
+
+**Who found it.** A model that checked a record of requests against the promises.
+
+**How it showed.** In zones of 5, 5 and 3, a keyspace of f_d = 2 was accepted, and `status --check` passed. Two nodes of each large zone failed, and 25 of 120 partitions could not be found from one zone. With their disks lost, 27 of 65 system partitions needed `lost restore`.
+
+**Cause.** The first fix compared only f_z. The directory had groups of three, and so lost two of them.
+
+**Fix.** Such a keyspace is refused, and `status --check` fails beside one. One large zone is allowed, since the directory survives a whole zone.
+
+**Tests.** `membership::no_keyspace_is_made_that_would_survive_more_nodes_than_the_directory`, and that of `remote/weak_directory`.
+
+**What is left.** A change of the topology can still lead there. To refuse it would stop the removal of a dead node from three zones of five. Two keyspaces that are each confined to a large zone pass too. The cure is a directory whose groups differ in size.

@@ -373,6 +373,19 @@ impl Catalog {
         self.keyspaces.iter().filter(move |(_, it)| outlasts(it)).map(|(name, _)| name.as_str())
     }
 
+    /// The keyspaces that survive more nodes of a zone than the directory, in more zones than it can spare.
+    pub fn outnumbering_directory(&self) -> impl Iterator<Item = &str> {
+        let (system, topology) = (self.system_tolerance(), &self.topology);
+        let outnumbers = move |it: &Keyspace| {
+            let fits = |zone: &&Zone| it.allows(zone) && topology.zone_holds(zone.id, it.tolerance);
+            let zones = topology.zones().iter().filter(fits).count();
+            it.tolerance.f_d > system.f_d
+                && zones >= it.tolerance.groups()
+                && zones > system.f_z.into()
+        };
+        self.keyspaces.iter().filter(move |(_, it)| outnumbers(it)).map(|(name, _)| name.as_str())
+    }
+
     fn highest_tolerance(&self) -> Tolerance {
         let tolerances = || self.keyspaces.values().map(|keyspace| keyspace.tolerance);
         let most = |field: fn(Tolerance) -> u8| tolerances().map(field).max().unwrap_or(0);

@@ -375,6 +375,13 @@ fn no_keyspace_is_made_that_would_survive_more_zones_than_the_directory() {
 }
 
 #[test]
+fn no_keyspace_is_made_that_would_survive_more_nodes_than_the_directory() {
+    let cluster = founded([3, 5, 1], |node| node < 13);
+    let create = "keyspace create five --f-d 2 --f-z 0";
+    check(&cluster, &[(create, 1, "more nodes than the directory")]);
+}
+
+#[test]
 fn nodes_that_have_all_moved_meet_by_their_files() {
     let cluster = founded([1, 3, 1], |_| true);
     run(&cluster, 0, "edgeward put local/ada gold 100 && edgeward cluster topology");

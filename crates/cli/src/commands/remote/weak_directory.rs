@@ -1,4 +1,4 @@
-//! Finds the keyspaces that promise more than the directory survives. Only an earlier release could make one.
+//! Finds the keyspaces that promise more than the directory survives. An earlier release, or a change of the topology, can leave one.
 
 use edgeward_client::api::{self, topology};
 use edgeward_node::{Catalog, Keyspace};
@@ -15,6 +15,13 @@ pub(super) fn weak_directory(
     for api::Keyspace { name, f_d, f_z, result_ttl_ms, zones } in keyspaces {
         let tolerance = Tolerance { f_d: f_d.try_into().ok()?, f_z: f_z.try_into().ok()? };
         catalog.keyspaces.insert(name, Keyspace { tolerance, result_ttl_ms, zones });
+    }
+    if let Some(name) = catalog.outnumbering_directory().next() {
+        return Some(format!(
+            "Keyspace {name} is meant to survive more nodes than the directory does, so losing them in \
+             several zones would hide some of its partitions. Give the smaller zones {} hosts each.",
+            catalog.keyspaces[name].tolerance.group_size()
+        ));
     }
     let zones = |name: &str| catalog.keyspaces[name].tolerance.groups();
     let name = catalog.outlasting_directory().max_by_key(|name| zones(name))?;
@@ -57,6 +64,10 @@ mod tests {
     use super::*;
 
     fn problem(sizes: [u32; 4], f_d: u32) -> Option<String> {
+        problem_with(sizes, &[("wide", f_d, 1)])
+    }
+
+    fn problem_with(sizes: [u32; 4], keyspaces: &[(&str, u32, u32)]) -> Option<String> {
         let zone = |(zone, size): (u32, u32)| {
             let node = |it| topology::Node { id: 10 * zone + it, ..Default::default() };
             let site =
@@ -64,10 +75,15 @@ mod tests {
             topology::Zone { name: format!("z{zone}"), sites: vec![site], ..Default::default() }
         };
         let zones = (0..).zip(sizes).map(zone).collect();
-        let wide = api::Keyspace { name: "wide".into(), f_d, f_z: 1, ..Default::default() };
+        let keyspace = |&(name, f_d, f_z): &(&str, u32, u32)| api::Keyspace {
+            name: name.into(),
+            f_d,
+            f_z,
+            ..Default::default()
+        };
         weak_directory(
             &api::Topology { cluster: "c".into(), zones, ..Default::default() },
-            vec![wide],
+            keyspaces.iter().map(keyspace).collect(),
         )
     }
 
@@ -80,5 +96,14 @@ mod tests {
         assert_eq!(problem([3, 3, 1, 0], 1), None);
         assert_eq!(problem([3, 3, 3, 1], 0), None);
         assert_eq!(problem([1, 1, 1, 0], 0), None);
+    }
+
+    #[test]
+    fn so_is_one_that_survives_more_nodes_in_more_zones_than_the_directory_can_spare() {
+        let problem = |sizes| problem_with(sizes, &[("regional", 1, 1), ("five", 2, 0)]);
+        assert!(problem([5, 5, 3, 0]).is_some_and(|it| it.contains("five")));
+        for sizes in [[5, 3, 3, 0], [5, 5, 5, 3], [5, 5, 0, 0]] {
+            assert_eq!(problem(sizes), None, "{sizes:?}");
+        }
     }
 }

@@ -163,6 +163,18 @@ pub(super) fn check_directory(old: &Catalog, new: &Catalog) -> Result<(), String
     }
 }
 
+/// Likewise for the nodes of a zone. No topology is refused for this, since a dead node must be removable.
+pub(super) fn check_directorys_groups(old: &Catalog, new: &Catalog) -> Result<(), String> {
+    let is_new = |name: &&str| old.outnumbering_directory().all(|it| it != *name);
+    new.outnumbering_directory().find(is_new).map_or(Ok(()), |name| {
+        Err(format!(
+            "keyspace {name} would survive more nodes than the directory, whose groups must fit \
+             the smaller zones: give those {} hosts each, or confine it to one zone",
+            new.keyspaces[name].tolerance.group_size()
+        ))
+    })
+}
+
 fn nodes(numbers: &[u32]) -> Result<Vec<NodeId>, Error> {
     let nodes = numbers.iter().map(|number| u16::try_from(*number).ok().map(NodeId));
     let nodes = nodes.collect::<Option<Vec<_>>>().filter(|nodes| !nodes.is_empty());

@@ -347,6 +347,7 @@ fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Resul
     let before = catalog.clone();
     catalog.add_keyspace(name, keyspace.clone());
     membership::check_directory(&before, catalog)
+        .and_then(|()| membership::check_directorys_groups(&before, catalog))
         .map_err(|why| Error::new(Reason::CannotPlace, why))
 }
 
