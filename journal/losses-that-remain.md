@@ -118,3 +118,12 @@ The probe let no seal stand in for the keepers in a cluster of one zone. Five of
 
 The probe had a node take its disk for old after any gap of 2 s between its turns. `so_does_one_that_thaws`, which is the pair's first history, then failed, since a sound disk was judged old.
 A restart with no seal instead is a power cut, after which a node waits for its dead mate.
+
+### The check of these attempts
+
+A second model checked two of them against the code, by reading.
+
+| claim | verdict |
+|---|---|
+| A lost checkpoint loses nothing | It holds. Only `Log::cut` takes a `Checkpoint`, and the node hears the same `Saved` for every save. It assumes that the engine goes back whole, to a prefix of its saves. The test compares each folder that opens, but demands only that one of the eight does |
+| Offloaded values hide no fork unless they are damaged | It holds. `offload` needs all that is committed to be applied, and `Replica::handle` asserts that nothing is offloaded. A replica whose values are damaged takes no message |

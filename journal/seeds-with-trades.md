@@ -38,3 +38,13 @@ The last bug was in the code when the check was first run, before the shops and 
 - Below level 3 only leaders guard against late expiry, so the use of what is due is judged from level 3 on. In a seed that raises the level, the moment of an action's error is not judged.
 - The dropped keyspace has one partition and no matches, though it trades with matches. The simulator imitates the steps of `keyspace drop` and `finalize`, and its older nodes are this program at level 2.
 - No trade has a player's token, or meets a restore.
+
+## The check
+
+A second model checked `7871c279` and two other changes to tests since `559070fa`, by reading.
+
+| change | verdict |
+|---|---|
+| `7871c279` | No earlier check is eased. The rare states that the first 2,000 seeds need not reach are new, and 400 other seeds must reach them |
+| The tests of upgrades and of `can-stop` | Stricter. The roll from level 1 is kept, and one from level 2 added |
+| The store's `cold` | Its assertions are the same, and it draws more kinds. But only about the first 40 writes of a history now follow the rules from before `finalize`, where all 500 steps did. Level 1, which they had, is not drawn, and no whole history is at level 2 |

@@ -26,6 +26,7 @@ rules a little later. The tests' support now waits for each of those.
 `a_trade_applies_whole_or_says_why_not` failed once more. It wanted the exit code 1 for a trade with a keyspace that does not exist. A client sends a second copy
 if its node stalls for some 10 ms, and when one copy is refused the other is still in doubt, so the code is rightly 4. With nodes that were paused for 40 ms at a time, 6 of 150 such trades ended so.
 That test and two like it now ask again after that very answer, and still demand the 1.
+A second model checked that by reading, and accepted it. Each step must still end with its code and its text. These tests would no longer notice a client that only now and then doubts without cause.
 
 ## Wrong turns
 

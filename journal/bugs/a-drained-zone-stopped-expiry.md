@@ -19,3 +19,7 @@ Its disks, clocks and messages are the same in both, so it does the same in both
 For exactly half, with several nodes, no promise forbids it, and keeping the key is our choice. An operator chooses otherwise by removing B.
 
 **Tests.** `a_fast_zone_that_restarts_beside_a_drained_one_expires_no_key` in the simulator's `clocks` fails with the second fix. The `open_bug_` story beside it shows the bug.
+
+**The check.** A second model checked the argument by reading, and accepted it in part. The pair holds if A's hosts have rebooted, so no node can count the time for which they were off.
+It does not force A to expire *nothing*. Once A has run for a day by its monotonic clocks, the key is due in both histories. And if only the processes restarted, the hosts' uptime tells the two apart.
+Neither has been tried, so the bug is open and not impossible.

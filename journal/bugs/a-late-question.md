@@ -8,7 +8,7 @@
 
 **Fix.** Each end uses what it knows.
 
-- The asker passes over the mere question of a run that its disk has been through. That run came before the line. The model of seals already orders runs by their starts, and not by the arrival of their questions, so the code now does as it does. No new model was run.
+- The asker passes over the mere question of a run that its disk has been through. That run came before the line. The model of seals already orders runs by their starts, and not by the arrival of their questions, so the code now does as it does. [That holds only if runs never overlap](#the-check).
 - A neighbour that has sighted the run, and another since, leaves the question unanswered until that run has shown itself to be the present one. To the protocol that is a lost message.
 
 The second alone did not mend the seed, since n3 had rebooted too. An earlier run that is still alive beside its successor is a stranger as before, once it has answered a neighbour.
@@ -21,3 +21,17 @@ The second alone did not mend the seed, since n3 had rebooted too. An earlier ru
 
 A run that ended before it claimed a mark is not in its disk's history. If a neighbour has no memory of it either, its late question looks like that of [a vouched run on another host](a-hidden-run.md) which could speak and not hear. That one must spoil the seal.
 Logging each run before its first question would tell them apart, but runs that end at once would then push the listed one out of the history.
+
+## The check
+
+A second model checked both rules. The neighbour's only drops a message, and is safe. The asker's went into the model of seals as `excuses_own_runs`, and every earlier bound passes with it.
+But there each run ended before the next began. With a run that freezes, the model finds a loss that only the asker's rule allows:
+
+1. A run of A claims a mark, and freezes before C has seen its question.
+2. A copy of its volume catches up on another host, and stops.
+3. The first run thaws, takes C's report, and confirms a write with B. Both die.
+4. The copy starts again. It passes over the question that C saw, so C attests its seal, and they serve without the write.
+
+By reading, the code needs more luck. The first run must have had its mates' watermarks before it froze, must not reach its keepers afterwards, and must be cut off from C before C sees it alive.
+If it had C's report before it froze, it need not ask, and the write is lost with or without the rule. Neither history was run on real nodes.
+Both are in `crates/cluster/tests/restart/groups.rs`, under `a_run_that_thaws`.

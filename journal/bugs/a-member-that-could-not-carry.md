@@ -30,3 +30,6 @@ A leader's word is as old as its last census, so a failing disk can miss a membe
 
 **A follower's failing disk.** It took the leader's word to mean only that the leader did not count, and so counted on two laggards of five. It now stays while any data member names it, and a leader names it during the 5 s after a move too.
 The test is `carrying::a_failing_disk_in_a_group_of_five_is_kept_while_two_mates_lag`. None covers the time after a move.
+
+A second model checked the change to `health::a_member_that_a_move_leaves_behind_for_long_is_trouble` by reading, and accepted it. The new leader must still count nothing after 1 s and one partition after 6 s, and all must end at none.
+It is looser in one place: the first node's count at 6 s is not asserted.

@@ -11,3 +11,6 @@
 **Test.** `a_partition_expires_after_its_holds_and_before_any_write_that_waited` and `no_write_is_confirmed_and_then_deleted_by_an_expiry_that_a_hold_put_off`.
 
 **Cost.** While a decider is dark, a partition that is past its time takes no write, and still shows its other keys. Its expiry is one change, so it must either take the held keys or wait for them.
+
+A second model checked the store's replaced test by reading, and accepted it. The old one demanded the lapse. The new one demands that the part applies, that all old keys then go, and that the write which waited is kept.
+That the write waits is the case `expired-and-held`. It accepted that case's change too: an expired value still counts as the bug, and now so does a refused get.

@@ -142,3 +142,5 @@ Replicas that cannot be repaired [did prolong the refusals](repairs-that-cannot-
 
 `starvation::known_issues::a_zone_with_one_turn_a_second_replaces_a_disk_in_time_although_its_mates_restart` is expected to fail. A zone loses a disk, its two mates are each away for 12 s, and one of them loses its disk after a minute.
 Some hundreds of 1,500 partitions are lost. With a turn every 600 ms none is, which is a test too. The story has no matches and no clients, so it shows the outcome and only the first cause.
+
+That story has since come to pass, and is a plain test. The expected failure has one turn in 2 s. A second model checked the change by reading, and accepted it: the old story and its bound are both kept.

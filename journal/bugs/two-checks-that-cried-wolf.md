@@ -10,3 +10,6 @@
 **Test.** `seeds::a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace`, and `pages_that_stay_are_reported` for what must still fail.
 
 **Cost.** None in the product.
+
+**The check.** A second model checked both by reading, and accepted them. Keys of the dropped generation still fail. Old keys in a new one pass this check, but the count and the deletion are in the history, which is checked too.
+A leftover that is seen twice fails as before, and so does any after the last rest.

@@ -108,3 +108,4 @@ each break a property. A commit is one step on a quorum here. The first ballot i
 `crates/cluster/tests/restart` puts disks back to any history, loses them, and leaves seals behind on other hosts, while votes and listings are in flight.
 No listed decision may be forgotten, nor any within the tolerance, and all members must then vote again unaided. Each of 37 planted mistakes must break
 a property. The [journal](../checking-restarts.md) has the bounds.
+Runs overlap only in a later bound, of a run that freezes and thaws, which [finds two losses](../bugs/a-late-question.md#the-check).

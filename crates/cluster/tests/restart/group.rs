@@ -30,6 +30,12 @@ pub(crate) enum Fault {
     PutBack,
     /// The same or the latest state, on the other of two hosts. Both keep their memory.
     ChangeHost,
+    /// The process freezes, and a copy of its disk starts on the other host.
+    Freeze,
+    /// The same, for a run that has yet to hear any report.
+    FreezeEarly,
+    /// The copy stops, and the frozen run goes on. It gets a new number, since mates meet it later.
+    Thaw,
     LoseDisk,
     /// An operator says, truly, that the disk has never gone back.
     Vouch,
@@ -85,6 +91,8 @@ pub(crate) struct Rules {
     pub(crate) has_seals: bool,
     /// Whether a seal also shows a disk to be old. Otherwise the other rules must find that out.
     pub(crate) has_verdicts: bool,
+    /// Whether a line passes over the questions of runs that its disk has been through.
+    pub(crate) excuses_own_runs: bool,
     pub(crate) mistake: Option<Mistake>,
 }
 
@@ -168,6 +176,9 @@ struct Member {
     seals: [Option<Seal>; 2],
     /// The runs that an operator has vouched for, if there are seals.
     vouched: Set,
+    frozen: Option<(u8, Run)>,
+    /// The number under which that has gone on.
+    thawed: Set,
     is_lost: bool,
     is_harmed: bool,
     vote: Vote,
@@ -364,6 +375,13 @@ impl Member {
         }
     }
 
+    /// The runs outside its line that its disk has been through.
+    fn former_runs(&self) -> Set {
+        let runs = self.disk().runs;
+        let knows_thawed = self.frozen.is_some_and(|(number, _)| runs & one(number) != 0);
+        (runs | if knows_thawed { self.thawed } else { 0 }) & !self.run.line
+    }
+
     fn met(&self) -> [Set; SEALED] {
         std::array::from_fn(|mate| self.run.met[mate] | self.run.met_earlier[mate])
     }
@@ -416,11 +434,17 @@ impl World {
             let member = &self.members[me];
             for &fault in rules.faults.iter().filter(|_| !member.is_lost) {
                 match fault {
+                    Fault::ChangeHost if member.frozen.is_some() && member.thawed == 0 => {}
                     Fault::PutBack | Fault::ChangeHost => {
                         steps.extend(member.snapshots().map(|it| Step::StartOn(me, fault, it)));
                     }
                     Fault::Vouch if member.is_harmed || member.run.is_vouched => {}
                     Fault::Expose if !member.is_harmed => {}
+                    Fault::Freeze | Fault::FreezeEarly if member.frozen.is_some() => {}
+                    Fault::FreezeEarly if member.run.reported != 0 || member.run.is_vouched => {}
+                    Fault::Thaw if member.frozen.is_none() || member.thawed != 0 => {}
+                    // It would then be a resumed machine, which votes on its old disk whatever the seals say.
+                    Fault::Thaw if self.is_proposed => {}
                     _ => steps.push(Step::Suffer(me, fault)),
                 }
             }
@@ -472,6 +496,17 @@ impl World {
             Fault::Crash | Fault::PutBack => {}
             Fault::PowerCut => member.seals[0] = None,
             Fault::ChangeHost => member.seals.reverse(),
+            Fault::Freeze | Fault::FreezeEarly => {
+                member.frozen = Some((member.number, Run { is_asked: false, ..member.run }));
+                member.seals.reverse();
+            }
+            Fault::Thaw => {
+                let (number, run) = member.frozen.expect("only a frozen run thaws");
+                member.seals.reverse();
+                member.start(member.disks[usize::from(number)], rules);
+                (member.run, member.thawed) = (run, one(member.number));
+                return;
+            }
             Fault::Expose => return member.stand(Standing::Old),
             Fault::Vouch => {
                 member.run.is_vouched = true;
@@ -518,7 +553,9 @@ impl World {
         run.still_good |= one_if(from, is_good && rules.decision == Decision::Write);
         run.current |= one_if(from, is_good || rules.makes(Mistake::HealingBesideOldDisk));
         if rules.has_seals {
-            let attests = attests(reporter.met()[to] & !one(asker.number), run.line, rules);
+            let excused = if rules.excuses_own_runs { asker.former_runs() } else { 0 };
+            let met = reporter.met()[to] & !one(asker.number) & !excused;
+            let attests = attests(met, run.line, rules);
             run.attesters |= one_if(from, attests);
             let first = each(run.line).next().map_or(0, one);
             self.has_hidden_run |= attests && asker.vouched & !asker.disk().runs > first;

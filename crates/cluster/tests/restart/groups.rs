@@ -24,6 +24,7 @@ const LOCAL: Rules = Rules {
     has_record: true,
     has_seals: false,
     has_verdicts: false,
+    excuses_own_runs: true,
     mistake: None,
 };
 const MOVE: Rules = Rules { decision: Decision::Move, ..LOCAL };
@@ -58,6 +59,13 @@ const VOUCHED_SEALS: Rules =
 const CRASHES: Rules = Rules { faults: &[Fault::Crash], most_faults: 3, ..SEALED_VOTERS };
 const UNDER_SEALS: Rules =
     Rules { faults: &[Fault::PutBack], has_verdicts: true, most_faults: 3, ..SEALED_VOTERS };
+const THAWED: Rules = Rules {
+    faults: &[Fault::PowerCut, Fault::FreezeEarly, Fault::Thaw, Fault::ChangeHost],
+    victims: &[0; 4],
+    early_turns: Some(3),
+    decision: Decision::Write,
+    ..THERE_AND_BACK
+};
 
 fn check(rules: Rules) {
     explore(Rules { most_faults: rules.most_faults + extra(), ..rules });
@@ -114,6 +122,23 @@ fn seals_show_old_disks_and_no_others() {
 #[test]
 fn members_crash_beside_a_dead_mate() {
     check(CRASHES);
+}
+
+#[test]
+fn a_run_that_thaws_and_must_ask_spoils_the_seal_unless_its_question_is_excused() {
+    explore(Rules { excuses_own_runs: false, ..THAWED });
+    catch(Rules { excuses_own_runs: true, ..THAWED }, "Excusing it", KEEPS_ALL);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no decision is forgotten while at most f_d disks of a group fail")]
+    fn a_run_that_thaws_and_need_not_ask_spoils_the_seal_of_its_copy() {
+        let faults = &[Fault::PowerCut, Fault::Freeze, Fault::Thaw, Fault::ChangeHost];
+        explore(Rules { faults, excuses_own_runs: false, ..THAWED });
+    }
 }
 
 #[test]
