@@ -5,9 +5,9 @@
 | seeds | how it showed | cause | the check now |
 |---|---|---|---|
 | 300002031, 300005841 | "a drop left" keys | Writes that were still unanswered applied after the keyspace had been made again, which is linearizable. The check demanded an empty keyspace. | Keys are allowed only if a call was under way, and a new generation made its first commit after the keyspace's creation was sent. |
-| 300004735 | "has left pages" | A match retired 0.2 s before the end of the second rest, in which nothing was excused. | It gets a rest of its own. No leftover has more time than before. |
+| 300004735 | "has left pages" | A match made its first commit, and retired, in the last 0.6 s of the rest. Only replicas that had held data 10 s earlier got time to be saved. | It gets the same second rest as a late move, after which nothing is excused. |
 
-**Test.** `seeds::a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace`, and `pages_that_stay_are_reported` for what must still fail.
+**Test.** `seeds::a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace`, `seeds::a_match_that_never_began_may_retire_at_the_end_of_the_rest`, and `pages_that_stay_are_reported` for what must still fail.
 
 **Cost.** None in the product.
 

@@ -11,29 +11,22 @@ use crate::{Cluster, Violation};
 const QUIET_MS: u64 = 40_000;
 /// A node saves the drop of a replica once its log has been still for 5 s, so not at once.
 const RECENT_MS: u64 = 10_000;
-/// Another partition may retire just as a further rest ends.
-const MORE_RESTS: usize = 2;
 
 impl Cluster {
     /// Lets a settled cluster rest, and then looks on each disk for state that nothing needs.
     pub fn check_remains(&mut self) -> Result<(), Violation> {
         self.wait(QUIET_MS - RECENT_MS)?;
         let held = self.held();
+        let begun: Vec<_> = self.checks.agreement.partitions().collect();
         self.wait(RECENT_MS)?;
-        // A partition may have moved or retired a moment ago. What that left gets more time,
-        // but no more than `QUIET_MS` in all, and after that it is not excused.
+        // The balancer may have moved a partition a moment ago. So may a match that never began
+        // have retired. What they left gets more time, but no more than `QUIET_MS` in all, and
+        // after that nothing is excused.
         let mut remains = self.remains();
-        if !remains.is_empty() && remains.iter().all(|it| held.contains(it)) {
-            for _ in 0..MORE_RESTS {
-                self.wait(QUIET_MS - 2 * RECENT_MS)?;
-                let held = self.held();
-                self.wait(RECENT_MS)?;
-                let earlier = std::mem::replace(&mut remains, self.remains());
-                let is_recent = |it| held.contains(it) && !earlier.contains(it);
-                if remains.is_empty() || !remains.iter().all(is_recent) {
-                    break;
-                }
-            }
+        let is_recent = |it: &(_, _)| held.contains(it) || !begun.contains(&it.1);
+        if !remains.is_empty() && remains.iter().all(is_recent) {
+            self.wait(QUIET_MS - RECENT_MS)?;
+            remains = self.remains();
         } else {
             remains.retain(|it| !held.contains(it));
         }

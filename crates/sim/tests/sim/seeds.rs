@@ -85,6 +85,11 @@ fn a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace() {
 }
 
 #[test]
+fn a_match_that_never_began_may_retire_at_the_end_of_the_rest() {
+    assert_eq!(run(Plan::draw(300_004_735), None).violation, None);
+}
+
+#[test]
 fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
     let summary = run_seeds(100_009_066..100_009_067, 1);
     assert!(summary.violations.is_empty(), "{summary}");
