@@ -6,18 +6,16 @@
 
 **Cause.** The trace shows n3 answering, at 8.3 s, a question of n2's run from before the power cut. By reading, n3 notes that run after the present one, n2 takes it for a stranger that interrupted its line, and `Succession::disown` drops its claims. That rule is as it was in `559070fa`.
 
-**Fix.** Each end uses what it knows.
+**A fix that was undone**, since it [could lose a write](#the-check), where the bug only waits. Each end used what it knew.
 
 - The asker passes over the mere question of a run that its disk has been through. That run came before the line. The model of seals already orders runs by their starts, and not by the arrival of their questions, so the code now does as it does. [That holds only if runs never overlap](#the-check).
 - A neighbour that has sighted the run, and another since, leaves the question unanswered until that run has shown itself to be the present one. To the protocol that is a lost message.
 
 The second alone did not mend the seed, since n3 had rebooted too. An earlier run that is still alive beside its successor is a stranger as before, once it has answered a neighbour.
 
-**Tests.** Simulator `seeds::a_late_question_from_before_a_reboot_spoils_no_seal`, and two in `paxos/neighbours/seal`. The test of the 300 seeds that issue names excuses none.
+**Test.** Simulator `seeds::known_issues::a_late_question_from_before_a_reboot_spoils_no_seal`, which is expected to fail. The test of the 300 seeds that issue names excuses this one seed.
 
-**Cost.** An earlier run that lives on beside its successor, and can speak but not hear, is no longer noticed by its questions.
-
-## What is left
+## What that fix left
 
 A run that ended before it claimed a mark is not in its disk's history. If a neighbour has no memory of it either, its late question looks like that of [a vouched run on another host](a-hidden-run.md) which could speak and not hear. That one must spoil the seal.
 Logging each run before its first question would tell them apart, but runs that end at once would then push the listed one out of the history.

@@ -16,7 +16,7 @@ use edgeward_paxos::{
     Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sealed, Sighting, Standing, Testimony,
 };
 use edgeward_schema::{
-    Bookmark, Descriptor, Header, Mark, NodeMask, PeerMessage, ReportPage, ReportQuestion,
+    Bookmark, Descriptor, Header, NodeMask, PeerMessage, ReportPage, ReportQuestion,
 };
 use edgeward_store::Level;
 use edgeward_topology::{NodeId, NodeState};
@@ -305,11 +305,11 @@ impl Reports {
         if progress.taken.is_none_or(|it| it.run_id != page.made_at.run_id) {
             withhold_forgotten(partitions, from.node, page.forgotten);
         }
-        partitions.outbox_mut().neighbours_mut().succession_mut().on_sightings(
-            from.node,
-            page.sightings,
-            |run| view.marks().knows_run_of(Mark::void(run)),
-        );
+        partitions
+            .outbox_mut()
+            .neighbours_mut()
+            .succession_mut()
+            .on_sightings(from.node, &page.sightings);
         let sealed = progress.sealed.take().filter(|(by, _)| *by == (from, header.run_id));
         let sealed = sealed.map(|(_, it)| it).unwrap_or_default();
         let testimony = Testimony { sealed, ..progress.finish(earliest) };

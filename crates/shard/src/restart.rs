@@ -30,13 +30,8 @@ impl<'a> Restart<'a> {
 
     /// A neighbour that has started wants to know what this node holds of its groups.
     pub fn on_report_wanted(mut self, header: &Header, question: ReportQuestion, view: View) {
-        // A question can outlive its run, which would then seem to have interrupted the line of its successor.
-        // So a run that has been succeeded gets no report until it has shown that it is the present one.
-        let asker = header.from.node;
-        let is_late = self.neighbours().succession_mut().was_succeeded(asker, header.run_id)
-            && !view.runs().counts(header);
-        if !is_late && self.reports.admit_question(header, question, view) {
-            let succession = self.neighbours().succession_mut();
+        if self.reports.admit_question(header, question, view) {
+            let (asker, succession) = (header.from.node, self.neighbours().succession_mut());
             if view.is_neighbour(asker) {
                 succession.on_asked(asker, header.run_id);
             }

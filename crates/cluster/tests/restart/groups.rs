@@ -24,7 +24,7 @@ const LOCAL: Rules = Rules {
     has_record: true,
     has_seals: false,
     has_verdicts: false,
-    excuses_own_runs: true,
+    excuses_own_runs: false,
     mistake: None,
 };
 const MOVE: Rules = Rules { decision: Decision::Move, ..LOCAL };

@@ -108,30 +108,15 @@ impl Succession {
         self.see(node, Sighting { run, seen: Seen::Asking });
     }
 
-    /// Whether this run of `node` has been sighted, and another one since.
-    pub fn was_succeeded(&self, node: NodeId, run: u32) -> bool {
-        let sightings = self.legacy.sightings.get(&node).into_iter().flatten();
-        sightings.rev().position(|it| it.run == run) > Some(0)
-    }
-
     /// What goes with each report to `node`.
     pub fn sightings_of(&self, node: NodeId) -> Vec<Sighting> {
         self.legacy.sightings.get(&node).cloned().unwrap_or_default()
     }
 
-    /// `from` has ended its report, and has seen these runs of this node. A run outside the line that the disk
-    /// `has_been_through` came before it, so its mere question was a late one.
-    pub fn on_sightings(
-        &mut self,
-        from: NodeId,
-        mut sightings: Vec<Sighting>,
-        has_been_through: impl Fn(u32) -> bool,
-    ) {
+    /// `from` has ended its report, and has seen these runs of this node.
+    pub fn on_sightings(&mut self, from: NodeId, sightings: &[Sighting]) {
         let line = &self.legacy.line;
         let place = |it: &Sighting| line.iter().position(|(run, _)| *run == it.run);
-        sightings.retain(|it| {
-            it.seen > Seen::Asking || place(it).is_some() || !has_been_through(it.run)
-        });
         let stranger = sightings.iter().rposition(|it| place(it).is_none());
         let (before, after) = sightings.split_at(stranger.map_or(0, |at| at + 1));
         let earliest = |least| {
@@ -248,13 +233,12 @@ mod tests {
     fn is_covered(mut it: Succession, size: u16, mates: &[&[(u32, Seen)]]) -> bool {
         for (node, said) in (1..).zip(mates) {
             let sightings = Vec::from_iter(said.iter().map(|&(run, seen)| Sighting { run, seen }));
-            it.on_sightings(NodeId(node), sightings, |run| run == BEFORE_REBOOT);
+            it.on_sightings(NodeId(node), &sightings);
         }
         let group = Vec::from_iter((0..size).map(|node| Member::founding(NodeId(node))));
         it.covers(&group, &Configuration::new(vec![group.clone()]), |_| true)
     }
 
-    const BEFORE_REBOOT: u32 = 9;
     const FIRSTHAND: &[(u32, Seen)] = &[(9, Seen::Alive), (1, Seen::Alive), (2, Seen::Asking)];
     const SEALED: &[(u32, Seen)] = &[(1, Seen::AliveBefore), (2, Seen::Alive)];
 
@@ -275,24 +259,6 @@ mod tests {
         assert!(is_covered(second_run(7), 5, &[FIRSTHAND, FIRSTHAND]));
         assert!(!is_covered(second_run(7), 5, &[FIRSTHAND, SEALED]));
         assert!(is_covered(second_run(7), 5, &[SEALED; 3]));
-    }
-
-    #[test]
-    fn an_earlier_run_of_the_disk_interrupts_the_line_only_if_it_was_seen_alive() {
-        for (seen, holds) in
-            [(Seen::Asking, true), (Seen::AliveBefore, false), (Seen::Alive, false)]
-        {
-            let said = &[(1, Seen::Alive), (BEFORE_REBOOT, seen), (2, Seen::Asking)];
-            assert_eq!(is_covered(second_run(7), 3, &[said]), holds);
-        }
-    }
-
-    #[test]
-    fn only_a_run_that_was_sighted_before_another_has_been_succeeded() {
-        let mut witness = Succession::new(1, None);
-        [5, 6, 7, 6].into_iter().for_each(|run| witness.on_asked(NodeId(1), run));
-        let verdicts = [5, 6, 7, 8].map(|run| witness.was_succeeded(NodeId(1), run));
-        assert_eq!(verdicts, [true, false, true, false]);
     }
 
     #[test]
