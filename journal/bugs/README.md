@@ -364,3 +364,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [No start mended a bad sector in a large value](a-bad-sector-in-a-value.md).
 - [A late question from before a reboot spoils a seal](a-late-question.md).
 - [Two of the simulator's checks failed right histories](two-checks-that-cried-wolf.md).
+- [Copies that were given up were taken for saved](copies-taken-for-saved.md).

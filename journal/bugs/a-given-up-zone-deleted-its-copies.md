@@ -16,6 +16,5 @@ We tried to keep only the copies that were written to after the write-off. But a
 
 **Cost.** One more step for the operator, before which those partitions cannot move back.
 
-**What is left.** The zone still confirms writes that the restored partition lacks: it cannot tell being given up from being cut off. A replica that has applied nothing keeps nothing.
-Nor does a match that was born in the zone and is in no backup: its rebuilt registry has no entry, which looks like any other end.
+**What is left.** The zone still confirms writes that the restored partition lacks: it cannot tell being given up from being cut off. [More copies are kept since](copies-taken-for-saved.md).
 No test has a restored partition that retires before the zone returns, which its descriptor's marks show.

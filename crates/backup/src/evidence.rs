@@ -98,7 +98,7 @@ pub(crate) enum Errand<'a> {
     None,
     /// It asks the directory about them.
     Inquire,
-    /// Those that are damaged give their states up for good.
+    /// Those that are damaged give their states up for good. The others learn that they are saved.
     StopRetrying,
     /// It records that they have ended. There is a tombstone for each.
     LearnEnds(&'a [Bytes]),
@@ -230,7 +230,7 @@ impl Inquiry {
                     stop_retrying,
                     ends,
                     with_hashes,
-                    release_forks: false,
+                    ..Default::default()
                 };
                 let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
                 match page.map(tonic::Response::into_inner) {
@@ -418,8 +418,8 @@ impl Findings {
         evidence.replicas.add(node, &record);
         evidence.held.extend(record.members.first().map(|_| floor.0));
         // A fork outlasts its generation.
-        let generation =
-            |it: Remnant| if record.applied > 0 { floor.0.min(it.stamp.0) } else { floor.0 };
+        let has_slots = record.applied.max(record.last_logged) > 0;
+        let generation = |it: Remnant| if has_slots { floor.0.min(it.stamp.0) } else { floor.0 };
         evidence.remnants.extend(Remnant::of(node, &record).map(|it| (generation(it), it)));
         let intents = record.live_intents.iter().zip(&record.members).skip(1);
         evidence

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use edgeward_client::api::{InspectPartitionsRequest, ListRecordsRequest, Stats, is_registry};
+use edgeward_client::api::{
+    Ballot, InspectPartitionsRequest, ListRecordsRequest, Stats, is_registry,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
@@ -17,7 +19,7 @@ use crate::survey::ANSWER_WITHIN;
 use crate::take::describe;
 use crate::{Admin, Backup, Place, Remnant};
 
-/// The forked replicas of one keyspace.
+/// Forked replicas of one keyspace. Those of a partition are of one generation, so that one copy can stand for all.
 pub struct Forks {
     /// Its name.
     pub keyspace: String,
@@ -33,14 +35,30 @@ impl Forks {
             for keyspace in BTreeSet::from_iter(stats.forked.keys()) {
                 let look = async |partition: Bytes| {
                     let source = Source { admin, keyspace, partition: &partition, node };
-                    source.inspect(false).await.map(|copy| ((partition, node), copy))
+                    source.inspect(None).await.map(|copy| ((partition, node), copy))
                 };
                 let copies = stream::iter(names(admin, keyspace, node).await?).map(&look);
                 let copies: Vec<_> = copies.buffered(admin.pace.parallel).try_collect().await?;
                 found.entry(keyspace.clone()).or_default().extend(copies);
             }
         }
-        Ok(found.into_iter().map(|(keyspace, copies)| Self { keyspace, copies }).collect())
+        let all = found.into_iter().map(|(keyspace, copies)| Self { keyspace, copies });
+        Ok(all.flat_map(Self::by_generation).collect())
+    }
+
+    /// A partition that was given up twice has two forks, and each has writes that the other lacks.
+    fn by_generation(self) -> Vec<Self> {
+        let Self { keyspace, copies } = self;
+        let mut generations = BTreeMap::<Bytes, BTreeSet<u32>>::new();
+        for ((name, _), copy) in &copies {
+            generations.entry(name.clone()).or_default().extend(copy.map(|it| it.stamp.0));
+        }
+        let mut turns = BTreeMap::<usize, BTreeMap<_, _>>::new();
+        for (key, copy) in copies {
+            let turn = copy.map_or(0, |it| generations[&key.0].range(..it.stamp.0).count());
+            turns.entry(turn).or_default().insert(key, copy);
+        }
+        turns.into_values().map(|copies| Self { keyspace: keyspace.clone(), copies }).collect()
     }
 
     /// Writes the newest copy of each partition into a new folder of `root`, unless none holds anything of a client's.
@@ -71,13 +89,14 @@ impl Forks {
         writer.finish().await.map(Some)
     }
 
-    /// Has each replica drop its copy, and follow the other history.
+    /// Has each replica drop its copy, and follow the other history. One that has forked anew keeps that copy.
     pub async fn release(&self, admin: &Admin) -> Result<()> {
-        let release = async |(partition, node): &(Bytes, u32)| {
+        let release = async |((partition, node), copy): (&(Bytes, u32), &Option<Remnant>)| {
             let source = Source { admin, keyspace: &self.keyspace, partition, node: *node };
-            source.inspect(true).await.map(drop)
+            let (generation, round, candidate, hop) = copy.unwrap_or_default().stamp;
+            source.inspect(Some(Ballot { generation, round, candidate, hop })).await.map(drop)
         };
-        let all = stream::iter(self.copies.keys()).map(&release);
+        let all = stream::iter(&self.copies).map(&release);
         all.buffer_unordered(admin.pace.parallel).try_collect().await
     }
 }
@@ -118,10 +137,16 @@ async fn names(admin: &Admin, keyspace: &str, node: u32) -> Result<Vec<Bytes>> {
 }
 
 impl Source<'_> {
-    async fn inspect(&self, release_forks: bool) -> Result<Option<Remnant>> {
+    /// First releases the fork that has `saved_stamp`, if that is given.
+    async fn inspect(&self, saved_stamp: Option<Ballot>) -> Result<Option<Remnant>> {
         let (keyspace, partitions) = (self.keyspace.into(), vec![self.partition.clone()]);
-        let request =
-            InspectPartitionsRequest { keyspace, partitions, release_forks, ..Default::default() };
+        let request = InspectPartitionsRequest {
+            keyspace,
+            partitions,
+            release_forks: saved_stamp.is_some(),
+            saved_stamp,
+            ..Default::default()
+        };
         let mut cluster = self.admin.client.cluster(Some(self.node)).await?;
         let call = async { Ok(cluster.inspect_partitions(request).await?) };
         let mut seen = self.admin.client.in_time(call).await.map_err(|it| self.cannot_read(it))?;

@@ -221,9 +221,16 @@ impl Recovery<'_> {
     ) -> Result<bool> {
         let is_live = |(name, _): &(&Bytes, _)| !survey.is_over(name);
         self.check_salvaged(lost.iter().copied().filter(is_live))?;
-        let names = lost.into_iter().filter(|(_, copies)| copies.may_return);
-        let names: Vec<_> = names.map(|(name, _)| name.clone()).collect();
-        let Some(name) = names.first().map(|name| name.escape_ascii()) else { return Ok(true) };
+        let those = |is_meant: &dyn Fn(&Copies) -> bool| -> Vec<Bytes> {
+            lost.iter().filter(|it| is_meant(it.1)).map(|it| it.0.clone()).collect()
+        };
+        let names = those(&|it| it.may_return);
+        let Some(name) = names.first().map(|name| name.escape_ascii()) else {
+            // A copy that does not hear this is kept as a fork.
+            let saved = those(&|it| survey.cause() == Cause::Disks || it.remnant.is_some());
+            survey.inquiry.inspect(admin, &saved, Errand::StopRetrying).await;
+            return Ok(true);
+        };
         let deadline = *deadline.get_or_insert(Instant::now() + admin.client.timeout());
         ensure!(
             Instant::now() < deadline,

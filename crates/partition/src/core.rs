@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use edgeward_cluster::{Event, Phase, Trace, View};
 use edgeward_paxos::{
-    Ballot, Configuration, Intents, Leader, Log, Member, Notice, PartitionId, Replica, Slot,
-    Snapshot,
+    Ballot, Configuration, Intents, Leader, Log, Member, Notice, PartitionId, Record, Replica,
+    Slot, Snapshot,
 };
 use edgeward_schema::{
     Address, CATALOG_KEY, Catalog, Descriptor, Hint, KnownLeader, Row, SnapshotStep, Stretch,
@@ -204,6 +204,9 @@ impl Core {
     pub(crate) fn poll_role_notice(&mut self, is_awaited: bool, env: &mut Env) -> Option<Notice> {
         while let Some((partition, record)) = env.outbox().poll_record() {
             assert_eq!(partition, self.id(), "another replica's output was left in the outbox");
+            if matches!(record, Record::Accepted { .. } | Record::Installed { .. }) {
+                self.content.set(Mark::Salvaged, false);
+            }
             let traced = env.view().settings().trace.then(|| record.clone());
             let lsn = self.content.append(StoredRecord::Paxos(record), env);
             if let Some(record) = traced {

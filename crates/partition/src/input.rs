@@ -46,7 +46,7 @@ pub enum Input<'a> {
     Damaged(String),
     /// Its state can be read, but the majority contradicts it.
     Outvoted(String),
-    /// An operator is giving the partition up, so a damaged state must never be tried again.
+    /// An operator has saved this copy, and is giving the partition up. A damaged state must never be tried again.
     StopRetrying,
     /// An operator has saved its copy, so it is to drop that if it is forked.
     ReleaseFork,

@@ -14,6 +14,8 @@ pub(crate) enum Mark {
     Wrong = 16,
     /// A damaged state is being read, to see whether it is sound again.
     RetryDue = 32,
+    /// A recovery has said that its backups have all that this copy has. A restart forgets that.
+    Salvaged = 64,
 }
 
 #[derive(Clone, Copy, Default)]

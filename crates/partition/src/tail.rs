@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::Slot;
-use edgeward_schema::{Note, is_directory_tombstone};
+use edgeward_schema::{Descriptor, Note, is_directory_tombstone};
 use edgeward_store::{Damage, Export, Pages, Rejection, Stage, State, Version};
 
 use crate::core::Core;
@@ -38,7 +38,7 @@ pub(crate) fn apply(core: &mut Core, env: &mut Env) -> Option<Option<Scratch>> {
         return (!core.content().is_stalled()).then_some(None);
     }
     let mut state = if core.log().applied() == Slot(0) {
-        core.descriptor().first_state()
+        first_state(core)
     } else {
         core.save(env);
         let head = core.with_state(env, |state, _| Ok(state.seal().head))?;
@@ -55,6 +55,15 @@ pub(crate) fn apply(core: &mut Core, env: &mut Env) -> Option<Option<Scratch>> {
         env.intact(applied)?;
     }
     Some((state.stage() != Stage::Restoring).then_some(Scratch { state, committed }))
+}
+
+/// A fork that has outlived its generation has lost the descriptor that it began from. It begins like a new name,
+/// which changes its versions alone.
+fn first_state(core: &Core) -> State {
+    match core.replica().acceptor().has_outlived_its_generation() {
+        true => Descriptor::new(&core.descriptor().address()).first_state(),
+        false => core.descriptor().first_state(),
+    }
 }
 
 impl Scratch {

@@ -126,7 +126,7 @@ pub enum Operation {
     Inspect,
     /// Like `Inspect`, and the node then asks the directory whether its record is out of date.
     Inquire,
-    /// Like `Inspect`, after a replica that is damaged has given its state up for good.
+    /// Like `Inspect`, after a replica that is damaged has given its state up for good. A sound one takes its copy for saved.
     StopRetrying,
     /// Like `Inspect`, after a replica that is forked has dropped its copy.
     ReleaseFork,

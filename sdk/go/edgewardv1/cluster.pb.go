@@ -4516,6 +4516,7 @@ type InspectPartitionsRequest struct {
 	// Has the node also ask the directory about each. A later call shows what it learned.
 	Inquire bool `protobuf:"varint,3,opt,name=inquire,proto3" json:"inquire,omitempty"`
 	// In place of that, has each replica that is damaged give its state up for good. That cannot be undone.
+	// Each sound one takes its copy for saved, and so keeps no fork if it is written off before it changes.
 	StopRetrying bool `protobuf:"varint,4,opt,name=stop_retrying,json=stopRetrying,proto3" json:"stop_retrying,omitempty"`
 	// In place of either, an `End.encoded_floor` for each partition. The node keeps it as its own record,
 	// unless it has a later one, and drops what it has of the generations that have ended.
@@ -4524,7 +4525,9 @@ type InspectPartitionsRequest struct {
 	// In place of all those, asks for `hashes`. Only one partition may then be named.
 	WithHashes bool `protobuf:"varint,6,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
 	// In place of all those, has each replica that is forked drop its copy. That cannot be undone.
-	ReleaseForks  bool `protobuf:"varint,7,opt,name=release_forks,json=releaseForks,proto3" json:"release_forks,omitempty"`
+	ReleaseForks bool `protobuf:"varint,7,opt,name=release_forks,json=releaseForks,proto3" json:"release_forks,omitempty"`
+	// With that, spares a fork whose `Remnant.stamp` is any other than this, since it is not the one that was saved.
+	SavedStamp    *Ballot `protobuf:"bytes,8,opt,name=saved_stamp,json=savedStamp,proto3" json:"saved_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4606,6 +4609,13 @@ func (x *InspectPartitionsRequest) GetReleaseForks() bool {
 		return x.ReleaseForks
 	}
 	return false
+}
+
+func (x *InspectPartitionsRequest) GetSavedStamp() *Ballot {
+	if x != nil {
+		return x.SavedStamp
+	}
+	return nil
 }
 
 // One node's records.
@@ -6504,7 +6514,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
-	"\x05_next\"\xef\x01\n" +
+	"\x05_next\"\xa5\x02\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -6515,7 +6525,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04ends\x18\x05 \x03(\fR\x04ends\x12\x1f\n" +
 	"\vwith_hashes\x18\x06 \x01(\bR\n" +
 	"withHashes\x12#\n" +
-	"\rrelease_forks\x18\a \x01(\bR\freleaseForks\"\xd5\v\n" +
+	"\rrelease_forks\x18\a \x01(\bR\freleaseForks\x124\n" +
+	"\vsaved_stamp\x18\b \x01(\v2\x13.edgeward.v1.BallotR\n" +
+	"savedStamp\"\xd5\v\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
@@ -6776,89 +6788,90 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	82, // 32: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	60, // 33: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	6,  // 34: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	83, // 35: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	88, // 36: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	89, // 37: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	44, // 38: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	73, // 39: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	74, // 40: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	2,  // 41: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	91, // 42: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	44, // 43: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	80, // 44: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	93, // 45: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	87, // 46: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	91, // 47: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	86, // 48: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	7,  // 49: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	84, // 50: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	85, // 51: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	91, // 52: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	91, // 53: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	44, // 54: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	8,  // 55: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	29, // 56: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	10, // 57: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	12, // 58: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 59: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	42, // 60: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	18, // 61: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	17, // 62: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	20, // 63: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	21, // 64: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	35, // 65: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	36, // 66: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	37, // 67: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	38, // 68: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	40, // 69: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	23, // 70: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	25, // 71: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	27, // 72: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	45, // 73: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	49, // 74: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	51, // 75: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	53, // 76: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	57, // 77: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	59, // 78: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	62, // 79: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	64, // 80: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	66, // 81: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	68, // 82: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	70, // 83: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	9,  // 84: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	30, // 85: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	11, // 86: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	12, // 87: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 88: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	43, // 89: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	19, // 90: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	17, // 91: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 92: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	22, // 93: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	36, // 94: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 95: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 96: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	39, // 97: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	41, // 98: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	24, // 99: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	26, // 100: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	28, // 101: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	46, // 102: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	50, // 103: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	52, // 104: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	54, // 105: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	58, // 106: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	61, // 107: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	63, // 108: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	65, // 109: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	67, // 110: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	69, // 111: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	71, // 112: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	84, // [84:113] is the sub-list for method output_type
-	55, // [55:84] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	91, // 35: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	83, // 36: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	88, // 37: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	89, // 38: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	44, // 39: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	73, // 40: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	74, // 41: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	2,  // 42: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	91, // 43: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	44, // 44: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	80, // 45: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	93, // 46: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	87, // 47: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	91, // 48: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	86, // 49: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	7,  // 50: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	84, // 51: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	85, // 52: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	91, // 53: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	91, // 54: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	44, // 55: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	8,  // 56: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	29, // 57: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	10, // 58: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	12, // 59: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	13, // 60: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	42, // 61: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	18, // 62: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	17, // 63: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	20, // 64: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	21, // 65: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	35, // 66: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	36, // 67: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	37, // 68: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	38, // 69: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	40, // 70: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	23, // 71: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	25, // 72: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	27, // 73: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	45, // 74: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	49, // 75: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	51, // 76: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	53, // 77: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	57, // 78: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	59, // 79: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	62, // 80: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	64, // 81: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	66, // 82: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	68, // 83: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	70, // 84: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	9,  // 85: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	30, // 86: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	11, // 87: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	12, // 88: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	14, // 89: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	43, // 90: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	19, // 91: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	17, // 92: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 93: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	22, // 94: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	36, // 95: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	36, // 96: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	36, // 97: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	39, // 98: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	41, // 99: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	24, // 100: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	26, // 101: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	28, // 102: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	46, // 103: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	50, // 104: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	52, // 105: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	54, // 106: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	58, // 107: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	61, // 108: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	63, // 109: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	65, // 110: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	67, // 111: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	69, // 112: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	71, // 113: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	85, // [85:114] is the sub-list for method output_type
+	56, // [56:85] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }

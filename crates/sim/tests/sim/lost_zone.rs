@@ -1,6 +1,6 @@
 //! A zone is given up and comes back. `SEEDS=0..5000` runs more, and `SEEDS=7..8` tells one story.
 
-use edgeward_node::Phase;
+use edgeward_node::{Answer, Operation, Phase};
 use edgeward_sim::{
     Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Sink, Step, Violation, lose_zone,
 };
@@ -58,6 +58,36 @@ fn a_node_that_hears_of_its_removal_while_it_starts_does_not_forget() -> Result<
     assert!(cluster.try_put(first(inside), 0)?.is_err(), "the replaced partition took a write");
     assert!(have_left(&cluster));
     Ok(())
+}
+
+#[test]
+fn a_follower_that_has_applied_nothing_keeps_the_write_that_it_accepted() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[Tolerance::LOCAL]))?;
+    let inside = cluster.zone(ZoneId(0));
+    cluster.wait(3000)?;
+    cluster.try_put(first(inside), 0)?.expect("nothing is amiss");
+    let has_only_accepted = |node: &NodeId| {
+        let log = cluster.replica(*node, 0).expect("it is a member").acceptor().log();
+        log.commit().0 == 0 && log.matched().0 > 0
+    };
+    let follower = inside.iter().find(has_only_accepted).expect("the client hears first");
+    cluster.inflict(Harm::Kill.on(inside));
+    cluster.wait(3000)?;
+    assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+    cluster.heal();
+    for _ in 0..2 {
+        cluster.wait(5000)?;
+        let replica = cluster.replica(follower, 0).expect("it runs");
+        assert!(replica.acceptor().has_outlived_its_generation());
+        let (address, export) =
+            (cluster.address(0).clone(), Operation::Export { start: "".into(), own_copy: true });
+        match cluster.ask_as(None, follower, &address, export)? {
+            Ok(Answer::Exported(it)) => assert_eq!(it.page.items.len(), 1),
+            other => panic!("{other:?}"),
+        }
+        cluster.inflict_for(Harm::Kill.on(follower), 100);
+    }
+    cluster.finish()
 }
 
 /// Also gives the nodes of the zone that the partition was moving to.

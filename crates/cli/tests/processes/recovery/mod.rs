@@ -5,6 +5,7 @@ mod copies;
 mod cut;
 mod damaged;
 mod forks;
+mod given_up;
 mod imports;
 mod issued;
 mod kills;

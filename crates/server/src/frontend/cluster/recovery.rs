@@ -362,6 +362,14 @@ impl Recovery {
         }
         let inspect = async |(at, name): (usize, &Bytes)| {
             let address = address(&request.keyspace, name)?;
+            if let Some(saved) = request.saved_stamp {
+                let seen = answer(self.call(address.clone(), Operation::Inspect, None).await)?;
+                if let Answer::Inspected(Some(it)) = &seen
+                    && it.remnant.as_ref().is_some_and(|it| answers::ballot(it.stamp) != saved)
+                {
+                    return Ok(seen);
+                }
+            }
             let operation = match (request.ends.get(at), request.stop_retrying, request.inquire) {
                 _ if request.release_forks => Operation::ReleaseFork,
                 (Some(end), ..) => learn_end(&address, end)?,

@@ -1,0 +1,129 @@
+//! No copy of a zone that was given up is dropped unsaved, however that zone comes back.
+
+use edgeward_backup::{Admin, Forks, Pace};
+use edgeward_client::Partition;
+use edgeward_topology::NodeId;
+use serde_json::Value as Json;
+
+use super::issued::{HOUR, issue, seen_by};
+use super::premises::until_whole;
+use super::{names, text};
+use crate::clients::until_well;
+use crate::support::{TestCluster, until};
+
+/// A partition in z2, and a backup that lacks its last write.
+async fn ahead_of_its_backup(cluster: &TestCluster) -> (Partition, String) {
+    let ada = cluster.client_at("z2-s0").await.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    ada.put("gold", "2").await.unwrap();
+    until_whole(cluster, &[&ada]).await;
+    (seen_by(&cluster.client().await, &ada), backup)
+}
+
+fn give_up(cluster: &TestCluster, zone: &str, flags: &str) {
+    cluster.zone(zone).into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore {zone} --confirm {zone} {flags}"));
+}
+
+fn empty(cluster: &TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
+}
+
+fn until_forked(cluster: &TestCluster, nodes: &[NodeId]) {
+    for node in nodes {
+        cluster.until_metric(*node, "replicas_forked", |count| count == 1.0);
+    }
+}
+
+/// The partition's gold in each backup that `forks release` makes.
+async fn saved_gold(cluster: &TestCluster, partition: &Partition) -> Vec<String> {
+    let output = cluster.operator("forks release --to backups").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let (client, mut all) = (cluster.client().await, Vec::new());
+    for line in serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>().skip(1) {
+        let (line, spare) = (line.unwrap(), format!("spare{}", all.len()));
+        cluster.run(&format!("restore {} --into {spare}", line["backup"].as_str().unwrap()));
+        all.extend(text(&client.partition(spare.as_str(), partition.name().clone()), "gold").await);
+    }
+    all
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_disk_of_three_keeps_its_copy() {
+    let cluster = TestCluster::running(3, &[]);
+    let ((ada, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    give_up(&cluster, "z2", &format!("--from {backup}"));
+    empty(&cluster, &zone[1..]);
+    cluster.start_and_wait();
+    until_forked(&cluster, &zone[..1]);
+    assert_eq!(text(&ada, "gold").await.unwrap(), "1");
+    assert_eq!(saved_gold(&cluster, &ada).await, ["2"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_that_no_other_zone_knew_of_is_kept() {
+    let cluster = TestCluster::running(3, &[]);
+    let game = issue(&cluster.client_at("z2-s0").await, "local", HOUR).await;
+    give_up(&cluster, "z2", "--empty-if-missing");
+    cluster.start_and_wait();
+    assert_eq!(game.get("gold").await.unwrap_err().reason(), edgeward_client::Reason::Finished);
+    until("a fork", || !names(&cluster.run("forks list")["forked"]).is_empty());
+    assert_eq!(saved_gold(&cluster, &game).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_was_given_up_with_two_zones_in_turn_has_both_copies_saved() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let (ada, backup) = ahead_of_its_backup(&cluster).await;
+    let (first, second) = (cluster.zone("z2"), cluster.zone("z1"));
+    give_up(&cluster, "z2", &format!("--from {backup} --at z1-s0"));
+    ada.put("gold", "3").await.unwrap();
+    // One node stays away until both losses are over.
+    first[1..].iter().for_each(|node| cluster.start(*node).unwrap());
+    until("their return", || first[1..].iter().all(|node| cluster.is_ready(*node)));
+    until_forked(&cluster, &first[1..]);
+    cluster.run_to_last("forks release --to early");
+    give_up(&cluster, "z1", &format!("--from {backup} --at z0-s0"));
+    cluster.start_and_wait();
+    until_forked(&cluster, &[&first[..1], &second].concat());
+    assert_eq!(saved_gold(&cluster, &ada).await, ["2", "3"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_release_that_stalled_spares_a_later_fork() {
+    let cluster = TestCluster::running(3, &[]);
+    let ((ada, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    let fork = || {
+        give_up(&cluster, "z2", &format!("--from {backup}"));
+        cluster.start_and_wait();
+        until_forked(&cluster, &zone);
+    };
+    fork();
+    let admin = Admin::new(cluster.client().await, Pace::default(), |_, _| {});
+    let stalled = Forks::find(&admin).await.unwrap();
+    cluster.run_to_last("forks release --to early");
+    ada.pin("z2-s0").await.unwrap();
+    ada.put("gold", "3").await.unwrap();
+    until_whole(&cluster, &[&ada]).await;
+    fork();
+    stalled[0].release(&admin).await.unwrap();
+    assert_eq!(saved_gold(&cluster, &ada).await, ["3"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_was_salvaged_makes_room_for_the_restore_even_behind_an_earlier_fence() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let ((ada, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    for _ in 0..2 {
+        zone[1..].iter().for_each(|node| cluster.kill(*node).unwrap());
+        empty(&cluster, &zone[1..]);
+        cluster.start_and_wait();
+        until("the loss", || names(&cluster.run("lost list z2")["lost"]) == ["ada"]);
+        cluster.run("lost salvage z2 --to backups");
+        cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+        assert_eq!(text(&ada, "gold").await.unwrap(), "2");
+        until_whole(&cluster, &[&ada]).await;
+        until_well(&cluster);
+    }
+}
