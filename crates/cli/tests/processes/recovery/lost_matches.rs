@@ -237,6 +237,15 @@ async fn a_match_that_has_yet_to_retire_stays_finished_without_its_disks_and_its
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost() {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, backup) = one_finished(&cluster, "z2", "z2").await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    check_only_live_is_restored(&cluster, &matches, &restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_has_yet_to_retire_keeps_its_entry_when_its_registry_is_rebuilt() {
     let cluster = TestCluster::running(3, &[]);
     let (matches, backup) = one_unretired(&cluster).await;
