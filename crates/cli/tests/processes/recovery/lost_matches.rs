@@ -219,18 +219,73 @@ async fn until_epitaphs(cluster: &TestCluster, client: &Client, count: usize) {
 /// Like [`one_finished`] from z2 to z1, but the match keeps its results, and so cannot retire.
 async fn one_unretired(cluster: &TestCluster) -> ([Partition; 2], String) {
     let ([game, live], backup) = two_born_keeping_results(cluster, "z2", "10m").await;
+    finish_in_z1(cluster, &game).await;
+    ([game, live], backup)
+}
+
+async fn finish_in_z1(cluster: &TestCluster, game: &Partition) {
     game.pin("z1-s0").await.unwrap();
-    cluster.until_listed_in(&game, "z1");
+    cluster.until_listed_in(game, "z1");
     game.delete_partition().await.unwrap();
     until_epitaphs(cluster, &cluster.client().await, 1).await;
-    ([game, live], backup)
+}
+
+/// Like [`one_unretired`], for a story that takes two zones. The directory may go with them, so z0 has
+/// a copy of the epitaph, and the other keyspaces have backups. Returns the flags that give those too.
+async fn one_unretired_that_z0_knows_of(cluster: &TestCluster) -> ([Partition; 2], String, String) {
+    cluster.run("keyspace create game --result-ttl 10m");
+    let others = ["local", "regional"].map(|it| format!("--from {}", cluster.back_up(it, "")));
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
+    let (mut game, live) = (born_inside().await, born_inside().await);
+    while !has_home_in_z0(&outside, &game).await {
+        game.delete_partition().await.unwrap();
+        game = born_inside().await;
+    }
+    let backup = cluster.back_up("game", "");
+    finish_in_z1(cluster, &game).await;
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    ([game, live], restore, others.join(" "))
+}
+
+/// Whether z0 has the data of the directory's partition that takes this match's epitaph.
+async fn has_home_in_z0(client: &Client, game: &Partition) -> bool {
+    let (keyspace, partitions) = ("game".into(), vec![game.name().clone()]);
+    let inspect = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
+    let seen = client.cluster(Some(0)).await.unwrap().inspect_partitions(inspect).await.unwrap();
+    let (keyspace, home) = ("_system".into(), format!("directory-{}", seen.get_ref().homes[0]));
+    let inspect =
+        InspectPartitionsRequest { keyspace, partitions: vec![home.into()], ..Default::default() };
+    let seen = client.cluster(Some(0)).await.unwrap().inspect_partitions(inspect).await.unwrap();
+    let mut intents = seen.get_ref().records[0].live_intents.iter();
+    intents.all(|it| it.data_groups.iter().any(|group| group.nodes.contains(&0)))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_has_yet_to_retire_stays_finished_without_its_disks_and_its_birth_zone() {
     let cluster = TestCluster::running(3, &[]);
+    let (matches, restore, others) = one_unretired_that_z0_knows_of(&cluster).await;
+    wipe(&cluster, &cluster.zone("z1"));
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    check_only_live_is_restored(&cluster, &matches, &format!("{restore} {others}")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_stays_finished_if_both_zones_go_at_once_and_the_directory_with_them() {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, restore, others) = one_unretired_that_z0_knows_of(&cluster).await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    wipe(&cluster, &cluster.zone("z1"));
+    cluster.refused(&restore, "no backup is of local");
+    check_only_live_is_restored(&cluster, &matches, &format!("{restore} {others}")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_stays_finished_if_the_directory_is_repaired_in_between_wherever_its_epitaph_is() {
+    let cluster = TestCluster::running(3, &[]);
     let (matches, backup) = one_unretired(&cluster).await;
     wipe(&cluster, &cluster.zone("z1"));
+    until_directory_is_whole(&cluster).await;
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
     check_only_live_is_restored(&cluster, &matches, &restore).await;
