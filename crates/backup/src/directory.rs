@@ -2,7 +2,7 @@
 //!
 //! With fewer than three zones each of them lives in one. They begin again on surviving nodes, closed,
 //! and are filled like a registry. A name that the directory lacks is free, so none may open before it
-//! has the names of every keyspace: those that a node has a record of, and those that a backup has.
+//! has the names of every keyspace: those that a node, a backup or what is left of the directory has.
 //! What is left of the old ones is dropped when they begin again, so [`ends`] first takes what only that knows.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use crate::clock::unix_ms;
 use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes};
 use crate::image::Image;
+use crate::listed::Listed;
 use crate::loader::Loader;
+use crate::own_copy::Source;
 use crate::registry::gather;
 use crate::{Admin, Holdings, ends};
 
@@ -31,6 +33,8 @@ pub(crate) struct Ruins {
     lost: BTreeMap<String, u32>,
     /// What is left of those.
     copies: BTreeMap<String, Copies>,
+    /// The names that they are known to have listed.
+    listed: Listed,
     /// Those that an earlier run began again, and did not fill.
     closed: BTreeMap<String, u32>,
     /// Each node's incarnation.
@@ -96,6 +100,17 @@ impl Ruins {
         Ok(Self { disks, catalog_version, ..ruins })
     }
 
+    /// Finds out which names they listed, as far as anything is left to tell.
+    pub(crate) async fn read_listed(&mut self, admin: &Admin) -> Result<()> {
+        for name in self.lost.keys().filter(|name| *name != ROOT) {
+            if let Some(copy) = self.copies.get(name).and_then(|it| it.remnant) {
+                let (keyspace, partition) = (SYSTEM_KEYSPACE, &name.clone().into());
+                self.listed.read(Source { admin, keyspace, partition, node: copy.node }).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.lost.len() + self.closed.len()
     }
@@ -122,7 +137,14 @@ impl Ruins {
             return Ok(Vec::new());
         }
         let is_chosen = |name: &Bytes| registry_of(name).is_none();
-        let (names, findings) = gather(admin, inquiry, &Bytes::new(), holdings, is_chosen).await?;
+        let (names, findings) = gather(
+            admin,
+            inquiry,
+            &Bytes::new(),
+            (holdings, self.listed.of(&inquiry.keyspace)),
+            is_chosen,
+        )
+        .await?;
         let name = |partition: Bytes| {
             let home = *findings.homes.get(&partition).filter(|home| numbers.contains(home))?;
             let saved = holdings.get(&partition).map_or(0, |saved| saved.generation);
@@ -191,7 +213,7 @@ impl Ruins {
         let catalog_version = self.refound(admin, inquiry).await?;
         let inquiry = Inquiry { catalog_version, ..inquiry.clone() };
         // A node that has the new floors has stopped using the old ones. This finds out that all do.
-        let reread = Self::find(admin, &inquiry).await?;
+        let reread = Self { listed: self.listed.clone(), ..Self::find(admin, &inquiry).await? };
         ensure!(
             reread.lost.is_empty() && !reread.disks.is_empty(),
             "the directory has yet to begin again"

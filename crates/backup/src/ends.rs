@@ -90,7 +90,7 @@ pub(crate) async fn read_registry(
 }
 
 /// A partition's ID, which is stored, and so never changes.
-fn entry_key(keyspace: &str, name: &[u8]) -> [u8; 16] {
+pub(crate) fn entry_key(keyspace: &str, name: &[u8]) -> [u8; 16] {
     let length = (keyspace.len() as u32).to_le_bytes();
     let hash = blake3::hash(&[&length, keyspace.as_bytes(), name].concat());
     let (words, _) = hash.as_bytes().as_chunks();

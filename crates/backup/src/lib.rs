@@ -29,6 +29,7 @@ mod image;
 mod import;
 mod lease;
 mod lines;
+mod listed;
 mod loader;
 mod lost;
 mod own_copy;

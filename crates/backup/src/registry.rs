@@ -31,7 +31,8 @@ pub(crate) async fn plan(
     agreed_ms: Option<u64>,
 ) -> Result<Plan> {
     let is_its = |name: &Bytes| registry_of(name).is_some_and(|it| it == *registry);
-    let (names, findings) = gather(admin, inquiry, registry, holdings, is_its).await?;
+    let (names, findings) =
+        gather(admin, inquiry, registry, (holdings, Vec::new()), is_its).await?;
     let mut names = BTreeSet::from_iter(names);
     names.extend(epitaphs.lasting_names().filter(|it| is_its(it)).cloned());
     let (mut plan, none) = (Plan::default(), Evidence::default());
@@ -77,16 +78,16 @@ pub(crate) async fn plan(
     Ok(plan)
 }
 
-/// The wanted names that the nodes or the backups have, and what the nodes know of them.
+/// The wanted names that the nodes or the backups have, or that are `listed`, and what the nodes know of them.
 pub(crate) async fn gather(
     admin: &Admin,
     inquiry: &Inquiry,
     registry: &Bytes,
-    holdings: &Holdings<'_>,
+    (holdings, listed): (&Holdings<'_>, Vec<Bytes>),
     is_wanted: impl Fn(&Bytes) -> bool,
 ) -> Result<(Vec<Bytes>, Findings)> {
     let mut names = inquiry.names(admin, registry).await?;
-    names.extend(holdings.partitions.keys().cloned());
+    names.extend(holdings.partitions.keys().cloned().chain(listed));
     let names: Vec<_> = names.into_iter().filter(is_wanted).collect();
     let findings = inquiry.inspect(admin, &names, Errand::None).await;
     inquiry.check(admin, &findings)?;

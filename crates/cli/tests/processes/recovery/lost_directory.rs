@@ -3,13 +3,15 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use edgeward_client::Partition;
 use edgeward_client::api::ExportPartitionRequest;
 use edgeward_local::loopback_addresses;
 use edgeward_topology::TopologyFile;
 use futures_util::future::try_join_all;
 
 use super::issued::{HOUR, issue, seen_by};
-use super::premises::until_whole;
+use super::lost_matches::wipe;
+use super::premises::{until_directory_is_whole, until_whole};
 use super::{names, printed, sorted, text};
 use crate::support::{PATIENCE, TestCluster, grid, until};
 
@@ -181,4 +183,24 @@ async fn a_lost_partition_that_nothing_is_left_of_uses_no_version_again() {
     for partition in &unsaved {
         assert!(seen_by(&outside, partition).put("gold", "2").await.unwrap().version > 1);
     }
+}
+
+/// Partitions in `zone`, of which no backup has any.
+async fn unsaved_in(cluster: &TestCluster, zone: &str) -> Vec<Partition> {
+    let inside = cluster.client_of(&cluster.zone(zone), &format!("{zone}-s0")).await;
+    let all = Vec::from_iter((0..12).map(|it| inside.partition("local", format!("young{it}"))));
+    try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    all
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_partition_is_named_if_only_the_last_copy_of_its_entry_knows_it() {
+    let cluster = TestCluster::running(3, &[]);
+    let unsaved = unsaved_in(&cluster, "z2").await;
+    until_directory_is_whole(&cluster).await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    // Each partition of the directory has its data in two zones, so z0 or the last disk of z1 has a copy.
+    wipe(&cluster, &cluster.zone("z1")[1..]);
+    let restored = cluster.run("lost restore z2 --confirm z2 --empty-if-missing");
+    assert_eq!(names(&restored["restored"]), sorted(&unsaved));
 }

@@ -154,7 +154,7 @@ async fn one_finished(cluster: &TestCluster, born: &str, ended: &str) -> ([Parti
 }
 
 /// Gives these nodes new disks, all at once.
-fn wipe(cluster: &TestCluster, nodes: &[NodeId]) {
+pub(super) fn wipe(cluster: &TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.kill(*node).unwrap());
     nodes.iter().for_each(|node| std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
     nodes.iter().for_each(|node| cluster.start(*node).unwrap());
