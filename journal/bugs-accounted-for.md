@@ -27,7 +27,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K18 | Keys expire early if most clocks are ahead | Open and listed |
 | K19 | A lost partition starts empty and unnamed | [Mended in part](bugs/names-in-no-backup.md). Only its versions are mended. Naming it is [impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
 | K20 | Drives ignore syncs, or an engine loses a checkpoint | The syncs are open and listed. The checkpoint is [no loss](losses-that-remain.md#a-lost-checkpoint) |
-| K21 | `lost restore` revives a finished match | Open and listed. [Impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
+| K21 | `lost restore` revives a finished match | [Mended after `finalize`](bugs/an-end-that-stayed-at-home.md). [Impossible after a cut](bugs/what-a-lost-zone-takes.md) |
 | K22 | A damaged registry is not read | [Mended](bugs/a-damaged-registry-was-not-read.md) |
 | K23 | A write is ordered before a trade's part | Open and listed. [Impossible only during a cut](bugs/what-trades-cannot-do.md) |
 | K24 | The same after the answer, beside `22d05d7f` | Open and listed. It ends with the upgrade |
@@ -88,7 +88,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K79 | A new node at a quiet site leads nothing | Open and listed |
 | K80 | A request waits for a node that died long ago | Open and listed |
 | K81 | Open bugs lack entries or tests | Open and listed. Many still have no test |
-| K82 | `lost restore` once failed in a test | Open and listed. `06a414ff` took the test's added waits out. No cause is recorded |
+| K82 | `lost restore` once failed in a test | [The test was wrong](bugs/two-zones-in-one-test.md) |
 | K83 | A test waited for followers | [No bug](tests-that-raced.md). The test was wrong |
 | K84 | Deletes on a full disk failed in a test | [Mended](bugs/saves-that-do-not-fit.md). The test avoids K52 |
 | K85 | A founder that dies at once | [Mended](bugs/a-founder-that-dies-at-once.md) |
