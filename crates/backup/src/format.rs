@@ -168,6 +168,19 @@ impl Backup {
         Self::find(place).await?.context(absent)
     }
 
+    /// The backup of `keyspace` that makes one cut with this one, from the same folder.
+    pub(crate) async fn of_same_cut(&self, keyspace: &str) -> Result<Self> {
+        for place in self.place.siblings().await? {
+            if self.manifest.cut_with.iter().any(|it| it == place.file_name())
+                && let Some(other) = Self::find(place).await?
+                && other.manifest.keyspace == keyspace
+            {
+                return Ok(other);
+            }
+        }
+        bail!("its backup is not beside this one")
+    }
+
     /// The salvages of `zone` in the same folder as one of `given`, of its keyspace and cluster, and
     /// begun after all that are of that keyspace, or after the first if those are all salvages. They may
     /// have the only copy of what was written off. Earlier ones may be of an earlier loss.

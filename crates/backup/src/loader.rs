@@ -51,6 +51,13 @@ pub struct Tally {
     pub(crate) dropped_trades: Vec<Bytes>,
 }
 
+/// How far the runs of a restore have come with one partition.
+pub(crate) enum Stage {
+    Due,
+    Closed,
+    Done,
+}
+
 /// Sends images to one keyspace.
 pub(crate) struct Loader<'a> {
     admin: &'a Admin,
@@ -162,15 +169,17 @@ impl<'a> Loader<'a> {
         any.map_err(|error| anyhow!("cannot tell what an earlier run restored: {error}"))
     }
 
-    /// Whether this restore has closed the partition, or loaded it. Below level 3 it only tells the latter.
-    pub(crate) async fn has_begun(&self, name: &Bytes) -> Result<bool, Error> {
+    /// Below level 3, one that is closed counts as due.
+    pub(crate) async fn stage(&self, name: &Bytes) -> Result<Stage, Error> {
         let image = &Image { name: name.clone(), ..Image::default() };
         for mark in [self.mark, self.mark_with_tickets()] {
-            if matches!(self.probe(image, mark).await?, Outcome::Done | Outcome::Loaded) {
-                return Ok(true);
+            match self.probe(image, mark).await? {
+                Outcome::Done => return Ok(Stage::Done),
+                Outcome::Loaded => return Ok(Stage::Closed),
+                Outcome::Occupied | Outcome::Overtaken => {}
             }
         }
-        Ok(false)
+        Ok(Stage::Due)
     }
 
     /// Fails if no part could get to that name.

@@ -44,7 +44,7 @@ impl Target {
         hash(format!("{}{extent}/{}", backup.manifest.name, self.label).as_bytes())
     }
 
-    async fn loader<'a>(
+    pub(crate) async fn loader<'a>(
         &'a self,
         admin: &'a Admin,
         backup: &Backup,
@@ -180,7 +180,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     let here = admin.cluster_id(keyspace).await?;
     let is_foreign = loader.is_copy || manifest.cluster_id.as_ref().is_some_and(|it| *it != here);
     let (saved, clearing) = (&versions, &clearing);
-    let comparison = Comparison { admin, manifest, target, is_foreign, saved, names, clearing };
+    let comparison = Comparison { admin, backup, target, is_foreign, saved, names, clearing };
     let sides = comparison.sides(&loader).await?;
     let extent = Extent {
         // No transfer or trade names a copy.

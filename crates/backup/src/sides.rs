@@ -2,21 +2,25 @@
 //!
 //! **The rule: an item is at risk if both sides have changed since the backup.** A finished trade or transfer leaves
 //! no record, but it raises the version of each partition that it writes. What cannot be compared counts as changed.
+//!
+//! **A partition goes back only if this command has yet to replace it, or would if given the rest of its cut.** All
+//! others stay, even those that an earlier run has loaded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use edgeward_client::api::{ExportPartitionRequest, ListKeyspacesRequest, is_registry};
+use edgeward_client::api::{ExportPartitionRequest, ListKeyspacesRequest, ends_at_ms, is_registry};
 use edgeward_client::{ClusterClient, Error};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use crate::clearing::Clearing;
 use crate::clock::unix_ms;
 use crate::image::Image;
-use crate::loader::Loader;
-use crate::source::has_ended;
-use crate::{Admin, Manifest, Target};
+use crate::loader::{Loader, Stage};
+use crate::source::{Source, has_ended};
+use crate::{Admin, Backup, Target};
 
 /// How many partitions of each side a refusal names.
 const NAMED: usize = 20;
@@ -37,7 +41,7 @@ impl Versions {
 /// One restore, before its first change.
 pub(crate) struct Comparison<'a> {
     pub(crate) admin: &'a Admin,
-    pub(crate) manifest: &'a Manifest,
+    pub(crate) backup: &'a Backup,
     pub(crate) target: &'a Target,
     /// Whether the backup is known to be of another keyspace or cluster.
     pub(crate) is_foreign: bool,
@@ -59,6 +63,15 @@ pub(crate) struct Sides {
     gone: BTreeSet<Bytes>,
     /// Those to be loaded that a restore has emptied already.
     pub(crate) closed: BTreeSet<Bytes>,
+}
+
+/// Partitions that a restore is to replace, by how far it has come with them.
+#[derive(Default)]
+struct Stages {
+    due: BTreeSet<Bytes>,
+    /// Whether any of those is surely left to do. The others may be an earlier run's work, or past restoring.
+    is_any_sure: bool,
+    done: BTreeSet<Bytes>,
 }
 
 enum Live {
@@ -85,7 +98,7 @@ impl Comparison<'_> {
         let mut reads = stream::iter(&listed).map(&read).buffer_unordered(admin.pace.reads);
         let (mut deleted, mut held) = (self.saved.0.clone(), None);
         // A fork has other writes under the same versions.
-        let is_comparable = !self.is_foreign && self.manifest.salvaged.is_none();
+        let is_comparable = !self.is_foreign && self.backup.manifest.salvaged.is_none();
         while let Some((name, found)) = reads.next().await {
             let (live, stays) = found.map_err(|it| self.failure(&name, &it))?;
             if matches!(live, Live::Deleted) {
@@ -135,24 +148,22 @@ impl Comparison<'_> {
 
     /// Names both sides, if an item may have passed between them.
     pub(crate) async fn risk(&self, sides: &Sides, loader: &Loader<'_>) -> Result<Option<String>> {
-        let full_name = |it: &Bytes| format!("{}/{}", self.target.keyspace, it.escape_ascii());
-        let mut staying = self.keyspaces_that_stay().await?;
-        staying.extend(sides.kept.iter().take(NAMED + 1).map(full_name));
-        // Between two that are both deleted there is no item left to lose or double.
-        let revived = (!staying.is_empty()).then_some(&sides.revived).into_iter().flatten();
-        staying.extend(sides.gone.iter().take(NAMED + 1).map(full_name));
-        if staying.is_empty() {
-            return Ok(None);
+        let replaced = self.stages(sides.replaced.union(&sides.closed), sides, loader).await?;
+        let revived = self.stages(&sides.revived, sides, loader).await?;
+        // A run that only finishes what another has begun takes no new risk with these.
+        let does_more = replaced.is_any_sure || revived.is_any_sure;
+        let mut staying = self.full_names(&sides.kept);
+        if does_more {
+            staying.extend(self.full_names(&self.unlike_the_backup(replaced.done).await?));
         }
-        let if_due = async |name: &Bytes| {
-            let has_begun = loader.has_begun(name).await.map_err(|it| self.failure(name, &it))?;
-            anyhow::Ok((!has_begun).then(|| full_name(name)))
-        };
-        let asked =
-            stream::iter(sides.replaced.iter().chain(&sides.closed).chain(revived)).map(&if_due);
-        let due = asked.buffered(self.admin.pace.parallel).try_filter_map(async |it| Ok(it));
-        let going_back: Vec<_> = due.take(NAMED + 1).try_collect().await?;
-        Ok((!going_back.is_empty()).then(|| {
+        staying.extend(self.staying_elsewhere(does_more).await?);
+        // Between two that are both deleted there is no item left to lose or double.
+        let returning = revived.due.iter().filter(|_| !staying.is_empty());
+        let going_back = self.full_names(replaced.due.iter().chain(returning));
+        staying.extend(
+            self.full_names(sides.gone.iter().chain(revived.done.iter().filter(|_| does_more))),
+        );
+        Ok((!going_back.is_empty() && !staying.is_empty()).then(|| {
             format!(
                 "these have changed since the backup, and would go back: {}\n  these may have traded \
                  with them, and would not: {}",
@@ -162,22 +173,107 @@ impl Comparison<'_> {
         }))
     }
 
-    /// The other keyspaces that have partitions. The rest of a cut is expected to go back with a whole backup.
-    async fn keyspaces_that_stay(&self) -> Result<Vec<String>> {
-        let Self { admin, manifest, target, .. } = *self;
-        let mut staying = Vec::new();
-        if target.keyspace != manifest.keyspace {
+    /// Enough for [`list`].
+    fn full_names<'n>(&self, names: impl IntoIterator<Item = &'n Bytes>) -> Vec<String> {
+        let full_name = |it: &Bytes| format!("{}/{}", self.target.keyspace, it.escape_ascii());
+        names.into_iter().take(NAMED + 1).map(full_name).collect()
+    }
+
+    async fn stages(
+        &self,
+        names: impl IntoIterator<Item = &Bytes>,
+        sides: &Sides,
+        loader: &Loader<'_>,
+    ) -> Result<Stages> {
+        let knows_closer = self.admin.has_third_level(loader.keyspace).await?;
+        let ask = async |name: &Bytes| (name.clone(), loader.stage(name).await);
+        let mut answers = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.reads);
+        let mut stages = Stages::default();
+        while let Some((name, stage)) = answers.next().await {
+            match stage {
+                Ok(Stage::Closed) => false,
+                Ok(Stage::Done) => stages.done.insert(name),
+                Ok(Stage::Due) => {
+                    stages.is_any_sure |= (knows_closer || !sides.closed.contains(&name))
+                        && ends_at_ms(&name).is_none_or(|it| it > unix_ms());
+                    stages.due.insert(name)
+                }
+                // Its holds may be waiting for a closed partition.
+                Err(_) if !sides.closed.is_empty() => stages.due.insert(name),
+                Err(error) => return Err(self.failure(&name, &error)),
+            };
+        }
+        Ok(stages)
+    }
+
+    /// Those of `names` that do not have just the backup's keys and values. A restore leaves no version to compare.
+    async fn unlike_the_backup(&self, mut names: BTreeSet<Bytes>) -> Result<BTreeSet<Bytes>> {
+        let large = Semaphore::new(1);
+        let if_alike = async |saved: Image| {
+            let source = Source::new(self.admin, &self.target.keyspace, &saved.name);
+            let (live, _room) = source.read(&large).await.ok()?;
+            let now_ms = unix_ms();
+            values(&live, now_ms).eq(values(&saved, now_ms)).then(|| saved.name.clone())
+        };
+        for number in 0..self.backup.manifest.segments.len() {
+            if names.is_empty() {
+                break;
+            }
+            let mut images = self.backup.segment(number).await?;
+            images.retain(|it| names.contains(&it.name));
+            let reads = stream::iter(images).map(&if_alike);
+            let mut reads = reads.buffer_unordered(self.admin.pace.parallel);
+            while let Some(alike) = reads.next().await {
+                if let Some(name) = alike {
+                    names.remove(&name);
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    /// What stays in the other keyspaces.
+    async fn staying_elsewhere(&self, does_more: bool) -> Result<Vec<String>> {
+        let Self { admin, backup: Backup { manifest, .. }, target, .. } = *self;
+        let (mut staying, is_copy) = (Vec::new(), target.keyspace != manifest.keyspace);
+        if is_copy && !does_more {
             return Ok(staying);
         }
         let all = admin.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest {}).await);
         for name in all.await?.keyspaces.into_iter().map(|it| it.name) {
-            let goes_back = name == target.keyspace
-                || target.partitions.is_empty() && manifest.is_cut_with(&name);
-            if !goes_back && admin.partitions(&name, Bytes::new()).await? != Default::default() {
-                staying.push(format!("all of {name}"));
+            let follows = !is_copy && target.partitions.is_empty() && manifest.is_cut_with(&name);
+            if name == target.keyspace
+                || follows && (target.delete_others || !does_more)
+                || admin.partitions(&name, Bytes::new()).await? == Default::default()
+            {
+                continue;
             }
+            staying.extend(match follows {
+                true => (self.staying_in_cut(&name).await)
+                    .unwrap_or_else(|error| vec![format!("all of {name} ({error})")]),
+                false => vec![format!("all of {name}")],
+            });
         }
         Ok(staying)
+    }
+
+    /// The changed partitions that the same command leaves alone in another keyspace of the cut.
+    async fn staying_in_cut(&self, keyspace: &str) -> Result<Vec<String>> {
+        let backup = &self.backup.of_same_cut(keyspace).await?;
+        let (mut saved, mut names) = (Versions::default(), BTreeSet::new());
+        let note = |image: &Image| {
+            saved.note(image);
+            names.extend((!is_registry(&image.name)).then(|| image.name.clone()));
+        };
+        backup.verify_each(note).await?;
+        let (saved, names) = (&saved, &names);
+        let target = &Target { keyspace: keyspace.into(), ..self.target.clone() };
+        let other = Comparison { backup, target, saved, names, ..*self };
+        let loader = target.loader(self.admin, backup, 0).await?;
+        let sides = other.sides(&loader).await?;
+        let unloaded = other.stages(sides.kept.intersection(names), &sides, &loader).await?.due;
+        let changed = other.unlike_the_backup(unloaded).await?;
+        Ok(other.full_names(sides.kept.difference(names).chain(&changed)))
     }
 
     async fn read(&self, name: &Bytes) -> Result<Live, Error> {
@@ -214,6 +310,12 @@ impl Comparison<'_> {
             location => Ok(location?.bytes > 0),
         }
     }
+}
+
+fn values(image: &Image, now_ms: u64) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+    let keys = image.keys.iter();
+    keys.filter(move |(_, held)| held.expiry.is_none_or(|it| it.left_ms(now_ms) > 0))
+        .map(|(key, held)| (key, &held.value))
 }
 
 fn list(mut names: Vec<String>) -> String {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 /// Where and how a backup is restored.
+#[derive(Clone)]
 pub struct Target {
     /// It is created with the backup's settings if need be.
     pub keyspace: String,

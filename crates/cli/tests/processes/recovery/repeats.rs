@@ -109,7 +109,14 @@ async fn a_restore_resumes_whole_if_only_one_run_has_the_rest_of_its_cut() {
     let away = cluster.folder().join("away");
     for (label, from, to) in [("first", &backups[1], &away), ("second", &away, &backups[1])] {
         let restore = format!("restore {} --overwrite --label {label}", backups[0].display());
-        kill_half_way(&cluster, &restore, &world).await;
+        let first_run = match *from == away {
+            true => {
+                cluster.refused(&restore, "all of shops (its backup is not beside this one)");
+                format!("{restore} --accept-loss")
+            }
+            false => restore.clone(),
+        };
+        kill_half_way(&cluster, &first_run, &world).await;
         fs::rename(from, to).unwrap();
         cluster.run(&restore);
         assert_eq!(world.count("").await.unwrap().count, keys, "{label}");

@@ -7,9 +7,11 @@ use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::{RestorePartitionRequest, TransferRecord};
 use edgeward_client::{Partition, Transaction, TransferKey};
 use futures_util::future::join_all;
+use serde_json::Value as Json;
 
 use super::backup::make_large;
-use super::text;
+use super::issued::{HOUR, issue};
+use super::{printed, text};
 use crate::support::{TestCluster, until};
 
 async fn give(from: &Partition, to: &Partition) {
@@ -196,4 +198,124 @@ async fn a_giver_that_another_restore_closed_or_that_a_copy_deleted_does_not_ret
     client.cluster(None).await.unwrap().restore_partition(closing).await.unwrap();
     let restore = format!("restore {backup} --overwrite --partition ada");
     cluster.refused(&restore, "would go back: local/ada");
+}
+
+/// Both have a hat, and Bob has the sword.
+async fn ada_and_bob(cluster: &TestCluster, keyspaces: [&str; 2]) -> [Partition; 2] {
+    let client = cluster.client().await;
+    let (ada, bob) = (client.partition(keyspaces[0], "ada"), client.partition(keyspaces[1], "bob"));
+    for (partition, key) in [(&ada, "hat"), (&bob, "hat"), (&bob, "sword")] {
+        partition.put(key, "rare").await.unwrap();
+    }
+    [ada, bob]
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_an_earlier_run_loaded_stays() {
+    let cluster = TestCluster::running(1, &[]);
+    let [ada, bob] = ada_and_bob(&cluster, ["local"; 2]).await;
+    let first = format!("restore {} --overwrite --partition ada", cluster.back_up("local", ""));
+    cluster.run(&first);
+    give(&bob, &ada).await;
+    let both = format!("{first} --partition bob");
+    cluster.refused(&both, "would not: local/ada");
+    assert_eq!(text(&bob, "sword").await, None);
+    ada.delete_partition().await.unwrap();
+    cluster.refused(&both, "would not: local/ada");
+    assert_eq!(cluster.run(&format!("{both} --label again"))["loaded"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_run_overwrites_the_rest_only_if_what_the_first_loaded_is_unchanged() {
+    let cluster = TestCluster::running(1, &[]);
+    let [ada, bob] = ada_and_bob(&cluster, ["local"; 2]).await;
+    let restore = format!("restore {}", cluster.back_up("local", ""));
+    ada.delete_partition().await.unwrap();
+    assert_eq!(printed(&cluster.operator(&restore).output().unwrap(), 3)["loaded"], 1);
+    give(&bob, &ada).await;
+    cluster.refused(&format!("{restore} --overwrite"), "would not: local/ada");
+    give(&ada, &bob).await;
+    assert_eq!(cluster.run(&format!("{restore} --overwrite"))["loaded"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_may_have_traded_with_another_keyspace_is_not_replaced_unasked() {
+    let cluster = TestCluster::running(1, &[]);
+    let [ada, _] = ada_and_bob(&cluster, ["local"; 2]).await;
+    let restore = format!("restore {} --overwrite --into live", cluster.back_up("local", ""));
+    cluster.run(&restore);
+    give(&ada.client().partition("live", "bob"), &ada).await;
+    assert_eq!(cluster.run(&restore)["done_before"], 2);
+    cluster.refused(&format!("{restore} --label again"), "would not: all of local");
+}
+
+/// Bob gives his sword to a newer name in Ada's keyspace. Returns the commands that restore her keyspace and his.
+async fn trade_after_a_cut(cluster: &TestCluster) -> ([String; 2], [Partition; 2]) {
+    cluster.run("keyspace create guilds");
+    let [ada, bob] = ada_and_bob(cluster, ["guilds", "local"]).await;
+    let output = cluster.operator("backup create guilds local --to backups").output().unwrap();
+    let mut cut = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>();
+    let restore =
+        |()| format!("restore {}", cut.next().unwrap().unwrap()["backup"].as_str().unwrap());
+    let newer = ada.client().partition("guilds", "newer");
+    give(&bob, &ada).await;
+    give(&ada, &newer).await;
+    ada.put("fee", "1").await.unwrap();
+    ([(); 2].map(restore), [bob, newer])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_the_same_command_leaves_alone_in_the_rest_of_a_cut_stays() {
+    let cluster = TestCluster::running(1, &[]);
+    let ([guilds, local], [bob, newer]) = trade_after_a_cut(&cluster).await;
+    cluster.refused(&format!("{local} --overwrite"), "would not: guilds/newer");
+    bob.delete_partition().await.unwrap();
+    cluster.refused(&local, "would not: guilds/newer, guilds/ada");
+    for restore in [&local, &guilds] {
+        cluster.run(&format!("{restore} --overwrite --delete-others"));
+    }
+    assert_eq!(
+        [text(&bob, "sword").await, text(&newer, "sword").await],
+        [Some("rare".into()), None]
+    );
+    for restore in [&local, &guilds] {
+        assert_eq!(cluster.run(&format!("{restore} --overwrite"))["loaded"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeat_needs_no_flag_whatever_clients_have_done_to_what_was_loaded() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    ada_and_bob(&cluster, ["game"; 2]).await;
+    let game = issue(&client, "game", HOUR).await;
+    issue(&client, "game", Duration::from_secs(10)).await;
+    let restore = format!("restore {} --overwrite --into", cluster.back_up("game", ""));
+    for keyspace in ["game", "copy"] {
+        cluster.run(&format!("{restore} {keyspace}"));
+        let [ada, bob] = ["ada", "bob"].map(|it| client.partition(keyspace, it));
+        give(&bob, &ada).await;
+        for partition in [bob, client.partition(keyspace, game.name().clone())] {
+            partition.delete_partition().await.unwrap();
+        }
+        let list = format!("ls {keyspace}");
+        until("they retire", || super::names(&cluster.run(&list)["entries"]) == ["ada"]);
+        assert_eq!(cluster.run(&format!("{restore} {keyspace}"))["loaded"], 0);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_cut_whose_keyspaces_are_restored_with_different_flags_doubles_an_item() {
+        let cluster = TestCluster::running(1, &[]);
+        let ([guilds, local], owners) = trade_after_a_cut(&cluster).await;
+        cluster.run(&format!("{local} --overwrite --delete-others"));
+        cluster.operator(&format!("{guilds} --overwrite")).output().unwrap();
+        for owner in owners {
+            assert!(text(&owner, "sword").await.is_some(), "it exists once: the bug is fixed");
+        }
+    }
 }
