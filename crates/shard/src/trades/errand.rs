@@ -50,6 +50,11 @@ impl<'a> Errand<'a> {
         self.traffic.requests().get(self.key).is_some()
     }
 
+    /// How long ago an awaited call came.
+    pub(super) fn age_ms(&self) -> u64 {
+        (self.view.now() - self.traffic.requests()[self.key].arrived_at()).as_millis() as u64
+    }
+
     pub(super) fn draw_id(&mut self, issued_ms: u64) -> RequestId {
         RequestId::new(issued_ms, self.traffic.rng().random())
     }

@@ -105,8 +105,7 @@ impl Reading {
         }
         let Some(mut held) = self.held_results.take().map(Vec::into_iter) else {
             let parts = self.busy().map(|it| self.trade.parts[it].clone()).collect();
-            let trade =
-                Trade { id: errand.draw_id(errand.view().agreed_ms()), sender: None, parts };
+            let trade = Trade { id: errand.draw_id(self.issued_ms(errand)), sender: None, parts };
             self.attempt = Some(Attempt::begin(trade, errand));
             return Progress::Waiting;
         };
@@ -118,6 +117,13 @@ impl Reading {
             }
         }
         Progress::Done(Ok(Written { version: Version(0), failed_condition: None, results }))
+    }
+
+    /// The oldest attempt gets through, so each has the age of its call, as far as its keyspaces take such an ID.
+    fn issued_ms(&self, errand: &Errand) -> u64 {
+        let (view, parts) = (errand.view(), self.trade.parts.iter());
+        let limits_ms = parts.map(|it| view.catalog().result_ttl_ms(it.address.keyspace()) / 2);
+        view.agreed_ms().saturating_sub(limits_ms.fold(errand.age_ms(), u64::min))
     }
 
     fn busy(&self) -> impl Iterator<Item = usize> {

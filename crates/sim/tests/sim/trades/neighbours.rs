@@ -45,6 +45,32 @@ fn a_starved_write_is_served_and_stops_no_trade_of_other_keys() -> Result<(), Vi
 }
 
 #[test]
+fn a_view_gets_through_among_younger_trades() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let mut all = Vec::new();
+    for (number, name) in (0..).zip(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]) {
+        all.push(market.join(name, number % 9)?);
+    }
+    let mut views = Vec::new();
+    for round in 0..300 {
+        let parts = [0, 1, 5].map(|it| (&all[(round * 7 + it) % all.len()], add("gold", 1)));
+        let node = NodeId(round as u16 % 9);
+        let trade = market.cluster.draw_trade(node, &parts);
+        market.cluster.begin_asking(None, node, parts[0].0, trade);
+        if [20, 40, 60].contains(&round) {
+            let parts = Vec::from_iter(all.iter().map(|it| (it, look("gold"))));
+            let view = market.cluster.draw_trade(COORDINATOR, &parts);
+            views.push(market.cluster.begin_asking(None, COORDINATOR, &all[0], view));
+        }
+        market.cluster.wait(50)?;
+    }
+    for answer in views.into_iter().map(|it| market.cluster.answer_to(it)) {
+        assert!(matches!(answer, Some(Ok(_))), "{answer:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_view_is_served_by_nodes_that_are_low_on_room() -> Result<(), Violation> {
     let mut market = Market::open()?;
     market.cluster.inflict(Harm::InReserve.on(market.cluster.all()));
