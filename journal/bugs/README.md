@@ -343,6 +343,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [`can-stop` allowed two stops that took a majority away](stops-that-were-not-safe.md).
 - [Restores and copies risked items, and only warned](restores-that-only-warned.md).
 - [A restore waited for partitions that it had closed, and left some unweighed](a-restore-that-waited-for-itself.md).
+- [A disk refused keys that were replaced under the older release](keys-replaced-while-back.md): still open.
 - [A restore overlooked partitions that stay](restored-once-stays.md).
 - [A killed `restore --delete-others` deleted newer names](a-clearing-with-no-plan.md).
 - [A name that was in no backup used its versions again](names-in-no-backup.md).

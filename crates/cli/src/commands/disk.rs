@@ -96,7 +96,10 @@ fn adopt(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
     let is_old = disk.is_behind_seal() || edgeward_node::was_found_old(saved, &records)?;
     ensure!(accepts_loss || !is_old, GONE_BACK);
     disk.adopt(accepts_loss).context(super::PartlyDone)?;
-    announce!("The files in {} now count as the latest. Start the node.", data.display());
+    announce!(
+        "The files in {} now count as the latest. Start the node. It still refuses them if they are tied to other secrets.",
+        data.display()
+    );
     Ok(())
 }
 

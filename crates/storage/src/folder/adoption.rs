@@ -54,7 +54,7 @@ impl<'a> Adoptee<'a> {
         (&self.disk.tables, self.disk.records())
     }
 
-    /// Makes it count as the latest, and as its cluster's, at the next start.
+    /// Makes it count as the latest at the next start, and as its cluster's if it has no tie.
     pub fn adopt(self, accepts_loss: bool) -> Result<(), Error> {
         tie::adopt(&*self.disk.files)?;
         give(self.folder, accepts_loss)

@@ -1,0 +1,57 @@
+"""A cluster is upgraded and goes back to $RELEASED. There its authority and signing.pub are replaced. n0 is upgraded again.
+CONTROL=1 leaves out the first upgrade."""
+
+import os
+import shutil
+import time
+
+from rig import BINARY, CONTROL, Rig, main
+
+RELEASED = os.environ.get("RELEASED", "edgeward-559070fa")
+
+
+def roll(rig: Rig, binary: str) -> None:
+    for n in rig.site:
+        rig.stop(n)
+        rig.binaries[n] = binary
+        rig.start(n)
+        assert rig.until_ready(n) and rig.until_whole(30)
+        while not os.path.exists(f"{rig.data(n)}/disk/tie"):
+            time.sleep(0.1)
+
+
+def case() -> tuple[bool, str]:
+    with Rig([[3]], binary=RELEASED) as rig:
+        rig.put_surely(0, "local/ada")
+        if not CONTROL:
+            roll(rig, BINARY)
+            roll(rig, RELEASED)
+        current, old, new = (f"{rig.dir}/{it}" for it in ["secrets", "old", "new"])
+        shutil.copytree(current, old)
+        rig.must("certs", "init", "--secrets", new, "--topology", rig.dir + "/topology.toml")
+        for files in [["ca.pem", "n{}.pem", "n{}.key"], ["signing.pub"]]:
+            rig.stop(*rig.site)
+            for n in rig.site:
+                for it in files:
+                    shutil.copy(f"{new}/{it.format(n)}", f"{rig.dir}/n{n}/secrets/")
+                    shutil.copy(f"{new}/{it.format(n)}", current)
+            if "signing.pub" in files:
+                rig.token = rig.must("token", "create", "admin", "--access", "admin", "--secrets", new).strip()
+            rig.start(*rig.site)
+            assert rig.until_whole(30)
+        rig.stop(0)
+        rig.binaries[0] = BINARY
+        rig.start(0)
+        if rig.until_ready(0, limit=15):
+            return False, "the disk opens"
+        assert "with other secrets" in rig.log(0)
+        for secrets in [old, new]:
+            rig.kill(0)
+            shutil.copy(f"{secrets}/signing.pub", f"{rig.dir}/n0/secrets/")
+            rig.start(0)
+            assert rig.until_ready(0), "the remedy fails"
+        assert "item" in rig.get(0, "local/ada")
+        return True, "the sound disk opened only after a start with the earlier signing.pub"
+
+
+main(case)
