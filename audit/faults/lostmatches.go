@@ -268,8 +268,10 @@ func (t *tournament) judge(when string) {
 		}
 		return err
 	})
-	into := fmt.Sprint(t.keyspace, "-", record.Now().Milliseconds())
+	var into string
 	copied := t.insist(check.LostMatches, func() error {
+		// A restore does not replace the copy of an earlier try unasked.
+		into = fmt.Sprint(t.keyspace, "-", record.Now().Milliseconds())
 		backup, err := t.Cluster.Backup(load.Patience, "backup", "create", t.keyspace)
 		if err == nil {
 			_, err = t.Cluster.Operate(load.Patience, "restore", backup, "--into", into, "--at", cluster.ZoneName(t.safe)+"-s0", "--overwrite")
