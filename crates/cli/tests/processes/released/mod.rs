@@ -23,6 +23,8 @@ const FROM_LEVEL_1: [(&str, i32, &str); 3] = [
     ("cluster finalize", 0, "now at level 3"),
     (SALE, 0, "-5"),
 ];
+const FROM_LEVEL_2: [(&str, i32, &str); 3] =
+    [(SALE, 0, "-5"), ("cluster finalize", 0, "now at level 3"), (SALE, 0, "-10")];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_cluster_that_was_stopped_opens_whole() {
@@ -41,10 +43,43 @@ async fn a_cluster_that_was_killed_under_load_opens_whole() {
 async fn a_cluster_that_was_killed_while_it_traded_opens_whole() {
     let cluster = Recorded::unpack("22d05d7f-killed");
     opens_whole(&cluster, &[(SALE, 0, "-5")]).await;
-    check_counters(&cluster, 10);
+    check_traders(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_killed_with_keys_held_opens_whole() {
+    let cluster = Recorded::unpack("559070fa-killed");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_traders(&cluster);
+    check_sales(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_stopped_with_keys_held_opens_whole() {
+    let cluster = Recorded::unpack("559070fa-stopped");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_sales(&cluster);
+}
+
+fn check_traders(cluster: &Recorded) {
+    check_counters(cluster, 10);
     for pair in 0..6 {
         let sides = [format!("busy/payee-{pair}"), format!("busy-far/payer-{pair}")];
-        assert_eq!(sides.iter().map(|side| count(&cluster, side)).sum::<i64>(), 0);
+        assert_eq!(sides.iter().map(|side| count(cluster, side)).sum::<i64>(), 0);
+    }
+}
+
+/// Each sale that was under way has ended whole or not at all, and holds no key any more.
+fn check_sales(cluster: &Recorded) {
+    let sold = cluster.text("sold");
+    for sale in (0..20).map(|it| it.to_string()) {
+        let sides = ["seller", "buyer"].map(|side| format!("busy/{side}-{sale}"));
+        let counts = sides.each_ref().map(|side| count(cluster, side));
+        let was_confirmed = sold.lines().any(|it| it == sale);
+        assert!(counts == [0, 1] || counts == [1, 0] && !was_confirmed, "{sides:?}: {counts:?}");
+    }
+    for side in cluster.text("held").split('\n') {
+        check(cluster, &[(&format!("put {side} count 9"), 0, "Saved")]);
     }
 }
 
@@ -113,6 +148,10 @@ fn check_what_exports_omit(cluster: &Recorded, age: &str, now_ms: u64) {
             (&format!("get local/ada-{age} gold --token {}", text("revoked")), 1, "revoked"),
         ],
     );
+    if cluster.folder().join(format!("{age}.traded")).exists() {
+        let parts = format!("'brief/till-{age}: add gold 7' 'brief/wallet-{age}: add gold -7'");
+        check(cluster, &[(&format!("trade {parts} --request-id {id}"), 0, &text("traded"))]);
+    }
 }
 
 /// Finishes what was under way, and writes where partitions were deleted.
