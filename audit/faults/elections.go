@@ -64,11 +64,10 @@ func (d *Director) oldCandidacy() {
 	}
 }
 
-// wholeWithout waits until no other node has a partition that is short, leaderless or counts on a lost disk. It goes
-// round twice, since a node that was seen whole may have been handed a short partition while another was awaited.
+// wholeWithout waits until no other node has a partition that is short, leaderless or counts on a lost disk.
 func (d *Director) wholeWithout(absent int) bool {
 	time.Sleep(3 * time.Second)
-	waiting, again := d.others(absent), d.others(absent)
+	waiting := d.others(absent)
 	return d.insist(check.Recovers, func() error {
 		var problem string
 		waiting = slices.DeleteFunc(waiting, func(id int) bool {
@@ -81,8 +80,6 @@ func (d *Director) wholeWithout(absent int) bool {
 		})
 		if problem != "" {
 			return fmt.Errorf("while n%d is away, %s", absent, problem)
-		} else if waiting, again = again, nil; len(waiting) > 0 {
-			return fmt.Errorf("while n%d is away, the others have been seen whole only once", absent)
 		}
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -111,7 +112,16 @@ func (d *Director) rollback() {
 	}
 	calls = append(calls, e.write(p))
 	before := e.contents(node)
-	d.operate(check.Restores, "restore", backup, "--partition", p.Name, "--overwrite", "--accept-loss")
+	restore := []string{"restore", backup, "--partition", p.Name, "--overwrite"}
+	d.insist(check.Restores, func() error {
+		// The others have changed too, so it must ask first, and name only this one as going back.
+		_, err := d.Cluster.Operate(2*load.Patience, restore...)
+		if err == nil || !strings.Contains(err.Error(), "--accept-loss\n  these have changed since the backup, and would go back: "+p.Keyspace+"/"+p.Name+"\n") {
+			return fmt.Errorf("the restore of one partition beside others that have changed gave: %v", err)
+		}
+		return nil
+	})
+	d.operate(check.Restores, append(restore, "--accept-loss")...)
 	for _, crashes := range []bool{false, true} {
 		if crashes {
 			d.kill(d.Cluster.Zones[chosen]...)

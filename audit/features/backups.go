@@ -70,8 +70,13 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 	into, limit := keyspace+"-restored", time.Duration(rng.IntN(3000))*time.Millisecond
 	stopPeeking := r.peek(partitions[0], into)
 	defer stopPeeking()
+	restore := []string{"restore", backup, "--into", into, "--overwrite"}
+	if slices.Contains(readyMade, keyspace) {
+		// Transfers cross between these keyspaces, so the copy of one has loose ends.
+		restore = append(restore, "--accept-loss")
+	}
 	if r.outlast(func() error {
-		_, err := r.Layout.Operate(limit, "restore", backup, "--into", into, "--overwrite", "--accept-loss")
+		_, err := r.Layout.Operate(limit, restore...)
 		limit = load.Patience
 		return err
 	}) {

@@ -79,12 +79,13 @@ func startCuts(r *Run) (func(), error) {
 	if err != nil {
 		return nil, err
 	}
-	r.keepCopying(keyspace, m.traders, func(copies []*record.Partition) { check.Items(r.verdict, check.Cuts, m.items, copies) })
+	// Some traders crash early, and leave tickets that have no parcel.
+	r.keepCopying(keyspace, m.traders, func(copies []*record.Partition) { check.Items(r.verdict, check.Cuts, m.items, copies) }, "--accept-loss")
 	return m.close, nil
 }
 
 // keepCopying restores one backup of a keyspace after another beside it, and has these partitions of each judged.
-func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge func([]*record.Partition)) {
+func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge func([]*record.Partition), flags ...string) {
 	into := keyspace + "-restored"
 	r.repeat(100, func(*rand.Rand) {
 		r.outlast(func() error {
@@ -92,7 +93,8 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 			if err != nil {
 				return err
 			}
-			if _, err := r.Layout.Operate(load.Patience, "restore", backup, "--into", into, "--overwrite", "--accept-loss"); err != nil {
+			restore := append([]string{"restore", backup, "--into", into, "--overwrite"}, flags...)
+			if _, err := r.Layout.Operate(load.Patience, restore...); err != nil {
 				return err
 			}
 			var copies []*record.Partition

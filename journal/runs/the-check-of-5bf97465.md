@@ -106,7 +106,7 @@ The logs do not name the two partitions. So it is not ruled out that a node put 
 
 - After each trade its caller writes another key, which must get a later version, and be in no backup without the trade.
 - The run `upkeep` drops a keyspace amid trades and kills, and renews all certificates before a power cut. The check of `22d05d7f` did not include it.
-- `old-candidacy` sees every node whole twice, within the same minute, before each wipe.
+- `old-candidacy` sees every node whole twice, within the same minute, before each wipe. That eased the scene, and was later undone.
 - The probe of the peer port took its own timeout for a rejection, in one trial of a debug build. That may be what [an earlier check](the-check-of-7a068ba9.md#what-the-audit-does-not-cover) saw.
   The probe's closing record then tripped a debug assertion in rustls, which release builds leave out.
 

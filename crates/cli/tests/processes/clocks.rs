@@ -149,7 +149,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     run(&cluster, 0, "edgeward put local/ada gold 100 --site z0-s0");
     run(&cluster, 0, "edgeward put local/bob gold 100 --site z2-s0; edgeward pin local/bob z2-s0");
     run(&cluster, 0, "edgeward backup create local --to $OUT/backups");
-    run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
+    let game = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
     run(&cluster, 0, "edgeward export local --to $OUT/lines");
     run(&cluster, 0, "edgeward keyspace create copy");
     cluster.set_rules(&wrong_by(HOUR_MS / 2, cluster.nodes())).unwrap();
@@ -165,6 +165,8 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     cluster.start_and_wait();
     until_agreed(&cluster, 0);
     run(&cluster, 0, "edgeward put local/bob gold 200");
+    let restore = run(&cluster, 0, "echo restore $OUT/backups/* --overwrite");
+    assert_eq!(cluster.only_sides(&restore), ["local/bob", game.lines().next().unwrap()]);
     run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite --accept-loss");
     run(&cluster, 0, "edgeward put local/ada gold 200");
 }

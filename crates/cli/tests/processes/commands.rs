@@ -115,9 +115,14 @@ fn a_timeout_of_zero_is_the_default_one_over_http_as_on_a_stream() {
 fn ls_leaves_out_a_name_whose_only_transaction_failed() {
     let cluster = TestCluster::running(1, &[]);
     for name in ["typo", "mended"] {
-        // Its exit code depends on whether a hedge is still unanswered.
-        let txn = format!("! edgeward txn local/{name} 'put round one' 'add round 1'");
-        assert!(run(&cluster, 0, &txn).contains("not a decimal integer"));
+        let txn = format!("edgeward txn local/{name} 'put round one' 'add round 1' || echo $?");
+        // While a hedge is unanswered the outcome is unknown, and the exit code must be 4.
+        crate::support::until("a failure that no hedge outlasts", || {
+            let said = run(&cluster, 0, &txn);
+            assert!(said.contains("not a decimal integer"), "{said}");
+            assert!(matches!(said.lines().next(), Some("1" | "4")), "{said}");
+            said.starts_with('1')
+        });
     }
     run(&cluster, 0, "edgeward put local/mended round 1");
     assert_eq!(run(&cluster, 0, "edgeward ls local").trim(), "mended");

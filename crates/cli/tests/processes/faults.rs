@@ -10,7 +10,7 @@ use edgeward_topology::NodeId;
 
 use crate::clients::{run, shell, until_well};
 use crate::load::Load;
-use crate::support::{BINARY, ROUND_TRIP_MS, TestCluster, until};
+use crate::support::{BINARY, PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
 /// The load's own node, which therefore leads its partitions at first.
 const LEADER: NodeId = NodeId(0);
@@ -248,58 +248,73 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
 /// The directory has the host as a member, so neither of the runbook's ways out may need the directory.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbook_says() {
-    lose_a_host_in_a_power_cut_of_all(true);
+    for is_replaced in [false, true] {
+        lose_a_host_in_a_power_cut_of_all(is_replaced, Duration::ZERO);
+    }
 }
 
 /// The host is a keeper of every node of the other zones.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "another zone's own partition to serve")]
+#[should_panic(expected = "another zone's own partition waited")]
 async fn open_bug_a_host_that_a_power_cut_of_all_has_taken_holds_up_no_other_zone() {
-    lose_a_host_in_a_power_cut_of_all(false);
+    assert!(
+        lose_a_host_in_a_power_cut_of_all(false, PATIENCE),
+        "another zone's own partition waited"
+    );
 }
 
-fn lose_a_host_in_a_power_cut_of_all(vouches_for_other_zones: bool) {
-    for is_replaced in [false, true] {
-        let (cluster, gone, mates) = (TestCluster::running(3, &[]), NodeId(5), [3, 4].map(NodeId));
-        let works =
-            |command: &str| shell(&cluster, &format!("edgeward {command}")).status.success();
-        run(&cluster, 0, "edgeward put regional/ada gold 100 && edgeward put local/ada gold 100");
-        until_well(&cluster);
-        cluster.kill_all().unwrap();
-        cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
-        let others = cluster.nodes().iter().filter(|it| **it != gone);
-        others.for_each(|node| cluster.start(*node).unwrap());
-        if !vouches_for_other_zones {
-            until("another zone's own partition to serve", || works("put local/ada gold 200"));
-        }
-        until("the status to say why", || {
-            let status = shell(&cluster, "edgeward status").stdout;
-            String::from_utf8_lossy(&status)
-                .lines()
-                .any(|it| it.contains("n0, n1, n2") && it.contains("waiting for n5"))
-        });
-        assert!(!works("get regional/ada gold --timeout 2s"));
-        if is_replaced {
-            fs::remove_dir_all(cluster.data_folder(gone)).unwrap();
-            cluster.start(gone).unwrap();
-        }
-        for node in mates.into_iter().filter(|_| !is_replaced) {
-            assert!(cluster.terminate(node).unwrap().success());
-            run(
-                &cluster,
-                0,
-                &format!("edgeward disk adopt --data {}", cluster.data_folder(node).display()),
-            );
-            cluster.start(node).unwrap();
-        }
-        if vouches_for_other_zones && !is_replaced {
-            run(&cluster, 0, "edgeward cluster vouch n0 n1 n2 n6 n7 n8");
-        }
-        until("the local name", || works("put local/ada gold 200"));
-        until("the old name", || works("put regional/ada silver 1"));
-        until("a new name", || works("put regional/bob gold 1"));
-        assert_eq!(run(&cluster, 0, "edgeward get regional/ada gold").trim(), "100");
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "another zone's own partition waited")]
+async fn open_bug_a_host_that_a_power_cut_of_all_has_taken_holds_up_no_other_zone_until_it_is_replaced()
+ {
+    assert!(
+        lose_a_host_in_a_power_cut_of_all(true, PATIENCE),
+        "another zone's own partition waited"
+    );
+}
+
+/// Says whether another zone's own partition served within `patience`, before an operator acted.
+fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, patience: Duration) -> bool {
+    let (cluster, gone, mates) = (TestCluster::running(3, &[]), NodeId(5), [3, 4].map(NodeId));
+    let works = |command: &str| shell(&cluster, &format!("edgeward {command}")).status.success();
+    run(&cluster, 0, "edgeward put regional/ada gold 100 && edgeward put local/ada gold 100");
+    until_well(&cluster);
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
+    let others = cluster.nodes().iter().filter(|it| **it != gone);
+    others.for_each(|node| cluster.start(*node).unwrap());
+    let (deadline, mut has_served) = (Instant::now() + patience, false);
+    while !has_served && Instant::now() < deadline {
+        has_served = works("put local/ada gold 200");
     }
+    until("the status to say why", || {
+        let status = shell(&cluster, "edgeward status").stdout;
+        String::from_utf8_lossy(&status)
+            .lines()
+            .any(|it| it.contains("n0, n1, n2") && it.contains("waiting for n5"))
+    });
+    assert!(!works("get regional/ada gold --timeout 2s"));
+    if is_replaced {
+        fs::remove_dir_all(cluster.data_folder(gone)).unwrap();
+        cluster.start(gone).unwrap();
+    }
+    for node in mates.into_iter().filter(|_| !is_replaced) {
+        assert!(cluster.terminate(node).unwrap().success());
+        run(
+            &cluster,
+            0,
+            &format!("edgeward disk adopt --data {}", cluster.data_folder(node).display()),
+        );
+        cluster.start(node).unwrap();
+    }
+    if !has_served && !is_replaced {
+        run(&cluster, 0, "edgeward cluster vouch n0 n1 n2 n6 n7 n8");
+    }
+    until("the local name", || works("put local/ada gold 200"));
+    until("the old name", || works("put regional/ada silver 1"));
+    until("a new name", || works("put regional/bob gold 1"));
+    assert_eq!(run(&cluster, 0, "edgeward get regional/ada gold").trim(), "100");
+    has_served
 }
 
 /// The snapshot has the note that `disk adopt` leaves. It is put back after a write that only n0 still has.

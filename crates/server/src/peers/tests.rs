@@ -41,17 +41,23 @@ struct World {
     listeners: Vec<std::net::TcpListener>,
     secrets: Secrets,
     folder: TempDir,
+    level: Level,
 }
 
 impl World {
-    fn new() -> Self {
+    /// The transport differs before and after `finalize`.
+    fn at_each_level() -> impl Iterator<Item = Self> {
+        [Level::default(), Level::NEWEST].into_iter().map(Self::new)
+    }
+
+    fn new(level: Level) -> Self {
         let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let listeners: Vec<_> = (0..3).map(bind).collect();
         let address = |node: NodeId| listeners[node.index()].local_addr().unwrap().to_string();
         let file = TopologyFile::grid([1, 3, 1], |_, _| 0, |node| (address(node), address(node)));
         let (topology, folder) = (Topology::new(file).unwrap(), TempDir::new().unwrap());
         let secrets = authority(folder.path().join("ours"), &topology);
-        Self { topology, listeners, secrets, folder }
+        Self { topology, listeners, secrets, folder, level }
     }
 
     fn tls(&self, secrets: &Secrets, node: u16) -> Option<Tls> {
@@ -60,7 +66,7 @@ impl World {
 
     fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Peers<Note> {
         let catalog = Catalog::founding(self.topology.clone());
-        let catalog = Arc::new(Catalog { level: Level::NEWEST, ..catalog });
+        let catalog = Arc::new(Catalog { level: self.level, ..catalog });
         Peers::new(
             NodeHandle::new(NodeId(node), catalog).0,
             (cluster, self.topology.clone()),
@@ -147,46 +153,51 @@ fn framed(from: u16) -> Vec<u8> {
 
 #[tokio::test]
 async fn frames_queued_while_dialling_arrive_in_order_and_answers_share_the_connection() {
-    let world = World::new();
-    let (mut listening, mut deaf) = (world.listening(0), world.deaf(1));
-    let sent: Vec<_> = (0..40).map(|n| Note(NodeId(1), vec![n; 5000 * usize::from(n)])).collect();
-    sent.iter().for_each(|note| deaf.send(NodeId(0), Lane::Commit, note.clone()));
-    let mut received = Vec::new();
-    while received.len() < sent.len() {
-        received
-            .extend(timeout(PATIENCE, listening.arrivals.recv()).await.unwrap().unwrap().frames);
+    for world in World::at_each_level() {
+        let (mut listening, mut deaf) = (world.listening(0), world.deaf(1));
+        let sent: Vec<_> =
+            (0..40).map(|n| Note(NodeId(1), vec![n; 5000 * usize::from(n)])).collect();
+        sent.iter().for_each(|note| deaf.send(NodeId(0), Lane::Commit, note.clone()));
+        let mut received = Vec::new();
+        while received.len() < sent.len() {
+            received.extend(
+                timeout(PATIENCE, listening.arrivals.recv()).await.unwrap().unwrap().frames,
+            );
+        }
+        assert!(received == sent);
+        reach(&mut listening, &mut deaf).await;
     }
-    assert!(received == sent);
-    reach(&mut listening, &mut deaf).await;
 }
 
 #[tokio::test]
 async fn nodes_that_dial_each_other_at_once_settle_on_one_connection() {
-    let world = World::new();
-    let (mut a, mut b) = (world.listening(0), world.listening(1));
-    a.send(NodeId(1), Lane::Commit, Note(NodeId(0), vec![]));
-    b.send(NodeId(0), Lane::Commit, Note(NodeId(1), vec![]));
-    reach(&mut a, &mut b).await;
-    reach(&mut b, &mut a).await;
-    let open = |peers: &Peers<Note>| peers.network.handle.metrics().peer_connections.get();
-    until(|| open(&a) == 1 && open(&b) == 1).await;
+    for world in World::at_each_level() {
+        let (mut a, mut b) = (world.listening(0), world.listening(1));
+        a.send(NodeId(1), Lane::Commit, Note(NodeId(0), vec![]));
+        b.send(NodeId(0), Lane::Commit, Note(NodeId(1), vec![]));
+        reach(&mut a, &mut b).await;
+        reach(&mut b, &mut a).await;
+        let open = |peers: &Peers<Note>| peers.network.handle.metrics().peer_connections.get();
+        until(|| open(&a) == 1 && open(&b) == 1).await;
+    }
 }
 
 #[tokio::test]
 async fn a_peer_that_comes_back_replaces_the_connection_that_it_never_closed() {
-    let world = World::new();
-    let mut survivor = world.listening(0);
-    let _silent = dial_first(&world.deaf(1)).await.unwrap();
-    until(|| survivor.network.handle.metrics().peer_connections.get() == 1).await;
-    let mut reborn = world.deaf(1);
-    reach(&mut reborn, &mut survivor).await;
-    reach(&mut survivor, &mut reborn).await;
+    for world in World::at_each_level() {
+        let mut survivor = world.listening(0);
+        let _silent = dial_first(&world.deaf(1)).await.unwrap();
+        until(|| survivor.network.handle.metrics().peer_connections.get() == 1).await;
+        let mut reborn = world.deaf(1);
+        reach(&mut reborn, &mut survivor).await;
+        reach(&mut survivor, &mut reborn).await;
+    }
 }
 
 /// The kernel acknowledges what is sent on the first connection, as that of a hung proxy does.
 #[tokio::test]
 async fn a_connection_that_passes_nothing_on_is_replaced() {
-    let world = World::new();
+    let world = World::new(Level::NEWEST);
     let mut sender = world.listening(0);
     let _hung = dial_first(&world.deaf(1)).await.unwrap();
     until(|| sender.network.handle.metrics().peer_connections.get() == 1).await;
@@ -196,84 +207,97 @@ async fn a_connection_that_passes_nothing_on_is_replaced() {
 /// No deadline passes here, so only eviction can make room. All connections come from one address.
 #[tokio::test]
 async fn peers_dial_at_once_through_a_pool_that_idle_connections_have_filled() {
-    let (world, never) = (World::new(), 100 * PATIENCE);
-    let limits = Limits { capacity: 32, per_address: 4, burst_time: never, deadline: never };
-    let (mut target, mut dialler) = (world.listening_with(0, limits), world.deaf(1));
-    let (handle, mut idle) = (target.network.handle.clone(), Vec::new());
-    for _ in 0..64 {
-        idle.push(world.socket_to(0).await);
-    }
-    until(|| handle.metrics().unauthenticated_evictions.get() == 32).await;
-    assert_eq!(timeout(PATIENCE, idle[0].read(&mut [0])).await.unwrap().unwrap(), 0);
+    for world in World::at_each_level() {
+        let never = 100 * PATIENCE;
+        let limits = Limits { capacity: 32, per_address: 4, burst_time: never, deadline: never };
+        let (mut target, mut dialler) = (world.listening_with(0, limits), world.deaf(1));
+        let (handle, mut idle) = (target.network.handle.clone(), Vec::new());
+        for _ in 0..64 {
+            idle.push(world.socket_to(0).await);
+        }
+        until(|| handle.metrics().unauthenticated_evictions.get() == 32).await;
+        assert_eq!(timeout(PATIENCE, idle[0].read(&mut [0])).await.unwrap().unwrap(), 0);
 
-    let fleet = world.deaf(2);
-    let dials = (0..limits.capacity).map(|_| dial_first(&fleet));
-    futures_util::future::try_join_all(dials).await.unwrap();
-    reach(&mut dialler, &mut target).await;
-    reach(&mut target, &mut dialler).await;
-    assert_eq!(handle.metrics().refused_peers.get(), 0);
+        let fleet = world.deaf(2);
+        let dials = (0..limits.capacity).map(|_| dial_first(&fleet));
+        futures_util::future::try_join_all(dials).await.unwrap();
+        reach(&mut dialler, &mut target).await;
+        reach(&mut target, &mut dialler).await;
+        assert_eq!(handle.metrics().refused_peers.get(), 0);
+    }
 }
 
 #[tokio::test]
 async fn frames_for_a_peer_that_does_not_read_are_dropped_and_not_piled_up() {
-    let world = World::new();
-    let mut peers = world.deaf(1);
-    (0..40).for_each(|_| peers.send(NodeId(0), Lane::Bulk, Note(NodeId(1), vec![0; 1 << 19])));
-    until(|| peers.network.handle.metrics().dropped_frames.get() == 8).await;
+    for world in World::at_each_level() {
+        let mut peers = world.deaf(1);
+        (0..40).for_each(|_| peers.send(NodeId(0), Lane::Bulk, Note(NodeId(1), vec![0; 1 << 19])));
+        until(|| peers.network.handle.metrics().dropped_frames.get() == 8).await;
+    }
 }
 
 #[tokio::test]
 async fn mismatched_nodes_are_told_why() {
-    let world = World::new();
-    let (_target, cluster) = (world.listening(0), world.topology.cluster_id());
-    let foreign = world.peers(1, cluster + 1, world.tls(&world.secrets, 1));
-    assert!(matches!(dial_first(&foreign).await, Err(PeerError::Cluster { .. })));
-    assert!(matches!(dial_first(&world.peers(1, cluster, None)).await, Err(PeerError::Security)));
-    let lost = world.deaf(1).network;
-    let dialled = introduce(&lost, world.socket_to(0).await, hello(&lost, NodeId(2), Lane::Commit));
-    assert!(matches!(dialled.await, Err(PeerError::Address { found: NodeId(0), .. })));
+    for world in World::at_each_level() {
+        let (_target, cluster) = (world.listening(0), world.topology.cluster_id());
+        let foreign = world.peers(1, cluster + 1, world.tls(&world.secrets, 1));
+        assert!(matches!(dial_first(&foreign).await, Err(PeerError::Cluster { .. })));
+        assert!(matches!(
+            dial_first(&world.peers(1, cluster, None)).await,
+            Err(PeerError::Security)
+        ));
+        let lost = world.deaf(1).network;
+        let dialled =
+            introduce(&lost, world.socket_to(0).await, hello(&lost, NodeId(2), Lane::Commit));
+        assert!(matches!(dialled.await, Err(PeerError::Address { found: NodeId(0), .. })));
+    }
 }
 
 #[tokio::test]
 async fn a_certificate_from_another_authority_is_refused_until_that_one_is_trusted() {
-    let world = World::new();
-    let mut target = world.listening(0);
-    let theirs = authority(world.folder.path().join("theirs"), &world.topology);
-    let read = |secrets: &Secrets| std::fs::read_to_string(secrets.ca_path()).unwrap();
-    let both = read(&world.secrets) + &read(&theirs);
-    std::fs::write(theirs.ca_path(), &both).unwrap();
-    let mut newcomer = world.peers(1, world.topology.cluster_id(), world.tls(&theirs, 1));
-    check_refused(&target, dial_first(&newcomer).await.unwrap(), &framed(1)).await;
+    for world in World::at_each_level() {
+        let mut target = world.listening(0);
+        let theirs = authority(world.folder.path().join("theirs"), &world.topology);
+        let read = |secrets: &Secrets| std::fs::read_to_string(secrets.ca_path()).unwrap();
+        let both = read(&world.secrets) + &read(&theirs);
+        std::fs::write(theirs.ca_path(), &both).unwrap();
+        let mut newcomer = world.peers(1, world.topology.cluster_id(), world.tls(&theirs, 1));
+        check_refused(&target, dial_first(&newcomer).await.unwrap(), &framed(1)).await;
 
-    std::fs::write(world.secrets.ca_path(), &both).unwrap();
-    assert!(target.network.tls.as_ref().unwrap().reload().unwrap());
-    reach(&mut newcomer, &mut target).await;
+        std::fs::write(world.secrets.ca_path(), &both).unwrap();
+        assert!(target.network.tls.as_ref().unwrap().reload().unwrap());
+        reach(&mut newcomer, &mut target).await;
+    }
 }
 
 #[tokio::test]
 async fn a_node_cannot_connect_under_anothers_name() {
-    let world = World::new();
-    let target = world.listening(0);
-    let impostor = world.peers(1, world.topology.cluster_id(), world.tls(&world.secrets, 2));
-    check_refused(&target, dial_first(&impostor).await.unwrap(), &framed(1)).await;
+    for world in World::at_each_level() {
+        let target = world.listening(0);
+        let impostor = world.peers(1, world.topology.cluster_id(), world.tls(&world.secrets, 2));
+        check_refused(&target, dial_first(&impostor).await.unwrap(), &framed(1)).await;
+    }
 }
 
 #[tokio::test]
 async fn a_client_which_has_no_certificate_cannot_pass_as_a_node() {
-    use rustls::pki_types::{CertificateDer, pem::PemObject};
+    for world in World::at_each_level() {
+        use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-    let world = World::new();
-    let (target, mut tcp) = (world.listening(0), world.socket_to(0).await);
-    tcp.write_all(&hello(&world.deaf(1).network, NodeId(0), Lane::Commit).encode()).await.unwrap();
-    tcp.read_exact(&mut [0; hello::HELLO_BYTES]).await.unwrap();
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(world.secrets.ca_path()).unwrap()).unwrap();
-    let config = rustls::ClientConfig::builder_with_provider(crate::certificates::provider());
-    let config = config.with_safe_default_protocol_versions().unwrap();
-    let config = config.with_root_certificates(roots).with_no_client_auth();
-    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let stream = connector.connect("edgeward".try_into().unwrap(), tcp).await.unwrap();
-    check_refused(&target, stream, &framed(1)).await;
+        let (target, mut tcp) = (world.listening(0), world.socket_to(0).await);
+        tcp.write_all(&hello(&world.deaf(1).network, NodeId(0), Lane::Commit).encode())
+            .await
+            .unwrap();
+        tcp.read_exact(&mut [0; hello::HELLO_BYTES]).await.unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(world.secrets.ca_path()).unwrap()).unwrap();
+        let config = rustls::ClientConfig::builder_with_provider(crate::certificates::provider());
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = config.with_root_certificates(roots).with_no_client_auth();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        let stream = connector.connect("edgeward".try_into().unwrap(), tcp).await.unwrap();
+        check_refused(&target, stream, &framed(1)).await;
+    }
 }
 
 #[tokio::test]
@@ -283,25 +307,27 @@ async fn a_bad_frame_costs_its_connection_and_nothing_else() {
     let malformed = vec![1, 0, 0, 0, 9];
     let truncated = framed(1)[..7].to_vec();
     for bytes in [forged, oversized, malformed, truncated] {
-        let world = World::new();
-        let (mut target, mut peer) = (world.listening(0), world.deaf(1));
-        check_refused(&target, dial_first(&peer).await.unwrap(), &bytes).await;
-        reach(&mut peer, &mut target).await;
+        for world in World::at_each_level() {
+            let (mut target, mut peer) = (world.listening(0), world.deaf(1));
+            check_refused(&target, dial_first(&peer).await.unwrap(), &bytes).await;
+            reach(&mut peer, &mut target).await;
+        }
     }
 }
 
 #[tokio::test]
 async fn bulk_frames_reach_a_peer_that_can_only_dial() {
-    let mut world = World::new();
-    let (mut open, mut walled) = (world.listening(0), world.deaf(2));
-    drop(world.listeners.pop());
-    reach(&mut walled, &mut open).await;
-    let note = Note(NodeId(0), b"a catalog".into());
-    let resend = async {
-        while !walled.arrivals.try_recv().is_ok_and(|it| it.frames.contains(&note)) {
-            open.send(NodeId(2), Lane::Bulk, note.clone());
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    timeout(PATIENCE, resend).await.unwrap();
+    for mut world in World::at_each_level() {
+        let (mut open, mut walled) = (world.listening(0), world.deaf(2));
+        drop(world.listeners.pop());
+        reach(&mut walled, &mut open).await;
+        let note = Note(NodeId(0), b"a catalog".into());
+        let resend = async {
+            while !walled.arrivals.try_recv().is_ok_and(|it| it.frames.contains(&note)) {
+                open.send(NodeId(2), Lane::Bulk, note.clone());
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, resend).await.unwrap();
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use edgeward_node::{Answer, Operation};
+use edgeward_node::{Answer, Operation, keepers};
 use edgeward_sim::{Backup, Cluster, Harm, Nodes, Plan, Violation, Way};
 use edgeward_store::{Read, Version, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -31,6 +31,7 @@ const SHAPES: [Shape; 10] = [
     (7, 1, [Tolerance { f_d: 0, f_z: 1 }; 3]),
 ];
 const LISTED_WITHIN_MS: u64 = 2500;
+const REFUSES: &str = "a partition refuses without";
 
 type Snapshot = (Backup, Option<Vec<u8>>);
 
@@ -142,9 +143,12 @@ impl Story {
             _ => has_seals = harm == Harm::Kill,
         }
         self.cluster.wait(8000)?;
-        let waiting = self.cluster.awaiting(dead.into());
-        if vouches && harm != Harm::Kill && !waiting.is_empty() {
-            self.cluster.vouch(waiting - spoiled)?;
+        let rebooted = if harm == Harm::Kill { Nodes::default() } else { restarted };
+        let excused = rebooted & unwitnessed(&self.cluster, dead.into(), restarted | spoiled);
+        let waiting = self.cluster.awaiting(dead.into()) - spoiled;
+        assert_eq!(waiting - excused, Nodes::default(), "they wait needlessly for {dead}");
+        if vouches && !waiting.is_empty() {
+            self.cluster.vouch(waiting)?;
         }
         for (partition, members) in members.into_iter().enumerate() {
             let via = self.cluster.leader(partition).unwrap_or(self.any(members - dead - spoiled));
@@ -153,7 +157,7 @@ impl Story {
             {
                 let id = self.cluster.address(partition).id();
                 return Err(Violation::Stuck(format!(
-                    "{id} on {members:?}, without {dead}: {failure}"
+                    "{REFUSES} {dead}: {id} on {members:?}: {failure}"
                 )));
             }
         }
@@ -331,6 +335,16 @@ impl Story {
     }
 }
 
+/// The nodes that have a dead keeper, and no majority of keepers that has stayed up.
+pub(crate) fn unwitnessed(cluster: &Cluster, dead: Nodes, restarted: Nodes) -> Nodes {
+    let lacks_witnesses = |node: &NodeId| {
+        let catalog = cluster.node(*node).expect("it runs").catalog();
+        let keepers = Nodes::from_iter(keepers(catalog, *node));
+        !(keepers & dead).is_empty() && 2 * (keepers - dead - restarted).len() <= keepers.len()
+    };
+    (cluster.all() - dead).iter().filter(lacks_witnesses).collect()
+}
+
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("EDGEWARD_STORIES") else { return 0..SHAPES.len() as u64 };
     let (first, end) = range.split_once("..").expect("it is a range");
@@ -359,6 +373,11 @@ fn a_zone_of_stale_seals_loses_no_write() {
 }
 
 fn draw(shapes: &[Shape], plot: fn(Story) -> Result<(), Violation>) {
+    let violations = violations(shapes, plot);
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
+fn violations(shapes: &[Shape], plot: fn(Story) -> Result<(), Violation>) -> Vec<Violation> {
     let play = |seed| {
         let mut story = Story::start(seed, shapes)?;
         if seeds().count() == 1 {
@@ -366,12 +385,28 @@ fn draw(shapes: &[Shape], plot: fn(Story) -> Result<(), Violation>) {
         }
         plot(story)
     };
-    let fails = |seed: &u64| {
-        let result = std::panic::catch_unwind(|| play(*seed));
+    let violation = |seed| {
+        let result = std::panic::catch_unwind(|| play(seed));
         let result = result.unwrap_or_else(|_| Err(Violation::Panic("see above".into())));
-        result.inspect_err(|it| println!("story {seed}: {it}")).is_err()
+        result.inspect_err(|it| println!("story {seed}: {it}")).err()
     };
-    assert_eq!(seeds().filter(fails).count(), 0);
+    seeds().filter_map(violation).collect()
+}
+
+#[test]
+fn a_zone_that_reboots_alone_waits_for_no_dead_keeper() -> Result<(), Violation> {
+    for dead in (3..9).map(NodeId) {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[LOCAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, NodeId(0))?;
+        cluster.settle()?;
+        cluster.wait(LISTED_WITHIN_MS)?;
+        cluster.inflict(Harm::PowerCut.on(dead));
+        cluster.inflict_for(Harm::PowerCut.on(cluster.zone(ZoneId(0))), 500);
+        cluster.wait(8000)?;
+        assert_eq!(cluster.try_put(NodeId(0), 0)?.err(), None, "without {dead}");
+    }
+    Ok(())
 }
 
 /// The zone is cut off, so only watermarks can show that the disks are old, and no keeper hears of that.
@@ -471,8 +506,11 @@ mod known_issues {
 
     /// A node that reboots together with its keepers waits for all of them.
     #[test]
-    #[should_panic(expected = "left == right")]
+    #[should_panic(expected = "partitions wait for a stranger")]
     fn no_partition_waits_for_a_stranger_nor_after_mere_crashes_for_a_mate() {
-        draw(&SHAPES, |story| story.restart_without_one(false));
+        let all = violations(&SHAPES, |story| story.restart_without_one(false));
+        let is_refusal = |it: &_| matches!(it, Violation::Stuck(why) if why.starts_with(REFUSES));
+        assert!(all.iter().all(is_refusal), "{all:?}");
+        assert!(all.is_empty(), "partitions wait for a stranger");
     }
 }

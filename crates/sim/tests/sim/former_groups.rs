@@ -747,7 +747,7 @@ fn after_a_power_cut_the_wait_for_a_dead_keeper_ends_with_its_return_or_a_word()
         if returns {
             cluster.heal();
         } else {
-            cluster.vouch(cluster.awaiting(dead))?;
+            cluster.vouch(crate::beyond::unwitnessed(&cluster, dead, cluster.all()))?;
         }
         cluster.wait(5000)?;
         assert!(cluster.try_put(A, 0)?.is_ok());

@@ -111,6 +111,12 @@ async fn a_restore_spares_live_data_shows_no_half_and_resumes() {
     assert_eq!(spared["occupied"], json!(["large", "small"]));
     assert_eq!(text(&small, "gold").await.unwrap(), "2");
 
+    let witnesses = [0, 1, 2, 3].map(|it| format!("local/witness-{it}"));
+    crate::support::until("the recorders' partitions", || {
+        super::names(&cluster.run("ls local --prefix witness")["entries"]).len() == witnesses.len()
+    });
+    let sides = cluster.only_sides(&format!("restore {backup} --overwrite"));
+    assert_eq!(sides, ["local/small", &witnesses.join(", ")]);
     let overwrite = format!("restore {backup} --overwrite --accept-loss");
     let mut restoring = cluster.operator(&format!("{overwrite} --rate 1")).spawn().unwrap();
     let (pid, deadline) = (Pid::from_child(&restoring), Instant::now() + PATIENCE);

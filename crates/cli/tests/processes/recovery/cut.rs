@@ -213,9 +213,13 @@ async fn cut_transfers(cluster: &TestCluster, site: &str, take_back: impl FnOnce
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_one_player_back_keeps_each_item_that_is_under_way() {
-    let restore =
-        |backup: &str| format!("restore {backup} --partition ada --overwrite --accept-loss");
-    cut_transfers(&TestCluster::running(1, &[]), "z0-s1", restore).await;
+    let cluster = TestCluster::running(1, &[]);
+    let restore = |backup: &str| {
+        let restore = format!("restore {backup} --partition ada --overwrite");
+        assert_eq!(cluster.only_sides(&restore), ["local/ada", "all of other, local/bob"]);
+        restore + " --accept-loss"
+    };
+    cut_transfers(&cluster, "z0-s1", restore).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

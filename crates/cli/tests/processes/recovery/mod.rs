@@ -9,6 +9,7 @@ mod given_up;
 mod imports;
 mod issued;
 mod kills;
+mod known_issues;
 mod lines;
 mod lost;
 mod lost_directory;
@@ -71,6 +72,20 @@ impl TestCluster {
         let output = self.operator(words).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(1) && said.contains(why), "{words}: {output:?}");
+    }
+
+    /// Runs a restore whose one doubt must be that both sides have changed. Returns what would go back, and what would not.
+    #[track_caller]
+    pub(crate) fn only_sides(&self, restore: &str) -> [String; 2] {
+        let output = self.operator(restore).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        let mut doubts = said.split_once("add --accept-loss\n").expect(&said).1.lines();
+        let sides = ["would go back: ", "would not: "].map(|words| {
+            doubts.next().and_then(|it| it.split_once(words)).expect(&said).1.to_owned()
+        });
+        assert_eq!(doubts.next(), None, "{said}");
+        sides
     }
 
     /// Returns the backup's path.

@@ -43,8 +43,11 @@ async fn a_restore_into_a_new_cluster_uses_no_version_again() {
     assert!(start > seen);
     assert_eq!(unsaved.put("gold", "1").await.unwrap().version, start + 1);
     for partition in [ada, unsaved, absent] {
-        let step = partition.watch("").after(seen).next().await;
-        assert_eq!(step.unwrap_err().reason(), Reason::ChangesGone, "{partition:?}");
+        let ahead = partition.count("").await.unwrap().version.max(start) + 1;
+        for after in [seen, ahead] {
+            let step = partition.watch("").after(after).next().await;
+            assert_eq!(step.unwrap_err().reason(), Reason::ChangesGone, "{partition:?} {after}");
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use super::issued::{HOUR, issue};
 use super::{printed, text};
 use crate::support::{TestCluster, until};
 
-async fn give(from: &Partition, to: &Partition) {
+pub(super) async fn give(from: &Partition, to: &Partition) {
     let give = Transaction::new().if_exists("sword").delete("sword");
     let trade = from.client().trade([(from, give), (to, Transaction::new().put("sword", "rare"))]);
     assert!(trade.await.unwrap().applied);
