@@ -296,4 +296,19 @@ mod tests {
         let connections = ips.map(|ip| connect(&pool, &ip));
         assert_eq!(open_after(1, &connections).await, [5, 6, 7, 8, 9, 10]);
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "the honest connection was closed")]
+        async fn a_flood_leaves_a_client_at_its_address_the_time_to_show_a_token() {
+            let pool = pool();
+            let connections = Vec::from_iter((0..100).map(|_| connect(&pool, "10.0.0.1")));
+            assert!(
+                open_after(1, &connections).await.contains(&50),
+                "the honest connection was closed"
+            );
+        }
+    }
 }

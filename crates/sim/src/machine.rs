@@ -377,10 +377,15 @@ impl Cluster {
             () if has(Harm::NearReserve) => Room::Tight,
             () => Room::Ample,
         };
+        let free_bytes = match room {
+            Room::Ample if has(Harm::Filling) => 3 << 20,
+            Room::Ample => 1 << 30,
+            _ => 1 << 20,
+        };
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.faults.turn_gap(id).map_or(self.plan.step_time, |gap| gap / 100);
         let node = &mut self.running(id).node;
-        node.set_room(if room == Room::Ample { 1 << 30 } else { 1 << 20 }, |_| room);
+        node.set_room(free_bytes, |_| room);
         if is_leaving {
             node.leave(now);
         }

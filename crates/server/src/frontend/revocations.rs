@@ -137,4 +137,18 @@ mod tests {
         });
         assert_eq!(urgent.count(), URGENT_PER_TOKEN);
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the owner is refused: CatalogFull")]
+        fn a_token_can_be_revoked_after_invented_ids_have_taken_the_further_places_too() {
+            let (mut catalog, all) = (catalog(), MAX_REVOCATIONS + RESERVED_REVOCATIONS);
+            let invented = (0..all).map(|it| (format!("{REVOKED}{}", endless(it)), Bytes::new()));
+            catalog.extras.extend(invented);
+            let revoked = revoke(&mut catalog, &endless(all), "owner", NOW_MS);
+            revoked.map_err(|it| it.reason()).expect("the owner is refused");
+        }
+    }
 }

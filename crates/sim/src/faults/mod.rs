@@ -57,6 +57,8 @@ pub enum Harm {
     StalledLog,
     /// Page reads reach the engine at once, but their results do not reach the node.
     StalledPageReads,
+    /// The disk has 3 MiB left, which is still well above its reserve.
+    Filling,
     /// The disk has little more room than the node keeps in reserve.
     NearReserve,
     /// The disk has less room than the node keeps in reserve.

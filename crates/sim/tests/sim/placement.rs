@@ -167,6 +167,32 @@ fn a_sites_leaders_spread_as_its_load_grows_and_are_packed_again_as_it_falls()
     town.cluster.finish()
 }
 
+/// The site's one busy node is short of CPU for 2 s in each of the first `spells` of nine times 10 s.
+/// Returns how many of the 150 partitions the site's other node then leads.
+fn share_after_slow_spells(spells: usize) -> Result<usize, Violation> {
+    let mut plan = Plan::calm([1, 3, 2], &[Tolerance::LOCAL; 150]);
+    plan.full_rate = 1500;
+    let mut town = Town::from(plan)?;
+    town.play(&[(HOME, 60)], MINUTE / 3)?;
+    assert_eq!(town.most_led_by_one(), 150);
+    let busy = town.leaders().next().expect("there are partitions");
+    for round in 0..9 {
+        if round < spells {
+            town.cluster.inflict_for(Harm::Starve(100).on(busy), 2000);
+        }
+        town.play(&[(HOME, 180)], 10_000)?;
+    }
+    Ok(town.leaders().filter(|it| *it != busy && town.cluster.site_of(*it) == HOME).count())
+}
+
+#[test]
+fn a_spare_node_takes_its_share_although_the_busy_one_was_slow_for_a_moment()
+-> Result<(), Violation> {
+    let share = share_after_slow_spells(1)?;
+    assert!(share >= 150 / 4, "it leads only {share}");
+    Ok(())
+}
+
 #[test]
 fn a_full_sites_leaders_spread_over_its_zone_and_no_further() -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 60]);
@@ -261,4 +287,15 @@ fn a_partition_follows_its_writer_to_a_zone_whose_nodes_are_well() -> Result<(),
 fn a_partition_follows_its_writer_to_a_zone_although_the_writers_node_is_short_of_cpu() {
     let has_followed = follows_its_writer(Some(100)).unwrap();
     assert!(has_followed, "it has not followed its writer for two minutes");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it leads only")]
+    fn a_spare_node_takes_its_share_although_the_busy_one_is_slow_again_and_again() {
+        let share = share_after_slow_spells(9).unwrap();
+        assert!(share >= 150 / 4, "it leads only {share}");
+    }
 }

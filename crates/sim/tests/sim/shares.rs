@@ -14,6 +14,7 @@ type Outcome = Result<Result<Answer, Failure>, Violation>;
 fn start() -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
     (plan.directory_partitions, plan.result_ttl_ms) = (64, 1500);
+    plan.settings.placement.ample_room_mb = 4;
     let mut cluster = Cluster::start(plan)?;
     cluster.settle().map(|()| cluster)
 }
@@ -127,18 +128,37 @@ fn players_leave_the_last_of_the_disks_to_servers() -> Result<(), Violation> {
     Ok(())
 }
 
+fn hoard(key: &'static str, bytes: usize) -> Write {
+    let put = Action::Put { key: key.into(), value: vec![0; bytes].into(), ttl_ms: None };
+    Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] })
+}
+
 #[test]
 fn a_player_who_fills_the_disks_is_refused_before_the_other_players() -> Result<(), Violation> {
+    let (cluster, eve) = (&mut start()?, Some("eve"));
+    let names = names(cluster, 9);
+    put(cluster, Some("ada"), 0, &names[0])?.expect("there is room");
+    for name in &names[1..] {
+        write(cluster, eve, 0, name, &hoard("k", 1 << 20))?.expect("there is room");
+    }
+    cluster.inflict(Harm::Filling.on(cluster.all()));
+    cluster.wait(5000)?;
+    for name in &names[1..] {
+        assert_eq!(write(cluster, eve, 0, name, &hoard("k", 1 << 20))?, Err(Failure::NoRoom));
+    }
+    put(cluster, Some("ada"), 0, &names[0])?.expect("she has stored two bytes");
+    Ok(())
+}
+
+#[test]
+fn on_disks_that_are_filling_only_small_partitions_take_more_from_players() -> Result<(), Violation>
+{
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
     // The disks have less room than this, but enough for players.
     plan.settings.placement.ample_room_mb = 2048;
     let (cluster, eve) = (&mut Cluster::start(plan)?, Some("eve"));
     cluster.settle()?;
     let names = names(cluster, 3);
-    let hoard = |key: &'static str, bytes| {
-        let put = Action::Put { key: key.into(), value: vec![0; bytes].into(), ttl_ms: None };
-        Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] })
-    };
     assert_eq!(write(cluster, eve, 0, &names[1], &hoard("a", 1 << 20))?, Err(Failure::NoRoom));
     write(cluster, eve, 0, &names[2], &hoard("a", 20_000))?.expect("it is small");
     assert_eq!(write(cluster, eve, 1, &names[2], &hoard("b", 20_000))?, Err(Failure::NoRoom));
@@ -164,4 +184,63 @@ fn nodes_that_have_all_the_replicas_that_fit_in_memory_get_no_new_ones() -> Resu
     assert!(matches!(last, Err(Failure::NotPlaced(why)) if why.contains("memory")), "{last:?}");
     put(cluster, None, 1, &names[0])?.expect("it exists");
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the retry read afresh")]
+    fn the_retry_of_a_transaction_that_read_a_name_with_no_partition_gets_its_first_result() {
+        let cluster = &mut start().unwrap();
+        let name = &names(cluster, 1)[0];
+        let actions = vec![Action::Get { key: "k".into() }];
+        let read =
+            cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }));
+        let first = cluster.ask_as(None, NodeId(0), name, read.clone()).unwrap().unwrap();
+        put(cluster, None, 0, name).unwrap().unwrap();
+        let second = cluster.ask_as(None, NodeId(0), name, read).unwrap().unwrap();
+        assert_eq!(first, second, "the retry read afresh");
+    }
+
+    #[test]
+    #[should_panic(expected = "more replicas than fit")]
+    fn moves_give_no_node_more_replicas_than_fit_in_memory() {
+        const MOST: usize = 20;
+        let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; MOST + 2]);
+        (plan.settings.placement.max_replicas, plan.settings.placement.follow) =
+            (MOST as u32, false);
+        let (mut cluster, all) = (Cluster::start(plan).unwrap(), 0..MOST + 2);
+        cluster.settle().unwrap();
+        for (partition, node) in all.clone().zip([0, 3].map(NodeId).into_iter().cycle()) {
+            cluster.try_put(node, partition).unwrap().expect("each zone has room for half");
+        }
+        for partition in all.clone() {
+            cluster.start_move(partition, NodeId(0));
+            cluster.wait(2000).unwrap();
+        }
+        let held = all.filter(|it| cluster.holders(*it).contains(NodeId(0))).count();
+        assert!(held <= MOST, "{held} are more replicas than fit");
+    }
+
+    /// With a reserve of 1 MiB, the disks have 1 MiB left for players.
+    #[test]
+    #[should_panic(expected = "she has stored two bytes: NoRoom")]
+    fn a_crowd_with_small_partitions_leaves_room_for_a_modest_player() {
+        let cluster = &mut start().unwrap();
+        let (names, mut stored) = (names(cluster, 61), 0);
+        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("there is room");
+        cluster.inflict(Harm::Filling.on(cluster.all()));
+        cluster.wait(5000).unwrap();
+        for (name, who) in names[1..].iter().zip(["a", "b", "c", "d"].into_iter().cycle()) {
+            if write(cluster, Some(who), 0, name, &hoard("k", 20_000)).unwrap().is_ok() {
+                stored += 20_000;
+            }
+        }
+        if stored > 1 << 20 {
+            cluster.inflict(Harm::NearReserve.on(cluster.all()));
+        }
+        cluster.wait(5000).unwrap();
+        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("she has stored two bytes");
+    }
 }

@@ -1,6 +1,8 @@
 //! Disks that take seconds for every sync, in one zone or in all.
 
+use edgeward_node::{Address, Fate};
 use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
+use edgeward_store::{Action, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const SLOW: ZoneId = ZoneId(0);
@@ -86,6 +88,26 @@ fn when_all_disks_are_slow_nothing_moves_and_partitions_are_created() -> Result<
     assert!((9..12).all(|new| !cluster.holders(new).is_empty()));
     cluster.heal();
     cluster.finish()
+}
+
+/// One caller with 90 s, who retries as an SDK does.
+#[test]
+fn a_large_first_write_is_answered_when_all_disks_are_slow() -> Result<(), Violation> {
+    for sync_ms in [2500, 3000, 4000] {
+        let mut cluster = start(3, &[Tolerance::LOCAL])?;
+        cluster.settle()?;
+        cluster.inflict(Harm::DiskTime(sync_ms).on(cluster.all()));
+        let name = Address::new(cluster.address(0).keyspace().clone(), "large".into());
+        let put = Action::Put { key: "k".into(), value: vec![0; 1 << 20].into(), ttl_ms: None };
+        let put = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
+        let (put, deadline_ms) = (cluster.identify(&put), cluster.now_ms() + 90_000);
+        while let Err(failure) = cluster.ask_as(None, NodeId(0), &name, put.clone())? {
+            let may_retry = failure.fate() != Fate::Refused && cluster.now_ms() < deadline_ms;
+            assert!(may_retry, "with syncs of {sync_ms} ms: {failure}");
+            cluster.wait(100)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]

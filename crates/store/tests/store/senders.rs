@@ -151,3 +151,16 @@ fn an_other_id_from_another_time_is_ignored() {
     let id = replica.next_id();
     assert_eq!(replica.send(id, body).unwrap().version, Version(2));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it applied twice")]
+    fn a_write_that_a_player_repeats_before_the_server_has_sent_it_applies_once() {
+        let mut replica = Replica::new();
+        Player(3).pay(&mut replica).unwrap();
+        Server(1).pay(&mut replica).unwrap();
+        assert_ne!(replica.value("gold"), Some(text("50")), "it applied twice");
+    }
+}

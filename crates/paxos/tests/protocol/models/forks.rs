@@ -155,9 +155,22 @@ fn a_true_copy_outlasts_four_elections_of_a_revived_group() {
 }
 
 mod known_issues {
+    use super::*;
+
     #[test]
     #[should_panic(expected = "TrueCopyLost")]
     fn a_true_copy_outlasts_any_number_of_elections() {
-        assert!(super::outlasts(8));
+        assert!(outlasts(8));
+    }
+
+    #[test]
+    #[should_panic(expected = "left: []")]
+    fn a_true_copy_that_meets_the_other_history_only_after_its_end_is_kept() {
+        let script =
+            format!("{REVIVED} \n campaign n1 n1 \n propose n1 a \n recreate n2 n3 \n sync n2");
+        assert_eq!(
+            Story::new(&script, None).world.node(member(2)).state(),
+            ["x".into(), "y".into()]
+        );
     }
 }

@@ -1,0 +1,102 @@
+"""Tokens and keyspaces that reach further, or less far, than they should. The argument names the case."""
+
+import json
+import pathlib
+import re
+import shutil
+import sys
+import time
+from collections.abc import Callable
+
+from rig import CONTROL, Rig, add, at, get, new_id, part, put, reason, run
+from steps import Verdict, must, until
+
+
+def create_token(rig: Rig, *flags: str) -> tuple[str, str]:
+    """Returns the token and its ID."""
+    said = must(rig, "token", "create", "ada", *flags, *rig.secrets)
+    return max(said.split(), key=len), re.findall(r"[Tt]oken (\S+)", said)[0]
+
+
+def revoked_while_cut_off() -> Verdict:
+    """CONTROL=1: the zone is not cut off."""
+    with Rig(flags=["--no-follow"]) as rig:
+        token, token_id = create_token(rig, "--access", "write")
+        rig.txn(6, "local/ada", put("gold", 1))
+        assert rig.until_whole()
+        if not CONTROL:
+            rig.cut(*rig.zones[2])
+        time.sleep(1)
+        must(rig, "token", "revoke", token_id)
+        time.sleep(10)
+        reply = rig.call(6, "put", at("local/ada", key="gold", value="2"), token=token)
+        return "error" not in reply, f"10 s after the revocation, a write gives {reply}"
+
+
+def revoked_on_an_empty_disk() -> Verdict:
+    """A node that hears no peer starts on an empty disk. CONTROL=1: on its own."""
+    with Rig(zones=1) as rig:
+        token, token_id = create_token(rig, "--access", "admin")
+        must(rig, "token", "revoke", token_id)
+        until(lambda: "revoked" in json.dumps(rig.call(2, "get-status", {}, token=token).get("error")))
+        time.sleep(2)
+        rig.kill(2)
+        if not CONTROL:
+            shutil.rmtree(f"{rig.dir}/n2/data")
+        rig.cut(2)
+        rig.start(2)
+        until(lambda: reason(rig.call(2, "get-status", {})) is None)
+        reply = rig.call(2, "get-status", {}, token=token)
+        return "error" not in reply, f"the revoked token gets {reply}"
+
+
+def result_abroad() -> Verdict:
+    """A trade reads a value that is confined to z2, and writes in z0. CONTROL=1: it reads another key."""
+    with Rig(flags=["--no-follow"]) as rig:
+        must(rig, "keyspace", "create", "confined", "--zones", "z2")
+        secret = new_id()
+        rig.txn(6, "confined/ada", put("secret", secret))
+        rig.txn(0, "local/bob", put("gold", 0))
+        parts = [part("local/bob", add("gold", 1)), part("confined/ada", get("other" if CONTROL else "secret"))]
+        rig.surely(0, "trade", dict(request_id=new_id(), parts=parts))
+        rig.kill(*rig.nodes)
+        files = {n: pathlib.Path(f"{rig.dir}/n{n}/data").rglob("*") for n in rig.nodes}
+        holders = {n for n in rig.nodes if any(it.is_file() and secret.encode() in it.read_bytes() for it in files[n])}
+        assert holders & set(rig.zones[2]), "the value cannot be seen even where it belongs"
+        return bool(holders - set(rig.zones[2])), f"the value is on the disks of {sorted(holders)}"
+
+
+def reader_in_a_trade() -> Verdict:
+    """A player tests a key of a partition that it may only read. CONTROL=1: the trade tests a key of the player's own."""
+    with Rig(zones=1) as rig:
+        for name in ("local/ada", "local/shop"):
+            rig.txn(0, name, put("open", "yes"))
+        rule = json.dumps({"access": "read", "keyspaces": ["local"], "partitions": ["shop"], "key_prefixes": [""]})
+        token, _ = create_token(rig, "--access", "write", "--keyspace", "local", "--partition", "ada", "--rule", rule)
+        assert "item" in rig.call(0, "get", at("local/shop", key="open"), token=token)
+        condition = f"local/{'ada' if CONTROL else 'shop'}: exists open"
+        code, said = rig.cli("trade", "--if", condition, "local/ada: add gold 1", "--token", token)
+        assert code == 0 or "token" in said, said
+        return code != 0, repr(said)
+
+
+def names_in_an_own_copy() -> Verdict:
+    """The admin of `local` exports a partition that is held for another keyspace's. CONTROL=1: there is no trade."""
+    with Rig(flags=["--no-follow"]) as rig:
+        token, _ = create_token(rig, "--access", "admin", "--keyspace", "local")
+        rig.keyspace("hidden")
+        sides = {"hidden/a-private-name": 6, "local/bob": 0}
+        for name, node in sides.items():
+            rig.txn(node, name, put("gold", 0))
+        parts = [part(name, add("gold", 1)) for name in sides]
+        rig.surely(0, "trade", dict(request_id=new_id(), parts=parts))
+        time.sleep(5)
+        if not CONTROL:
+            rig.strand(0, 2, parts)
+        reply = rig.call(0, "export-partition", at("local/bob", own_copy=True), token=token)
+        rig.say(reply)
+        return "a-private-name" in json.dumps(reply), f"its trades under way are {reply.get('unsettled')!r}"
+
+
+CASES: dict[str, Callable[[], Verdict]] = {it.__name__: it for it in (revoked_while_cut_off, revoked_on_an_empty_disk, result_abroad, reader_in_a_trade, names_in_an_own_copy)}
+run(CASES[sys.argv[1]])
