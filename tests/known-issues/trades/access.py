@@ -1,14 +1,14 @@
 """Tokens and keyspaces that reach further, or less far, than they should. The argument names the case."""
 
+import base64
 import json
 import pathlib
 import re
 import shutil
 import sys
 import time
-from collections.abc import Callable
 
-from rig import CONTROL, Rig, add, at, get, new_id, part, put, reason, run
+from rig import CONTROL, Rig, add, at, get, new_id, part, put, run
 from steps import Verdict, must, until
 
 
@@ -45,19 +45,43 @@ def revoked_on_an_empty_disk() -> Verdict:
             shutil.rmtree(f"{rig.dir}/n2/data")
         rig.cut(2)
         rig.start(2)
-        until(lambda: reason(rig.call(2, "get-status", {})) is None)
+        until(lambda: rig.call(2, "get-status", {}).get("phase", "opening") != "opening")
         reply = rig.call(2, "get-status", {}, token=token)
         return "error" not in reply, f"the revoked token gets {reply}"
+
+
+def removed_while_cut_off() -> Verdict:
+    """A client starts with the address of a node that has not heard of its removal. CONTROL=1: it has heard."""
+    with Rig(zones=1, size=4) as rig:
+        if not CONTROL:
+            rig.kill(3)
+        must(rig, "cluster", "drain", "n3")
+        must(rig, "cluster", "remove", "n3")
+        if not CONTROL:
+            rig.cut(3)
+            rig.start(3)
+        time.sleep(5)
+        code, said = rig.cli("keyspace", "list", "--address", f"{rig.host}:15003")
+        return code == 0, f"through the removed node, `keyspace list` gives {said!r}"
+
+
+def player_writes_a_parcel() -> Verdict:
+    """CONTROL=1: its rule is `edit`, and not `write`."""
+    with Rig(zones=1) as rig:
+        token, _ = create_token(rig, "--access", "edit" if CONTROL else "write", "--keyspace", "local", "--partition", "ada")
+        rig.txn(0, "local/ada", put("gold", 1))
+        reply = rig.call(0, "put", at("local/ada", key="~transfer/out/1", value="rare"), token=token)
+        return "error" not in reply, f"its put gives {reply}"
 
 
 def result_abroad() -> Verdict:
     """A trade reads a value that is confined to z2, and writes in z0. CONTROL=1: it reads another key."""
     with Rig(flags=["--no-follow"]) as rig:
-        must(rig, "keyspace", "create", "confined", "--zones", "z2")
+        must(rig, "keyspace", "create", "vault", "--zones", "z2")
         secret = new_id()
-        rig.txn(6, "confined/ada", put("secret", secret))
+        rig.txn(6, "vault/ada", put("secret", secret))
         rig.txn(0, "local/bob", put("gold", 0))
-        parts = [part("local/bob", add("gold", 1)), part("confined/ada", get("other" if CONTROL else "secret"))]
+        parts = [part("local/bob", add("gold", 1)), part("vault/ada", get("other" if CONTROL else "secret"))]
         rig.surely(0, "trade", dict(request_id=new_id(), parts=parts))
         rig.kill(*rig.nodes)
         files = {n: pathlib.Path(f"{rig.dir}/n{n}/data").rglob("*") for n in rig.nodes}
@@ -85,18 +109,22 @@ def names_in_an_own_copy() -> Verdict:
     with Rig(flags=["--no-follow"]) as rig:
         token, _ = create_token(rig, "--access", "admin", "--keyspace", "local")
         rig.keyspace("hidden")
-        sides = {"hidden/a-private-name": 6, "local/bob": 0}
+        sides = {"hidden/a-private-name": 6, "local/bob": 0, "local/eve": 3}
         for name, node in sides.items():
             rig.txn(node, name, put("gold", 0))
         parts = [part(name, add("gold", 1)) for name in sides]
-        rig.surely(0, "trade", dict(request_id=new_id(), parts=parts))
-        time.sleep(5)
+        # The trade waits for its third part, so Bob's stays held.
+        rig.pause(*rig.zones[1])
+        assert rig.value(0, "hidden/a-private-name", "gold") == "0"
+        link = rig.link(0)
         if not CONTROL:
-            rig.strand(0, 2, parts)
+            link.send("trade", dict(request_id=new_id(), parts=parts))
+        time.sleep(0.4)
         reply = rig.call(0, "export-partition", at("local/bob", own_copy=True), token=token)
-        rig.say(reply)
-        return "a-private-name" in json.dumps(reply), f"its trades under way are {reply.get('unsettled')!r}"
+        assert "error" not in reply, reply
+        unsettled = reply["unsettled"]
+        shown = base64.b64decode(unsettled["base64"]) if isinstance(unsettled, dict) else unsettled.encode()
+        return b"a-private-name" in shown, f"its trades under way are {shown!r}"
 
 
-CASES: dict[str, Callable[[], Verdict]] = {it.__name__: it for it in (revoked_while_cut_off, revoked_on_an_empty_disk, result_abroad, reader_in_a_trade, names_in_an_own_copy)}
-run(CASES[sys.argv[1]])
+run(globals()[sys.argv[1]])

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
 
 from rig import BINARY, CONTROL, Rig, at, delete, new_id, part, put, run
 from steps import Verdict, back_up, must, until
@@ -80,5 +79,4 @@ def lagging_salvage() -> Verdict:
         return shows and "bob" not in said + more, verdict
 
 
-CASES: dict[str, Callable[[], Verdict]] = {it.__name__: it for it in (retired_giver, trade_meanwhile, lagging_salvage)}
-run(CASES[sys.argv[1]])
+run(globals()[sys.argv[1]])

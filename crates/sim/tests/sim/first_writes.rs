@@ -105,3 +105,17 @@ fn a_watch_from_the_start_tells_a_name_that_was_never_issued_from_one_that_has_r
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the name is not created")]
+    fn a_zone_that_is_cut_off_creates_a_local_name() {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL])).unwrap();
+        cluster.settle().unwrap();
+        cluster.isolate(cluster.zone(cluster.zone_of(NodeId(0))));
+        cluster.wait(10_000).unwrap();
+        cluster.try_put(NodeId(0), 0).unwrap().expect("the name is not created");
+    }
+}

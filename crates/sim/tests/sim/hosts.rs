@@ -172,3 +172,22 @@ fn failing_disks_wait_for_no_spare_if_every_other_host_has_a_member() -> Result<
     assert_ne!(disk(&cluster), failing);
     cluster.finish()
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "one machine has the whole group")]
+    fn a_site_of_three_machines_that_are_not_named_spreads_its_groups() {
+        for seed in 0..10 {
+            let mut plan = Plan::calm([1, 1, 9], &[Tolerance::LOCAL; 9]);
+            (plan.seed, plan.nodes_per_host, plan.names_hosts) = (seed, 3, false);
+            let mut cluster = Cluster::start(plan).unwrap();
+            for partition in 0..9 {
+                cluster.put(partition).unwrap();
+                let machine = cluster.host(cluster.leader(partition).unwrap());
+                assert_ne!(cluster.members(partition), machine, "one machine has the whole group");
+            }
+        }
+    }
+}

@@ -78,3 +78,34 @@ fn a_trade_that_needs_the_third_level_keeps_its_result_from_before_the_roll()
     assert_eq!(market.ask(another)?, Err(Failure::NoVersionsYet));
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it applied twice")]
+    fn an_id_that_is_sent_again_with_other_partitions_applies_once() {
+        let mut market = Market::open().unwrap();
+        let (abel, mut payment) = (market.join("abel", 7).unwrap(), market.payment(1));
+        market.ask(payment.clone()).unwrap().expect("it is calm");
+        let Operation::Trade(trade) = &mut payment else { panic!("it is a trade") };
+        let carl = market.join("carl", 7).unwrap();
+        (trade.parts[0].address, trade.parts[1].address) = (abel.clone(), carl.clone());
+        let before = market.read(7, &carl).unwrap().expect("it is calm");
+        drop(market.cluster.ask_as(None, COORDINATOR, &abel, payment).unwrap());
+        let after = market.read(7, &carl).unwrap().expect("it is calm");
+        assert_eq!(before, after, "it applied twice");
+    }
+
+    #[test]
+    #[should_panic(expected = "its outcome is not told")]
+    fn a_trade_that_has_been_decided_is_answered_while_a_part_is_out_of_reach() {
+        let mut market = Market::open().unwrap();
+        let payment = market.payment(1);
+        market.ask_until_proposed(payment.clone()).unwrap();
+        market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+        market.cluster.wait(8000).unwrap();
+        assert_eq!(market.read(0, &market.ada.clone()).unwrap(), Ok(Some(99)));
+        market.ask(payment).unwrap().expect("its outcome is not told");
+    }
+}
