@@ -36,3 +36,6 @@ A second model checked that by reading, and accepted it. Each step must still en
 - The first fix for the forks also answered other reads, and had snapshots sent twice. We had run only the stories that seemed near it.
 
 The C# lane's large values once found no reachable leader, while the audit and four other clusters shared the disk. [Syncs of 2.5 s or more do that](runs/drills-on-hosts.md#no-leader-on-very-slow-disks), in any SDK that we tried. The SDKs' and the console's lanes now run after the audit's.
+
+That order, and keeping compilers from the test of a new node's share, took two faults out of those tests. Each now has its own in the simulator:
+`slow_disks::a_large_first_write_is_answered_when_all_disks_are_slow`, and `placement::a_spare_node_takes_its_share…`. With repeated slow spells the spare node leads nothing, which is an expected failure.
