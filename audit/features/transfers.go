@@ -103,7 +103,8 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 				if last == nil {
 					return fmt.Errorf("%s/%s could not be read", into, p.Name)
 				}
-				copies = append(copies, &record.Partition{Keyspace: keyspace, Name: p.Name, Last: last})
+				// The transfers in a copy name the copy.
+				copies = append(copies, &record.Partition{Keyspace: into, Name: p.Name, Last: last})
 			}
 			judge(copies)
 			return nil
