@@ -160,11 +160,11 @@ fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(
 mod known_issues {
     use super::*;
 
-    fn with_a_failing_disk() -> Cluster {
-        let mut cluster = with_a_large_partition(100_000).unwrap();
-        cluster.wait(6000).unwrap();
+    fn with_a_failing_disk() -> Result<Cluster, Violation> {
+        let mut cluster = with_a_large_partition(100_000)?;
+        cluster.wait(6000)?;
         cluster.condemn(NODES[1]);
-        cluster
+        Ok(cluster)
     }
 
     fn is_kept(cluster: &Cluster) -> bool {
@@ -175,10 +175,10 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "the leader was left with the only copy")]
     fn a_failing_disk_is_kept_if_a_mate_has_only_just_begun_to_lag() {
-        let mut first = with_a_failing_disk();
+        let mut first = with_a_failing_disk().unwrap();
         first.wait_until(|it| !is_kept(it)).unwrap();
         for before_ms in [20, 50, 200] {
-            let mut cluster = with_a_failing_disk();
+            let mut cluster = with_a_failing_disk().unwrap();
             cluster.wait(first.now_ms() - before_ms - cluster.now_ms()).unwrap();
             cluster.isolate(NODES[2]);
             let has_write = cluster.try_put(NODES[0], 0).unwrap().is_ok() && is_kept(&cluster);

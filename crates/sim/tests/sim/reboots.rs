@@ -63,7 +63,8 @@ mod known_issues {
     use super::*;
 
     fn assert_serves(cluster: &mut Cluster) {
-        assert!(version_read(cluster).unwrap().is_some(), "the partition still refuses");
+        let version = version_read(cluster).expect("no check fails");
+        assert!(version.is_some(), "the partition still refuses");
     }
 
     #[test]

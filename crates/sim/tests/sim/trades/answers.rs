@@ -92,6 +92,7 @@ mod known_issues {
         let carl = market.join("carl", 7).unwrap();
         (trade.parts[0].address, trade.parts[1].address) = (abel.clone(), carl.clone());
         let before = market.read(7, &carl).unwrap().expect("it is calm");
+        market.write(7, &abel, &Write::Transaction(add("gold", 100))).unwrap().expect("it is calm");
         drop(market.cluster.ask_as(None, COORDINATOR, &abel, payment).unwrap());
         let after = market.read(7, &carl).unwrap().expect("it is calm");
         assert_eq!(before, after, "it applied twice");
