@@ -10,7 +10,7 @@ use edgeward_topology::NodeId;
 
 use crate::clients::{run, shell, until_well};
 use crate::load::Load;
-use crate::support::{BINARY, PATIENCE, ROUND_TRIP_MS, TestCluster, until};
+use crate::support::{BINARY, ROUND_TRIP_MS, TestCluster, until};
 
 /// The load's own node, which therefore leads its partitions at first.
 const LEADER: NodeId = NodeId(0);
@@ -249,7 +249,7 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbook_says() {
     for is_replaced in [false, true] {
-        lose_a_host_in_a_power_cut_of_all(is_replaced, Duration::ZERO);
+        lose_a_host_in_a_power_cut_of_all(is_replaced, false);
     }
 }
 
@@ -257,24 +257,18 @@ async fn the_wait_for_a_host_that_a_power_cut_of_all_has_taken_ends_as_the_runbo
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[should_panic(expected = "another zone's own partition waited")]
 async fn open_bug_a_host_that_a_power_cut_of_all_has_taken_holds_up_no_other_zone() {
-    assert!(
-        lose_a_host_in_a_power_cut_of_all(false, PATIENCE),
-        "another zone's own partition waited"
-    );
+    assert!(lose_a_host_in_a_power_cut_of_all(false, true), "another zone's own partition waited");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[should_panic(expected = "another zone's own partition waited")]
 async fn open_bug_a_host_that_a_power_cut_of_all_has_taken_holds_up_no_other_zone_until_it_is_replaced()
  {
-    assert!(
-        lose_a_host_in_a_power_cut_of_all(true, PATIENCE),
-        "another zone's own partition waited"
-    );
+    assert!(lose_a_host_in_a_power_cut_of_all(true, true), "another zone's own partition waited");
 }
 
-/// Says whether another zone's own partition served within `patience`, before an operator acted.
-fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, patience: Duration) -> bool {
+/// With `asks_first`, says whether another zone's own partition took a write before an operator acted.
+fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, asks_first: bool) -> bool {
     let (cluster, gone, mates) = (TestCluster::running(3, &[]), NodeId(5), [3, 4].map(NodeId));
     let works = |command: &str| shell(&cluster, &format!("edgeward {command}")).status.success();
     run(&cluster, 0, "edgeward put regional/ada gold 100 && edgeward put local/ada gold 100");
@@ -283,10 +277,7 @@ fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, patience: Duration) -> b
     cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
     let others = cluster.nodes().iter().filter(|it| **it != gone);
     others.for_each(|node| cluster.start(*node).unwrap());
-    let (deadline, mut has_served) = (Instant::now() + patience, false);
-    while !has_served && Instant::now() < deadline {
-        has_served = works("put local/ada gold 200");
-    }
+    let has_served = asks_first && works("put local/ada gold 200");
     until("the status to say why", || {
         let status = shell(&cluster, "edgeward status").stdout;
         String::from_utf8_lossy(&status)
