@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,15 @@ func (r *Run) outlast(try func() error) bool {
 	return err == nil
 }
 
+// restoreCopy goes on past one doubt only: that the earlier copy, which it replaces, may have traded.
+func (r *Run) restoreCopy(limit time.Duration, restore []string) error {
+	_, err := r.Layout.Operate(limit, restore...)
+	if err != nil && strings.Contains(err.Error(), "--accept-loss\n  these have changed since the backup") {
+		_, err = r.Layout.Operate(limit, append(restore, "--accept-loss")...)
+	}
+	return err
+}
+
 func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 	var backup string
 	var began time.Duration
@@ -76,7 +86,7 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 		restore = append(restore, "--accept-loss")
 	}
 	if r.outlast(func() error {
-		_, err := r.Layout.Operate(limit, restore...)
+		err := r.restoreCopy(limit, restore)
 		limit = load.Patience
 		return err
 	}) {

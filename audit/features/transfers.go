@@ -94,7 +94,7 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 				return err
 			}
 			restore := append([]string{"restore", backup, "--into", into, "--overwrite"}, flags...)
-			if _, err := r.Layout.Operate(load.Patience, restore...); err != nil {
+			if err := r.restoreCopy(load.Patience, restore); err != nil {
 				return err
 			}
 			var copies []*record.Partition

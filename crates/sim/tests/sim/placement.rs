@@ -289,8 +289,35 @@ fn a_partition_follows_its_writer_to_a_zone_although_the_writers_node_is_short_o
     assert!(has_followed, "it has not followed its writer for two minutes");
 }
 
+/// The first of three zones is dark. Says whether a partition of the second follows its writer to the third.
+fn follows_beside_a_dark_zone(is_one_more_dead: bool) -> Result<bool, Violation> {
+    let mut town = Town::new([3, 3, 1], 1)?;
+    town.cluster.move_to(0, NodeId(3))?;
+    town.play(&[(NEXT_ZONE, 300)], MINUTE)?;
+    town.cluster.inflict(Harm::Kill.on(town.cluster.zone(ZoneId(0))));
+    if is_one_more_dead {
+        town.cluster.inflict(Harm::Kill.on(NodeId(8)));
+    }
+    town.cluster.wait(5000)?;
+    town.play(&[(SiteId(6), 300)], 5 * MINUTE)?;
+    Ok(town.sites() == [SiteId(6)].into())
+}
+
+#[test]
+fn a_partition_follows_its_writer_beside_a_dark_zone() -> Result<(), Violation> {
+    assert!(follows_beside_a_dark_zone(false)?);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
+
+    /// Four of its leader's six keepers are dead, so no handoff to another zone can be listed.
+    #[test]
+    #[should_panic(expected = "it never followed")]
+    fn a_partition_follows_its_writer_beside_a_dark_zone_and_a_dead_node() {
+        assert!(follows_beside_a_dark_zone(true).unwrap(), "it never followed");
+    }
 
     #[test]
     #[should_panic(expected = "it leads only")]

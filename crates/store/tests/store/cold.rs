@@ -83,11 +83,10 @@ impl Dice {
         it
     }
 
-    fn command(&mut self) -> Command {
+    fn command(&mut self, [first, later]: [Level; 2]) -> Command {
         self.now_ms += if self.below(40) == 0 { RETENTION_MS } else { self.below(500).into() };
         let now_ms = self.now_ms - u64::from(self.below(1000));
-        // Each run begins by the rules of the last release, and is upgraded.
-        let level = if self.sent.len() < 40 { Level::TRADES } else { Level::NEWEST };
+        let level = if self.sent.len() < 40 { first } else { later };
         let clock =
             Clock { level, is_agreed: self.below(10) > 0, ..Clock::agreed(now_ms, RETENTION_MS) };
         let command = match self.below(40) {
@@ -344,14 +343,14 @@ impl Twins {
     }
 }
 
-/// Returns the kinds that were drawn.
-fn play(seed: u64) -> BTreeSet<&'static str> {
+/// Begins at the first of `levels`, and soon goes to the second. Returns the kinds that were drawn.
+fn play(seed: u64, levels: [Level; 2]) -> BTreeSet<&'static str> {
     let (mut dice, new) = (Dice::new(seed), || State::new(Version(0), Retention::default()));
     let mut twins = Twins { cold: new(), warm: new(), pages: Distant::default() };
     // In most histories every step is cold. The others mix pages in memory with stored ones.
     let ways = if seed % 3 == 2 { 8 } else { 1 };
     for step in 0..500 {
-        let (command, read, (start, _)) = (dice.command(), dice.read(), dice.range());
+        let (command, read, (start, _)) = (dice.command(levels), dice.read(), dice.range());
         let (what, bytes) = (format!("seed {seed}, step {step}"), command.encode());
         twins.chill(dice.below(ways));
         twins.check(
@@ -396,8 +395,22 @@ fn play(seed: u64) -> BTreeSet<&'static str> {
 
 #[test]
 fn every_operation_foresees_its_pages_and_answers_as_a_warm_state_does() {
+    play_all([Level::TRADES, Level::NEWEST]);
+}
+
+#[test]
+fn so_it_does_in_a_cluster_that_stays_at_level_1() {
+    play_all([Level::default(); 2]);
+}
+
+#[test]
+fn so_it_does_in_a_cluster_that_stays_at_level_2() {
+    play_all([Level::TRADES; 2]);
+}
+
+fn play_all(levels: [Level; 2]) {
     let seeds = std::env::var("SEEDS").map_or(24, |it| it.parse().expect("it is a number"));
-    let drawn: BTreeSet<_> = (0..seeds).flat_map(play).collect();
+    let drawn: BTreeSet<_> = (0..seeds).flat_map(|seed| play(seed, levels)).collect();
     for kind in
         [Command::ALL, Write::ALL, TradeStep::ALL, Test::ALL, Action::ALL, Read::ALL].concat()
     {

@@ -82,7 +82,10 @@ impl TestCluster {
         assert_eq!(output.status.code(), Some(1), "{said}");
         let mut doubts = said.split_once("add --accept-loss\n").expect(&said).1.lines();
         let sides = ["would go back: ", "would not: "].map(|words| {
-            doubts.next().and_then(|it| it.split_once(words)).expect(&said).1.to_owned()
+            let list = doubts.next().and_then(|it| it.split_once(words)).expect(&said).1;
+            let mut names = Vec::from_iter(list.split(", "));
+            names.sort_unstable();
+            names.join(", ")
         });
         assert_eq!(doubts.next(), None, "{said}");
         sides
