@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use edgeward_paxos::Log;
 use edgeward_schema::{Operation, SYSTEM_KEYSPACE};
-use edgeward_store::{Damage, Pages, Read, State, Version};
+use edgeward_store::{Body, Damage, Pages, Read, RequestId, State, Version};
 
 use crate::core::Core;
 use crate::effect::RequestKey;
@@ -106,6 +106,16 @@ pub(crate) fn load_for_changes(core: &mut Core, after: Version, env: &mut Env) -
 
 pub(crate) fn load_for_sizes(core: &mut Core, keys: &[&[u8]], env: &mut Env) -> bool {
     load(core, env, |state, _, pages| state.preload_for_sizes(keys, pages))
+}
+
+/// For the result that an earlier attempt at this write may have left.
+pub(crate) fn load_for_repeat(
+    core: &mut Core,
+    (id, body): (RequestId, &Body),
+    env: &mut Env,
+) -> bool {
+    let outcome = body.sender().map_or(Read::Outcome(id), |sender| Read::OutcomeFor(id, sender));
+    load_for_read(core, &outcome, env)
 }
 
 pub(crate) fn load_for_export(core: &mut Core, start: &Bytes, env: &mut Env) -> bool {

@@ -2,13 +2,15 @@
 //!
 //! **The room is refused first to whoever could use it up.** Players' large partitions stop growing, then all
 //! that players write, and then all that anybody writes. A write that leaves only a small result is always taken.
+//! So is a repeat, which adds nothing.
 
 use edgeward_cluster::RoomFor;
-use edgeward_schema::{Failure, Request, SYSTEM_KEYSPACE};
+use edgeward_schema::{Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::limits::FREE_READ_BYTES;
-use edgeward_store::{Body, RequestId};
+use edgeward_store::{Body, RequestId, Written};
 
 use crate::core::Core;
+use crate::effect::RequestKey;
 use crate::env::Env;
 use crate::residency;
 
@@ -16,40 +18,69 @@ use crate::residency;
 /// usual room between the first two refusals.
 const SMALL_PARTITION_BYTES: u64 = 32 << 10;
 
-/// Refuses a write for which there is no room. It returns false if it must load something before it can tell.
+/// What to do with a write.
+pub(super) enum Verdict {
+    Propose,
+    /// It has applied before, with this result.
+    Answer(Written),
+    /// It must be judged again once the state is current, and [`load`] has succeeded.
+    Wait,
+    Refuse,
+}
+
 /// The writes that have yet to be applied take at most `pending_bytes`.
 #[inline]
-pub(super) fn check(
+pub(super) fn judge(
     request: &Request,
     (id, body): (RequestId, &Body),
     pending_bytes: usize,
     core: &mut Core,
     env: &mut Env,
-) -> Result<bool, Failure> {
-    let has_room = |whom| env.view().has_room_to_grow(core.leader().configuration(), whom);
-    let (if_large, if_small) = match request.player {
-        Some(_) => (RoomFor::PlayersLarge, RoomFor::Players),
-        None => (RoomFor::Servers, RoomFor::Servers),
-    };
-    if has_room(if_large) || core.descriptor().keyspace == SYSTEM_KEYSPACE {
-        return Ok(true);
+) -> Verdict {
+    if surely_fits(request, (id, body), core, env) {
+        return Verdict::Propose;
+    } else if !load_pages((id, body), core, env) || !core.is_current() {
+        return Verdict::Wait;
     }
-    let fits = if body.may_add_data() {
-        if !has_room(if_small) {
-            return Err(Failure::NoRoom);
-        } else if !residency::load_head(core, env) {
-            return Ok(false);
+    let takes_small = request.player.is_some()
+        && env.view().has_room_to_grow(core.leader().configuration(), RoomFor::Players);
+    let verdict = core.with_state(env, |state, pages| {
+        let fits = if body.may_add_data() {
+            let bytes = state.weight() + (pending_bytes + body.size()) as u64;
+            takes_small && bytes <= SMALL_PARTITION_BYTES
+        } else {
+            state.size_of(&body.keys_read()) <= FREE_READ_BYTES
+        };
+        if fits {
+            return Ok(Verdict::Propose);
         }
-        let stored = core.content().cached().map_or(0, |it| it.weight());
-        stored + (pending_bytes + body.size()) as u64 <= SMALL_PARTITION_BYTES
-    } else {
-        let keys = body.keys_read();
-        if keys.is_empty() || id == RequestId::REPEATABLE && body.only_reads() {
-            return Ok(true);
-        } else if !residency::load_for_sizes(core, &keys, env) {
-            return Ok(false);
-        }
-        core.content().cached().is_some_and(|it| it.size_of(&keys) <= FREE_READ_BYTES)
-    };
-    if fits { Ok(true) } else { Err(Failure::NoRoom) }
+        Ok(match state.result_of_repeat(id, body, pages)? {
+            Some(written) => Verdict::Answer(written),
+            None if state.is_repeat(id, body, pages)? => Verdict::Propose,
+            None => Verdict::Refuse,
+        })
+    });
+    verdict.unwrap_or(Verdict::Wait)
+}
+
+/// Whether all that [`judge`] needs for this request is in memory. If not, it is being read.
+#[inline]
+pub(super) fn load(key: RequestKey, core: &mut Core, env: &mut Env) -> bool {
+    let Some(request) = env.shard().request(key) else { return true };
+    let Operation::Write { id, body } = &request.operation else { return true };
+    surely_fits(request, (*id, body), core, env) || load_pages((*id, body), core, env)
+}
+
+#[inline]
+fn surely_fits(request: &Request, (id, body): (RequestId, &Body), core: &Core, env: &Env) -> bool {
+    let whom = if request.player.is_some() { RoomFor::PlayersLarge } else { RoomFor::Servers };
+    env.view().has_room_to_grow(core.leader().configuration(), whom)
+        || core.descriptor().keyspace == SYSTEM_KEYSPACE
+        || !body.may_add_data()
+            && (body.keys_read().is_empty() || id == RequestId::REPEATABLE && body.only_reads())
+}
+
+fn load_pages((id, body): (RequestId, &Body), core: &mut Core, env: &mut Env) -> bool {
+    let has_sizes = body.may_add_data() || residency::load_for_sizes(core, &body.keys_read(), env);
+    residency::load_for_repeat(core, (id, body), env) && has_sizes
 }

@@ -142,3 +142,57 @@ fn a_full_zone_takes_a_transaction_whose_gets_are_small() -> Result<(), Violatio
     transact(&mut cluster, take)?.expect("its result is small");
     Ok(())
 }
+
+#[test]
+fn a_full_zone_gives_a_retry_its_first_answer() -> Result<(), Violation> {
+    let (mut cluster, node) = written([1, 3, 1], Tolerance::LOCAL)?;
+    let address = Address::new(cluster.address(0).keyspace().clone(), "other".into());
+    let put = Action::Put { key: "k01".into(), value: "no number".into(), ttl_ms: None };
+    let add = Action::Add { key: "k01".into(), delta: 1 };
+    let [put, add, new] = [put.clone(), add, put].map(|action| {
+        let transaction = Transaction { conditions: Vec::new(), actions: vec![action] };
+        cluster.identify(&Write::Transaction(transaction))
+    });
+    let ask = |it: &mut Cluster, write: &Operation| it.ask_as(None, node, &address, write.clone());
+    let first = [ask(&mut cluster, &put)?, ask(&mut cluster, &add)?];
+    assert!(matches!(first, [Ok(_), Err(Failure::Rejected(_))]), "{first:?}");
+    cluster.inflict(Harm::InReserve.on(cluster.all()));
+    for _ in 0..2 {
+        cluster.wait(3000)?;
+        assert_eq!([ask(&mut cluster, &put)?, ask(&mut cluster, &add)?], first);
+        assert_eq!(ask(&mut cluster, &new)?, Err(Failure::NoRoom));
+        // The results leave memory.
+        cluster.inflict_for(Harm::Kill.on(cluster.all()), 100);
+        cluster.wait(3000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_zone_takes_a_crowd_of_transactions_whose_keys_are_on_disk() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.cache_bytes = 0;
+    let (mut cluster, node) = (Cluster::start(plan)?, NodeId(0));
+    cluster.settle()?;
+    let address = Address::new(cluster.address(0).keyspace().clone(), "other".into());
+    let transaction = |actions| Write::Transaction(Transaction { conditions: Vec::new(), actions });
+    let key = |batch: usize, number: usize| format!("k{batch}-{number}").into();
+    for batch in 0..100 {
+        let put =
+            |it| Action::Put { key: key(batch, it), value: vec![0; 100].into(), ttl_ms: None };
+        let write = cluster.identify(&transaction((0..250).map(put).collect()));
+        cluster.ask_as(None, node, &address, write)?.expect("there is room");
+    }
+    cluster.inflict(Harm::InReserve.on(cluster.all()));
+    cluster.wait(60_000)?;
+    let calls = Vec::from_iter((0..100).map(|batch| {
+        let take = vec![Action::Get { key: key(batch, 0) }, Action::Delete { key: key(batch, 0) }];
+        let write = cluster.identify(&transaction(take));
+        cluster.begin_asking(None, node, &address, write)
+    }));
+    cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+    for answer in calls.into_iter().map(|call| cluster.answer_to(call)) {
+        assert!(matches!(answer, Some(Ok(_))), "{answer:?}");
+    }
+    Ok(())
+}
