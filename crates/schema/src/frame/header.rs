@@ -140,6 +140,7 @@ pub struct Load {
     /// A lost disk that one of its groups of over three still names, if it votes there beside an awaited mate.
     pub kept_disk: Option<Member>,
     /// Its groups of over three, in partitions that span zones, where it abstains until an awaited mate reports.
+    /// It also has the group of itself alone, if its disk may have forgotten such partitions.
     pub abstains_in: GroupMask,
 }
 
@@ -172,7 +173,7 @@ impl FromIterator<NodeId> for NodeMask {
     }
 }
 
-/// A set of groups of over three in 64 bits, which may take in others.
+/// A set of groups of one or of over three in 64 bits, which may take in others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupMask(u64);
 
@@ -183,6 +184,11 @@ impl GroupMask {
 
     pub fn may_include(self, group: &[Member]) -> bool {
         self.0 != 0 && group.len() > 3 && Self::bits(group) & !self.0 == 0
+    }
+
+    /// Whether it may have the group of which this is the only member.
+    pub fn may_include_alone(self, member: Member) -> bool {
+        Self::bits(&[member]) & !self.0 == 0
     }
 
     /// The order of the members does not matter.

@@ -149,6 +149,30 @@ fn a_disk_that_had_a_match_alone_heals_in_all_but_that() -> Result<(), Violation
     Ok(())
 }
 
+#[test]
+fn a_healed_disk_is_given_no_partition_that_it_would_hold_alone() -> Result<(), Violation> {
+    const ALONE: Tolerance = Tolerance { f_d: 0, f_z: 0 };
+    let (mut cluster, _) = nine()?;
+    cluster.add_keyspace(ALONE)?;
+    cluster.wait(2000)?;
+    go_back(&mut cluster, A.into(), 0, 10_000)?;
+    cluster.wait(15_000)?;
+    assert_eq!(cluster.old_nodes(), A.into());
+    let mut names = Vec::new();
+    for node in [A, B].repeat(6) {
+        let (name, birth) = cluster.draw_issue(ALONE, node, 3_600_000);
+        cluster.ask(node, name, birth)?.expect("two nodes of the zone can hold it");
+        names.push(name);
+    }
+    for name in names {
+        cluster.start_move(name, A);
+        cluster.wait(2000)?;
+        assert!(!cluster.members(name).contains(A));
+        assert!(cluster.try_put(A, name)?.is_ok());
+    }
+    Ok(())
+}
+
 /// `C` is the only failure, so the write is on the other two disks.
 #[test]
 fn a_disk_that_is_found_old_late_and_one_lost_disk_leave_a_group_its_majority()
