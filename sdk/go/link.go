@@ -83,8 +83,8 @@ func (l *link) carry(ctx context.Context, r *router) (*stream, *Error) {
 	began, limit := time.Now(), time.AfterFunc(connectTimeout, hangUp)
 	defer limit.Stop()
 	address, received := l.address, new(atomic.Uint64)
-	if r.detour != nil && r.detour.node.Load() == l.node {
-		address = r.detour.seed
+	if r.detour.carries(l.node) {
+		address = *r.detour.seed.Load()
 	}
 	conn, err := r.dialer.connect(address, received)
 	if err != nil {

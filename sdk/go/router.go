@@ -59,7 +59,7 @@ func startRouter(ctx context.Context, s *settings, seeds []string) (*router, *Er
 	if first == nil {
 		return nil, newError(ErrNoSuchSite, ErrRefused, "there is no site named %q", r.site)
 	}
-	r.detour = findDetour(ctx, dialer, topology, slices.Concat(first.tiers[:homeTiers]...), seed, time.Since(began))
+	r.detour = findDetour(ctx, dialer, topology, slices.Concat(first.tiers[:homeTiers]...), seeds, seed, time.Since(began))
 	r.dispatcher = newDispatcher(first, s.maxPending)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.topology.Store(topology)
@@ -171,7 +171,11 @@ func (r *router) followTopology(given []string) {
 			continue
 		}
 		sources = withoutRemoved(append(sources, given...), r.topology.Load(), wereListed)
-		if topology, _, _ := r.dialer.topology(r.ctx, sources); topology.GetCatalogVersion() > known {
+		topology, address, _ := r.dialer.topology(r.ctx, sources)
+		if topology != nil {
+			r.detour.handleAnswer(address)
+		}
+		if topology.GetCatalogVersion() > known {
 			r.setTopology(topology)
 		}
 	}

@@ -243,7 +243,7 @@ impl Client {
     ) -> Result<(Option<u32>, String), Error> {
         let shared = &self.tasks.shared;
         if let (None, Some(detour)) = (node, &shared.detour) {
-            return Ok((None, detour.seed.clone()));
+            return Ok((None, detour.seed().into()));
         }
         let node = node.or_else(|| shared.with(|dispatcher| dispatcher.nearest(avoided)));
         let node = node.unwrap_or_else(|| shared.topology.borrow().node);

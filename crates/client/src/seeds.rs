@@ -1,7 +1,7 @@
 //! The addresses that a client is given, and what it does if it can reach no others.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use edgeward_api::{Error, Reason, Topology, text, topology};
@@ -12,6 +12,8 @@ use crate::dial::Dialer;
 /// The nodes have this long to answer at their own addresses, beyond twice what the seed took.
 const PATIENCE: Duration = Duration::from_secs(1);
 const NEAR_NODES_TRIED: usize = 2;
+/// What a detour stands in for while the client's zone has no node.
+const EVERY_NODE: u32 = u32::MAX;
 
 pub(crate) fn parse(seeds: &[String]) -> Result<Vec<String>, Error> {
     let given = seeds.iter().filter(|it| !text::trim(it).is_empty());
@@ -49,7 +51,9 @@ impl Seeds {
 /// node may be behind it, so it is never used for a question that only one can answer.
 pub(crate) struct Detour {
     node: AtomicU32,
-    pub(crate) seed: String,
+    /// The seeds that were no node's own address, and which of them answered last.
+    seeds: Vec<String>,
+    chosen: AtomicUsize,
 }
 
 impl Detour {
@@ -58,33 +62,46 @@ impl Detour {
         dialer: &Dialer,
         topology: &Topology,
         site: &str,
-        seed: String,
+        (seed, given): (&str, &[(Option<u32>, String)]),
         seed_took: Duration,
     ) -> Option<Self> {
         let all = || topology.zones.iter().flat_map(|it| &it.sites).flat_map(|it| &it.nodes);
-        if all().any(|it| it.client_address == seed) {
-            return None;
-        }
+        let mut seeds = Vec::from_iter(given.iter().map(|it| it.1.clone()));
+        seeds.retain(|seed| all().all(|it| it.client_address != *seed));
+        let chosen = seeds.iter().position(|it| it == seed)?.into();
         let mut tried: Vec<_> = near_nodes(topology, site).collect();
         tried.sort_by_key(|it| it.id != topology.node);
         tried.truncate(NEAR_NODES_TRIED);
-        let node = tried.first()?.id;
+        let node = tried.first().map_or(EVERY_NODE, |it| it.id);
         tried.extend(all().filter(|it| it.id == topology.node && it.id != node));
+        if tried.is_empty() {
+            return None;
+        }
         let tried = Vec::from_iter(tried.iter().map(|it| (Some(it.id), it.client_address.clone())));
         let direct = tokio::time::timeout(PATIENCE + 2 * seed_took, dialer.topology(&tried)).await;
-        (!matches!(direct, Ok(Ok(_)))).then_some(Self { node: node.into(), seed })
+        (!matches!(direct, Ok(Ok(_)))).then_some(Self { node: node.into(), seeds, chosen })
     }
 
-    /// The node whose stream it carries.
-    pub(crate) fn node(&self) -> u32 {
-        self.node.load(Relaxed)
+    pub(crate) fn seed(&self) -> &str {
+        &self.seeds[self.chosen.load(Relaxed)]
+    }
+
+    /// Whether it carries this node's stream.
+    pub(crate) fn carries(&self, node: u32) -> bool {
+        [node, EVERY_NODE].contains(&self.node.load(Relaxed))
+    }
+
+    /// Changes to the address that has just given a topology, if that is one of its seeds.
+    pub(crate) fn on_answer(&self, address: &str) {
+        if let Some(at) = self.seeds.iter().position(|it| it == address) {
+            self.chosen.store(at, Relaxed);
+        }
     }
 
     /// Takes another node's place if its own has been removed.
     pub(crate) fn follow(&self, topology: &Topology, site: &str) {
-        if let Some(node) = near_nodes(topology, site).min_by_key(|it| it.id != self.node()) {
-            self.node.store(node.id, Relaxed);
-        }
+        let node = near_nodes(topology, site).min_by_key(|it| !self.carries(it.id));
+        self.node.store(node.map_or(EVERY_NODE, |it| it.id), Relaxed);
     }
 }
 

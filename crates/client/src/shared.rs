@@ -46,7 +46,7 @@ impl Shared {
     /// What to dial for a node, when any other would do as well.
     pub(crate) fn way_to<'a>(&'a self, node: u32, address: &'a str) -> (Option<u32>, &'a str) {
         match &self.detour {
-            Some(detour) if detour.node() == node => (None, &detour.seed),
+            Some(detour) if detour.carries(node) => (None, detour.seed()),
             _ => (Some(node), address),
         }
     }

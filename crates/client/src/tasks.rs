@@ -45,7 +45,8 @@ impl Tasks {
         }
         let seed_site = || find(&topology, topology.node).map(|(site, _)| site.name.clone());
         let site = site.or_else(seed_site).unwrap_or_default();
-        let detour = Detour::find(&dialer, &topology, &site, seed, asked.elapsed()).await;
+        let detour =
+            Detour::find(&dialer, &topology, &site, (&seed, &seeds), asked.elapsed()).await;
         let started = Instant::now();
         let dispatcher = Dispatcher::new(started, &topology, &site, max_pending, rand::random())?;
         let dispatcher = Mutex::new(dispatcher);
@@ -121,7 +122,11 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
         let near = near.filter_map(|node| Some((Some(node), shared.address(node)?)));
         let usable = seeds.usable(&shared.topology.borrow());
         let sources: Vec<_> = near.chain(usable.into_iter().map(|it| (None, it))).collect();
-        match shared.dialer.topology(&sources).await {
+        let answer = shared.dialer.topology(&sources).await;
+        if let (Some(detour), Ok((_, address))) = (&shared.detour, &answer) {
+            detour.on_answer(address);
+        }
+        match answer {
             Ok((topology, _)) if topology.catalog_version > known => {
                 shared.detour.iter().for_each(|it| it.follow(&topology, &shared.site));
                 let set =

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Diagnostics;
 using System.Linq;
 using System.Threading;
@@ -240,7 +241,10 @@ namespace Edgeward
         {
             lock (_gate)
             {
-                if (topology.CatalogVersion <= Topology.CatalogVersion) return;
+                // Within a version, a node's URL changes if another seed has come to stand in for it.
+                Func<Topology, IEnumerable<Uri>> urls = it => it.Zones.SelectMany(zone => zone.Nodes).Select(node => node.Url);
+                long lead = topology.CatalogVersion - Topology.CatalogVersion;
+                if (lead < 0 || (lead == 0 && urls(topology).SequenceEqual(urls(Topology)))) return;
                 string site = Site;
                 topology.ZoneOf(site);
                 Topology = topology;

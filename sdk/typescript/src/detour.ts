@@ -8,8 +8,16 @@ import { type Found, type Search, type Topology, findTopology } from "./topology
 const PATIENCE_MS = 1000;
 const NEAR_NODES_TRIED = 2;
 
-/** @internal Gives the topology in which the seed stands in for a node of the client's zone. */
-export type Detour = (topology: Topology) => Topology;
+/** @internal A seed stands in for a node of the client's zone, or for every node if that has none. */
+export interface Detour {
+  /** The seeds that were no node's own address. The one that answered last is used. */
+  readonly seeds: readonly string[];
+  readonly url?: string;
+  /** Gives the topology to use. */
+  follow(found: Found): Topology;
+}
+
+const DIRECT: Detour = { seeds: [], follow: (found) => found.topology };
 
 /** @internal It changes nothing if the seed is a node's own address, or if one answers too. */
 export async function findDetour(
@@ -22,14 +30,28 @@ export async function findDetour(
   const home = topology.zones.find((zone) => zone.sites.includes(site));
   const near = all.filter((it) => it.zone === home?.name);
   const standIn = near.find((it) => it === node) ?? near[0];
-  if (!standIn || all.some((it) => it.url === url)) return (it) => it;
-  const tried = new Set([node ?? standIn, ...near.slice(0, NEAR_NODES_TRIED)]);
+  const first = node ?? standIn;
+  const seeds = search.urls.filter((seed) => all.every((it) => it.url !== seed));
+  if (!home || !first || !seeds.includes(url)) return DIRECT;
+  const tried = new Set([first, ...near.slice(0, NEAR_NODES_TRIED)]);
   const urls = [...tried].map((it) => it.url);
   try {
     await findTopology(platform, { ...search, urls, timeoutMs: PATIENCE_MS + 2 * tookMs });
-    return (it) => it;
+    return DIRECT;
   } catch (error) {
     if (!(error instanceof EdgewardError) || search.signal?.aborted) throw error;
-    return (it) => ({ ...it, nodes: new Map(it.nodes).set(standIn.id, { ...standIn, url }) });
   }
+  const detour = {
+    seeds,
+    url,
+    follow(found: Found): Topology {
+      if (seeds.includes(found.url)) detour.url = found.url;
+      const nodes = new Map(found.topology.nodes);
+      for (const it of standIn ? [standIn] : found.topology.nodes.values()) {
+        nodes.set(it.id, { ...it, url: detour.url });
+      }
+      return { ...found.topology, nodes };
+    },
+  };
+  return detour;
 }

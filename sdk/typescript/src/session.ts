@@ -70,7 +70,7 @@ export class Session {
       found = await findTopology(platform, { ...search, site });
     }
     const detour = await findDetour(platform, search, found, site);
-    const topology = detour(found.topology);
+    const topology = detour.follow(found);
     const session = new Session(platform, search, detour, topology, { ...options, token, site });
     const until = platform.now() + WARM_UP_MS;
     while (!session.dispatcher.isSettled && platform.now() < until) await sleep(platform, 1);
@@ -185,12 +185,17 @@ export class Session {
       // A removed node's certificate is still valid, so its address is no longer a seed.
       const listed = new Set([...this.#topology.nodes.values()].map((node) => node.url));
       listed.forEach((url) => wereListed.add(url));
+      this.#detour.seeds.forEach((url) => wereListed.delete(url));
       const seeds = this.#search.urls.filter((url) => listed.has(url) || !wereListed.has(url));
       const urls = [...near.flatMap((node) => node?.url ?? []), ...(seeds.length ? seeds : listed)];
       try {
         const search = { ...this.#search, urls, token: identity.token };
-        const topology = this.#detour((await findTopology(this.#platform, search)).topology);
-        if (signal.aborted || topology.catalogVersion <= this.#topology.catalogVersion) continue;
+        const found = await findTopology(this.#platform, search);
+        const lead = found.topology.catalogVersion - this.#topology.catalogVersion;
+        const isNewWay = found.url !== this.#detour.url && this.#detour.seeds.includes(found.url);
+        if (signal.aborted || (lead <= 0 && !isNewWay)) continue;
+        const newest = lead > 0 ? found : { ...found, topology: this.#topology };
+        const topology = this.#detour.follow(newest);
         this.dispatcher.setTopology(topology);
         this.#topology = topology;
       } catch (error) {

@@ -23,11 +23,14 @@ namespace Edgeward.Net
         private readonly Dialer _dialer;
         private readonly IReadOnlyList<Uri> _seeds;
         private readonly HashSet<Uri> _wereListed = new HashSet<Uri>();
+        private readonly object _reading = new object();
         private readonly bool _usePublicUrls;
         private readonly TimeSpan _timeout;
 
-        /// <summary>A node with the URL of the seed that stands in for it, if one does.</summary>
-        private Node _detour;
+        /// <summary>The seeds that may stand in for a node, and the one that does, if any.</summary>
+        private Uri[] _detourSeeds = Array.Empty<Uri>();
+        private Uri _detourSeed;
+        private int? _detourNode;
         private string _detourZone;
 
         public TopologySource(Dialer dialer, IReadOnlyList<Uri> seeds, bool usePublicUrls, TimeSpan timeout)
@@ -58,19 +61,20 @@ namespace Edgeward.Net
         public IEnumerable<Uri> UsableSeeds(Topology known)
         {
             var listed = new HashSet<Uri>(known.Zones.SelectMany(zone => zone.Nodes).Select(node => node.Url));
-            _wereListed.UnionWith(listed);
+            _wereListed.UnionWith(listed.Except(_detourSeeds));
             IEnumerable<Uri> usable = _seeds.Where(seed => listed.Contains(seed) || !_wereListed.Contains(seed));
             return usable.Any() ? usable : listed.Where(url => url != null);
         }
 
         /// <summary>
         /// If a seed such as a forwarded port has answered, and no node's own address does, then the seed stands in
-        /// for a node of the client's zone from now on. It returns the topology to use.
+        /// for a node of the client's zone from now on, or for every node while that has none. It returns the topology to use.
         /// </summary>
         public async Task<Topology> DetourAsync(Topology first, Zone home, TimeSpan seedTook, string token, CancellationToken cancellationToken)
         {
             Node standIn = home.Nodes.Contains(first.AnsweringNode) ? first.AnsweringNode : home.Nodes.FirstOrDefault();
-            if (standIn == null || first.Zones.SelectMany(zone => zone.Nodes).Any(node => node.Url == first.AnsweredAt)) return first;
+            List<Uri> listed = first.Zones.SelectMany(zone => zone.Nodes).Select(node => node.Url).ToList();
+            if ((first.AnsweringNode ?? standIn) == null || listed.Contains(first.AnsweredAt)) return first;
             IEnumerable<Uri> tried = new[] { first.AnsweringNode ?? standIn }.Concat(home.Nodes.Take(NearNodesTried)).Select(node => node.Url);
             try
             {
@@ -80,7 +84,9 @@ namespace Edgeward.Net
             catch (EdgewardException)
             {
                 _detourZone = home.Name;
-                _detour = new Node(standIn.Id, first.AnsweredAt, standIn.Site);
+                _detourNode = standIn?.Id;
+                _detourSeeds = _seeds.Except(listed).ToArray();
+                _detourSeed = first.AnsweredAt;
             }
             return await FetchAsync(new[] { first.AnsweredAt }, token, cancellationToken).ConfigureAwait(false);
         }
@@ -161,7 +167,10 @@ namespace Edgeward.Net
             {
                 Json json = Json.Parse(await _dialer.DialAsync(node, get, cancellationToken).ConfigureAwait(false));
                 if (!json["error"].IsNull) return ReadFailure(json["error"]);
-                answer.TrySetResult(ReadTopology(json, node));
+                lock (_reading)
+                {
+                    if (!answer.Task.IsCompleted) answer.TrySetResult(ReadTopology(json, node));
+                }
                 return null;
             }
             catch (Exception exception)
@@ -174,20 +183,18 @@ namespace Edgeward.Net
         {
             IReadOnlyList<Json> zones = json["zones"].Items;
             if (zones.Count == 0) throw new FormatException("The answer is not a topology.");
-            FollowDetour(zones);
+            FollowDetour(zones, source);
             return new Topology(json["catalog_version"].Integer, zones.Select(ReadZone).ToList(), (int)json["node"].Integer, source);
         }
 
-        /// <summary>The seed takes another node's place if its own has been removed.</summary>
-        private void FollowDetour(IReadOnlyList<Json> zones)
+        /// <summary>The seed that answered last is used, and takes another node's place if its own has been removed.</summary>
+        private void FollowDetour(IReadOnlyList<Json> zones, Uri source)
         {
-            Node detour = _detour;
-            if (detour == null) return;
+            if (_detourSeed == null) return;
+            if (_detourSeeds.Contains(source)) _detourSeed = source;
             IEnumerable<Json> sites = zones.Where(zone => zone["name"].Text == _detourZone).SelectMany(zone => zone["sites"].Items);
-            List<Node> near = sites.SelectMany(
-                site => site["nodes"].Items,
-                (site, node) => new Node((int)node["id"].Integer, detour.Url, site["name"].Text)).ToList();
-            if (near.All(node => node.Id != detour.Id)) _detour = near.FirstOrDefault() ?? detour;
+            List<int?> near = sites.SelectMany(site => site["nodes"].Items).Select(node => (int?)node["id"].Integer).ToList();
+            if (!near.Contains(_detourNode)) _detourNode = near.FirstOrDefault();
         }
 
         private Zone ReadZone(Json zone, int index)
@@ -202,7 +209,7 @@ namespace Edgeward.Net
 
         private Uri UrlOf(Json node)
         {
-            if (_detour?.Id == node["id"].Integer) return _detour.Url;
+            if (_detourSeed != null && (_detourNode == null || _detourNode == node["id"].Integer)) return _detourSeed;
             string publicUrl = node["public_url"].Text;
             if (_usePublicUrls && !string.IsNullOrEmpty(publicUrl)) return new Uri(publicUrl);
             string scheme = _seeds.All(seed => seed.Scheme == Uri.UriSchemeHttp) ? Uri.UriSchemeHttp : Uri.UriSchemeHttps;

@@ -1,0 +1,14 @@
+# Clients that reached only their seeds were stranded
+
+**Found by** a model that tried to break [an earlier fix](behind-a-balancer.md).
+
+**How it showed.** Clients had a forwarded port for each of three nodes. When the first node died, every call of all four SDKs failed.
+Behind a balancer, calls also failed once the clients' zone had been removed.
+
+**Cause.** Only the seed that answered first ever carried a stream, and only that of a node of the client's zone.
+
+**Fix.** The seed that last gave a topology carries the stream. If the zone has no node, it stands in for every node.
+
+**Tests.** `a_client_changes_to_another_seed_when_the_first_leads_nowhere` and `a_client_outlives_the_removal_of_its_zone`, in the conformance suite's `balancer`.
+
+**Cost.** The change of seeds waits for the client's search, which comes after 5 s with no node. A client whose zone has no node keeps a few streams to its seed.
