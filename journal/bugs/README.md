@@ -10,6 +10,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A failing disk waited for a spare that did not exist](a-spare-that-did-not-exist.md)
 - [Keepers that had gone back outvoted the one that knew](outvoted-keepers.md)
 - [One keyspace with f_d = 0 stopped all healing](a-keyspace-that-stopped-all-healing.md)
+- [Partitions of one member were sent to a disk that could not serve them](stranded-on-a-healed-disk.md)
 - [`keyspace drop` took forked copies unsaved](a-drop-that-took-forks.md)
 - [The second snapshot that an operator tried passed the seal](a-second-snapshot.md)
 - [Volumes of an earlier cluster were witnesses for each other](foreign-volumes-as-witnesses.md)
@@ -168,6 +169,7 @@ Tokens that had ended, and clients that could stop a node.
 - [Names from other keyspaces](names-from-other-keyspaces.md): in metrics, page tokens and exported changes.
 - [A stolen token could prevent its own revocation](a-full-list-of-revocations.md): by filling the list.
 - [The greedy and the modest were refused alike](room-for-the-modest.md): disks, buffers and memory.
+- [A retry was refused for want of room](a-retry-with-no-room.md)
 - [Clients went on asking a removed node](a-removed-seed.md): and what a cut-off zone cannot know.
 - [The C# SDK ignored a certificate's key usage](csharp-key-usage.md)
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.
@@ -267,6 +269,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A drop waited for the expiry of a deleted partition](a-drop-that-waited-for-an-expiry.md)
 - [Snapshots waited, and left things out](snapshots-that-waited.md)
 - [Clients behind a balancer lost service](behind-a-balancer.md)
+- [Clients that reached only their seeds were stranded](a-detour-tied-to-one-seed.md)
 - [Refusals that another node, or an earlier attempt, belied](refusals-by-an-old-catalog.md)
 - [A registry began in the wrong zone, and kept births that nobody led](remains-of-matches.md)
 - [A registry could not say what an ID had been used for](what-a-registry-remembers.md)
