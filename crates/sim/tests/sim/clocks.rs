@@ -465,3 +465,70 @@ fn open_bug_a_right_zone_that_restarts_beside_a_drained_one_expires_none_either(
     let is_kept = is_kept_beside_a_drained_zone(0, 2 * TTL_MS).expect("no rule is broken");
     assert!(!is_kept, "the key outlived its time");
 }
+
+mod known_issues {
+    use super::*;
+
+    fn three_zones() -> Cluster {
+        start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2])).expect("no rule is broken").0
+    }
+
+    fn put_and_find(cluster: &mut Cluster, put: Operation) {
+        cluster.ask(HOME, LOCAL, put).expect("no rule is broken").expect("it is calm");
+        assert!(has(cluster, "k99").expect("no rule is broken"));
+    }
+
+    /// The same write from a client whose clock is wrong.
+    fn shifted(write: Operation, error_ms: i64) -> Operation {
+        let Operation::Write { id, body } = write else { unreachable!() };
+        let id = RequestId::new(id.issued_ms().saturating_add_signed(error_ms), id.0);
+        Operation::Write { id, body }
+    }
+
+    #[test]
+    #[should_panic(expected = "the key expired early")]
+    fn a_key_lasts_its_time_while_most_zones_are_ahead() {
+        let mut cluster = three_zones();
+        let put = put_expiring(&mut cluster, "k99");
+        put_and_find(&mut cluster, put);
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
+        cluster.wait(TTL_MS / 2).unwrap();
+        assert!(has(&mut cluster, "k99").unwrap(), "the key expired early");
+    }
+
+    #[test]
+    #[should_panic(expected = "the key expired early")]
+    fn a_key_that_was_put_while_most_zones_were_behind_outlives_their_correction() {
+        let mut cluster = three_zones();
+        cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
+        cluster.wait(15_000).unwrap();
+        let put = shifted(put_expiring(&mut cluster, "k99"), -WEEK_MS);
+        put_and_find(&mut cluster, put);
+        cluster.heal();
+        cluster.wait(TTL_MS / 2).unwrap();
+        assert!(has(&mut cluster, "k99").unwrap(), "the key expired early");
+    }
+
+    #[test]
+    #[should_panic(expected = "a timely ID gave Err(Rejected(RequestIdExpired))")]
+    fn writes_go_on_while_the_true_time_passes_that_of_forgotten_ids() {
+        const AHEAD_MS: u64 = 200_000;
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]);
+        plan.result_ttl_ms = 5000;
+        let (mut cluster, _) = start(plan).unwrap();
+        cluster.inflict(Harm::ClockJump(AHEAD_MS as i64).on(cluster.all()));
+        cluster.wait(15_000).unwrap();
+        let began = cluster.now_ms();
+        for _ in 0..20 {
+            let put = shifted(cluster.draw_put(LOCAL), AHEAD_MS as i64);
+            cluster.ask(HOME, LOCAL, put).unwrap().unwrap();
+            cluster.wait(4000).unwrap();
+        }
+        cluster.heal();
+        cluster.wait(15_000).unwrap();
+        check_writes(&mut cluster, &[LOCAL]).unwrap();
+        cluster.wait(began + AHEAD_MS + 10_000 - cluster.now_ms()).unwrap();
+        let answer = cluster.try_put(HOME, LOCAL).unwrap();
+        assert!(answer.is_ok(), "a timely ID gave {answer:?}");
+    }
+}

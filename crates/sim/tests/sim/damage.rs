@@ -605,3 +605,25 @@ fn a_floor_does_not_count_a_replica_that_has_met_damage_since_it_voted() -> Resu
 fn a_floor_does_not_count_a_vote_that_arrives_after_its_senders_damage() -> Result<(), Violation> {
     check_floor_after_late_damage(true)
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no node serves it")]
+    fn a_partition_serves_whose_replicas_have_each_lost_another_page() {
+        let mut cluster = saved().unwrap();
+        assert!(scan(&mut cluster, NODES[0], 0).unwrap());
+        for (place, node) in NODES.into_iter().enumerate() {
+            assert!(cluster.rot_page(node, 0, place));
+        }
+        for _ in 0..10 {
+            scan(&mut cluster, NODES[0], 0).unwrap();
+            cluster.wait(5000).unwrap();
+        }
+        cluster.put(1).unwrap();
+        let serves = NODES.into_iter().any(|node| scan(&mut cluster, node, 0).unwrap());
+        assert!(serves || NODES.map(|node| damaged(&cluster, node)) == [1; 3]);
+        assert!(serves, "no node serves it");
+    }
+}

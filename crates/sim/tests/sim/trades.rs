@@ -3,6 +3,7 @@
 mod answers;
 mod endings;
 mod expiry;
+mod known_issues;
 mod neighbours;
 
 use edgeward_node::{
