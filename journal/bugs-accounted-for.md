@@ -27,7 +27,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K18 | Keys expire early if most clocks are ahead | Open and listed |
 | K19 | A lost partition starts empty and unnamed | [Mended in part](bugs/names-in-no-backup.md). Only its versions are mended. Naming it is [impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
 | K20 | Drives ignore syncs, or an engine loses a checkpoint | The syncs are open and listed. The checkpoint is [no loss](losses-that-remain.md#a-lost-checkpoint) |
-| K21 | `lost restore` revives a finished match | [Mended after `finalize`](bugs/an-end-that-stayed-at-home.md). [Impossible after a cut](bugs/what-a-lost-zone-takes.md) |
+| K21 | `lost restore` revives a finished match | Open and listed. [A fix was undone](bugs/an-end-that-stayed-at-home.md). [Impossible after a cut](bugs/what-a-lost-zone-takes.md) |
 | K22 | A damaged registry is not read | [Mended](bugs/a-damaged-registry-was-not-read.md) |
 | K23 | A write is ordered before a trade's part | Open and listed. [Impossible only during a cut](bugs/what-trades-cannot-do.md) |
 | K24 | The same after the answer, beside `22d05d7f` | Open and listed. It ends with the upgrade |

@@ -371,6 +371,6 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A late question from before a reboot spoils a seal](a-late-question.md).
 - [Two of the simulator's checks failed right histories](two-checks-that-cried-wolf.md).
 - [Copies that were given up were taken for saved](copies-taken-for-saved.md).
-- [A match that finished in its birth zone came back with a backup](an-end-that-stayed-at-home.md).
+- [A match that finished in its birth zone comes back with a backup](an-end-that-stayed-at-home.md). Open: its fix lost live matches, and was undone.
 - [The last copies of a lost directory were read only for their ends](entries-dropped-unread.md).
 - [A test sometimes lost two zones at once](two-zones-in-one-test.md).

@@ -1,4 +1,4 @@
-# A match that finished in its birth zone came back with a backup
+# A match that finished in its birth zone comes back with a backup
 
 **Found by** a model that listed the losses which the manual admits.
 
@@ -6,10 +6,22 @@
 
 **Cause.** Only a match that finished elsewhere left an epitaph, since one for every match would load the directory with all that registries keep from it.
 
-**Fix.** Only a backup can bring a match back. So from level 3 on, its leader notes that in the log before it lets a backup read it. A match with that note, or one that was restored, leaves an epitaph wherever it ends.
-At home it retires only afterwards. A retired leader holds its requests, so waiting there would stop a zone that is cut off from answering.
+**What was tried.** Only a backup can bring a match back. So in `70c2abc0`, its leader noted in the log that a backup had read it. A match with that note, or one that was restored, left an epitaph wherever it ended.
 
-**Test.** `lost_matches::a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost`, and `a_match_that_a_backup_has_read_leaves_an_epitaph_from_its_birth_zone_after_a_cut` in the simulator's `matches`.
+**Test.** The bug is open. `a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost`, in `recovery::known_issues`, is an expected failure.
 
-**Cost.** One more commit in a match's first backup, and one write to the directory at its end. While the directory is out of reach, such a match retires only when its lifetime is over.
-[An end during a cut is still lost](what-a-lost-zone-takes.md).
+## Why the fix was undone
+
+**Found by** a model that tested the fix from outside.
+
+**How it showed.** A match was backed up and deleted, and retired at home. `restore` brought it back, and it took writes. Its zone was then lost. `lost restore` exited with 0, and neither restored nor named it, for 15 of 15 matches.
+When the zone returned, it kept no fork. After another `restore`, it deleted its copies with their confirmed writes. `559070fa` restored them all.
+
+**Cause.** Only a revival within the same generation deletes an epitaph. This one began a new generation, whose every trace went with the zone, so `Epitaphs::last_word` trusted the epitaph over the backup.
+
+**Fix.** `70c2abc0` is undone, since losing a live match is worse than reviving a finished one and saying so. Deleting the epitaph after the revival would leave the same loss after a cut or a crash.
+A whole fix has the directory record the new generation before it serves, in a way that a late epitaph cannot undo. That was not built.
+
+**Test.** `lost_matches::a_match_that_was_restored_after_it_retired_at_home_outlasts_its_zones_loss_and_return`.
+
+**Cost.** The first bug is back.

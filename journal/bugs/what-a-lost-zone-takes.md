@@ -8,7 +8,7 @@ A match is born in zone Z, in a keyspace with f_z = 0, and is backed up. Z is th
 
 No message has left Z since the cut, so the other zones and the backup are the same in both. The match must stay finished in the first (P71), and come back in the second (P96). `lost restore` keeps the data, and says of each match that it may have finished.
 
-Checked by a model that did not write it: the proof holds only if Z was cut off from the match's end until its loss, since a connected zone could send an epitaph, as it does for a match that was born elsewhere. [It now does](an-end-that-stayed-at-home.md).
+Checked by a model that did not write it: the proof holds only if Z was cut off from the match's end until its loss, since a connected zone could send an epitaph, as it does for a match that was born elsewhere. [That was tried, and undone](an-end-that-stayed-at-home.md).
 
 ## The name of a partition
 

@@ -1,4 +1,4 @@
-//! What the directory knows of the issued names that finished outside their birth zones, or since a backup.
+//! What the directory knows of the issued names that finished outside their birth zones.
 //!
 //! An epitaph says that a generation had finished at some version. It is put before the name retires, and until
 //! then a restore may revive that generation. So it decides only the fate of a name whose members cannot go

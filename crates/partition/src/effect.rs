@@ -150,7 +150,7 @@ pub enum DirectoryTask {
     Inquire,
     /// Replace its entry with a tombstone, because it has retired.
     PutTombstone,
-    /// Leave an epitaph, because it is an issued name that has finished, or take
+    /// Leave an epitaph, because it is an issued name that has finished outside its birth zone, or take
     /// that back, because it has been restored since.
     PutEpitaph,
     /// Ask whether its generation still stands, after the fence of this catalog version.

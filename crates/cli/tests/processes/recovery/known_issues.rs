@@ -1,5 +1,6 @@
-//! Restores and transfers that still lose or double an item, or use a version again.
+//! Restores and transfers that still lose or double an item, use a version again, or revive a match.
 
+use super::lost_matches::{check_only_live_is_restored, one_finished};
 use super::sides::give;
 use super::text;
 use crate::support::TestCluster;
@@ -46,4 +47,14 @@ async fn a_name_that_is_written_before_the_restore_uses_no_version_again() {
     new.run(&format!("restore {backup}"));
     let version = bob.get("gold").await.unwrap().item.unwrap().version;
     assert!(version > seen, "version {version} is used again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a match that had finished came back")]
+async fn a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost() {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, backup) = one_finished(&cluster, "z2", "z2").await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    check_only_live_is_restored(&cluster, &matches, &restore).await;
 }

@@ -144,7 +144,11 @@ async fn two_born_keeping_results(
 
 /// A match that is born in the zone `born`, is backed up, and then finishes and retires in `ended`.
 /// Another stays where it was born. Returns the two, and the backup.
-async fn one_finished(cluster: &TestCluster, born: &str, ended: &str) -> ([Partition; 2], String) {
+pub(super) async fn one_finished(
+    cluster: &TestCluster,
+    born: &str,
+    ended: &str,
+) -> ([Partition; 2], String) {
     let ([game, live], backup) = two_born(cluster, born).await;
     game.pin(format!("{ended}-s0")).await.unwrap();
     cluster.until_listed_in(&game, ended);
@@ -169,7 +173,7 @@ fn replace_disks(cluster: &TestCluster, zone: &str, at_once: usize) {
     }
 }
 
-async fn check_only_live_is_restored(
+pub(super) async fn check_only_live_is_restored(
     cluster: &TestCluster,
     [game, live]: &[Partition; 2],
     run: &str,
@@ -292,12 +296,27 @@ async fn it_stays_finished_if_the_directory_is_repaired_in_between_wherever_its_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost() {
+async fn a_match_that_was_restored_after_it_retired_at_home_outlasts_its_zones_loss_and_return() {
     let cluster = TestCluster::running(3, &[]);
-    let (matches, backup) = one_finished(&cluster, "z2", "z2").await;
+    let ([game, _], backup) = one_finished(&cluster, "z2", "z2").await;
+    let name = str::from_utf8(game.name()).unwrap();
+    cluster.run(&format!("restore {backup} --overwrite"));
+    game.put("gold", "2").await.unwrap();
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
-    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
-    check_only_live_is_restored(&cluster, &matches, &restore).await;
+
+    let restored =
+        cluster.run(&format!("lost restore z2 --keyspace game --from {backup} --confirm z2"));
+    assert!(names(&restored["restored"]).contains(&name), "a live match was dropped: {restored}");
+    assert_eq!(text(&game, "gold").await.unwrap(), "1");
+    game.put("gold", "3").await.unwrap();
+
+    cluster.start_and_wait();
+    until("the zone keeps its copy as a fork", || {
+        let forks = cluster.operator("forks list").output().unwrap();
+        String::from_utf8_lossy(&forks.stdout).contains(name)
+    });
+    let inside = cluster.client_at("z2-s0").await;
+    assert_eq!(text(&seen_by(&inside, &game), "gold").await.unwrap(), "3");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
