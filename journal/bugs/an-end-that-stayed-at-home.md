@@ -25,3 +25,7 @@ A whole fix has the directory record the new generation before it serves, in a w
 **Test.** `lost_matches::a_match_that_was_restored_after_it_retired_at_home_outlasts_its_zones_loss_and_return`.
 
 **Cost.** The first bug is back.
+
+## What is left
+
+A match that retires outside its birth zone still leaves an epitaph that outlives its revival. The case `revived-abroad` shows the same loss for it, on `559070fa` too.

@@ -13,3 +13,6 @@
 **Cost.** One more read of those copies. An old copy may name a partition that has since been deleted.
 
 **What is left.** Damaged copies are not read for this. A run that is killed after the directory has begun again, and before it is filled, loses those names. So does [the loss of every copy](what-a-lost-zone-takes.md).
+
+A model that tested the fix from outside found that it misses a name that was deleted and used again. `Listed` keeps no generations, so `Ruins::names` takes a node's tombstone of the earlier use for the name's end.
+The case `reused-name` shows that, on `559070fa` too.

@@ -28,8 +28,11 @@ def writes_after_its_end() -> Verdict:
 def match_ends_unheard() -> Verdict:
     """CONTROL=1: the zone is not cut off when its match ends."""
     with Rig(flags=["--no-follow"]) as rig:
-        said = must(rig, "issue", "local", "--lifetime", "1h", "put round 1", "--site", "s6")
+        said = must(rig, "issue", "local", "--lifetime", "1h", "put round 1", "--site", "s0")
         match = next(word for word in said.split() if word.startswith("local/"))
+        # In its birth zone it would tell nobody of its end, even with no cut.
+        rig.pin(match, 6)
+        time.sleep(5)
         backup = back_up(rig)
         if not CONTROL:
             rig.cut(*rig.zones[2])

@@ -16,8 +16,8 @@ def must(rig: Rig, *words: str) -> str:
     return said
 
 
-def back_up(rig: Rig) -> str:
-    said = must(rig, "backup", "create", "local", "--to", f"{rig.dir}/backups", "--json")
+def back_up(rig: Rig, keyspace: str = "local") -> str:
+    said = must(rig, "backup", "create", keyspace, "--to", f"{rig.dir}/backups", "--json")
     return json.JSONDecoder().raw_decode(said, said.index("{"))[0]["backup"]
 
 
