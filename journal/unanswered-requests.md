@@ -115,3 +115,44 @@ So we learned nothing. Next, that trace should go into the lab's violation itsel
 We ran `chaos` on one core, and a `zone-loss` of 16 nodes on four. The hypervisor took half of the cores' time, and both clusters were overloaded from the start, so **nothing was traced**.
 In the second, each of the five unanswered calls that were printed had been sent to three nodes, and the load itself ran 2 to 7 s behind.
 Such a call reports the client's last connection error, which named a dead node. So `unreachable` in a report does not say where a call went.
+
+## Failures in other zones when one is lost
+
+Three runs of `zone-loss` on each of two commits suggested that the fixes since `559070fa` had made it worse. **Six more pairs did not bear that out.** Old and new code both fail
+from a few dozen requests to hundreds of thousands, and one seed can give either. The median of nine runs is 225,474 for the old code and 119,044 for the new, which with this spread shows no gain either.
+
+```sh
+edgeward lab run scenarios/zone-loss.toml --out out --duration 60s --seed 770663818
+```
+
+All 54 nodes and the load shared 32 cores that ran nothing else. The first runs' `failed_requests_elsewhere` were 26,374, 27 and 230,876 on `559070fa`, and 295,243, 347,641 and 134,146 on `eefc11e5`.
+Here are the others, in the order in which they ran. Zone z1 is silent from 13.5 s to 53 s. The two phases' counts include its own clients.
+
+| commit | seed | failed elsewhere | during the outage | after the return | errors: `overloaded` | `timed_out` | `unavailable` | `not_serving` | `unreachable` |
+|---|---|---|---|---|---|---|---|---|---|
+| `559070fa` | 770663818 | 225,474 | 225,806 | 0 | 186,631 | 76,870 | 7,675 | 99 | 1,321 |
+| `d107f903` | 770663818 | 24 | 372 | 0 | 0 | 76 | 1,002 | 0 | 1,397 |
+| `559070fa` | 3047436654 | 320,698 | 320,701 | 314 | 281,209 | 64,240 | 57,126 | 1,146 | 1,403 |
+| `d107f903` | 3047436654 | 59,539 | 51,485 | 8,366 | 43,958 | 10,063 | 6,054 | 531 | 1,296 |
+| `559070fa` | 1401996934 | 9,757 | 10,104 | 0 | 6,699 | 3,207 | 861 | 81 | 1,430 |
+| `d107f903` | 1401996934 | 10,445 | 10,767 | 0 | 7,317 | 3,066 | 785 | 0 | 1,339 |
+| `39b3d33b` | 770663818 | 119,044 | 119,381 | 0 | 86,878 | 36,374 | 2,321 | 29 | 1,374 |
+| `559070fa` | 770663818 | 230,536 | 230,903 | 0 | 189,380 | 44,336 | 44,113 | 817 | 1,518 |
+| `39b3d33b` | 3047436654 | 468,609 | 380,977 | 87,989 | 294,634 | 56,000 | 172,527 | 9,099 | 1,533 |
+| `559070fa` | 3047436654 | 124,398 | 124,711 | 0 | 86,125 | 20,506 | 27,071 | 819 | 1,303 |
+| `39b3d33b` | 1401996934 | 2,675 | 3,002 | 0 | 1,394 | 1,290 | 809 | 0 | 1,357 |
+| `559070fa` | 1401996934 | 366,990 | 367,329 | 0 | 308,850 | 84,777 | 19,383 | 518 | 1,464 |
+
+None of the twelve had a violation. A write took 357 to 374 µs of CPU on the old code, and 359 to 367 on the new. In the last six, we patched the lab to print the second, zones and class of one such failure in eleven.
+
+- **They follow the loss.** Apart from a few dozen, the first to fail were due 1 to 7 s after it, and the failures went on for 4 to 19 s.
+- **They strike z0 and z2**, whose clients had 78 to 99% of them. Over half were to `local` partitions.
+- The seven runs that failed over 100,000 had 20,977 to 37,411 elections during the outage, and the other five 20,978 to 22,272. Some began to fail with no node newly found slow.
+- We had guessed from a low `bystander_p99_ms` that a run's failures came at the return. That does not follow: the last run's was 328 ms, and it failed none after the return.
+- Each run left 1,296 to 1,533 requests unanswered. A report lists 100 of them, and in the last six all those were z1's own clients, just after it went silent.
+
+This fits [neighbours that have no time for both their clients and the lost zone's partitions](bugs/returning-zone.md#what-is-left). We took no profile, so we do not know what tips a run, or whether nodes with cores of their own would fail. We changed nothing.
+
+**The return may still be worse.** With seed 3047436654 the new code failed 8,366 and 87,989 requests after it, and the old code 314 and 0. The other seeds failed none on either.
+About 85% of the 87,989 were the returned zone's own clients, from 3 s after the return until the load ended. That run was also the most disturbed: the hypervisor took 1.5% of the cores' time before the fault, against at most 0.7%.
+[Earlier code](bugs/returning-zone.md) failed as many at a return in some runs. Two pairs cannot settle it, so more runs of that seed come next.
