@@ -38,4 +38,7 @@ Real clusters of `559070fa` were also rolled and stopped whole, with reboots, a 
 A volume passes if all its node's keepers start on such volumes too, as seven of nine do in the case `most-foreign-volumes`. Until they hear the other two, they see just what a cluster does that was upgraded at once beside two dead nodes.
 They could wait for every node. One dead node would then stop a cluster of any size that restarts whole on the new program. That is a choice, and is not built.
 
+The keepers are those of the volume's own catalog. If today's cluster has grown and the earlier one never did, the founders' volumes pass with no true keeper, as three of nine do in `grown-foreign-volumes`.
+A sole founder's has no keepers, and passes alone. Waiting for every node would not help there, since the volumes know of no other.
+
 A volume of format 9 passes before `finalize` if the keepers hold no mark under its name. A node that runs an older release checks nothing.

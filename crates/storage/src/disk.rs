@@ -51,12 +51,23 @@ pub struct Recovered {
 
 /// An open disk of which it is not known that it is this cluster's. It keeps the disk locked.
 #[derive(Clone)]
-pub struct Untied(pub(crate) Arc<dyn Fn() -> Result<(), Error> + Send + Sync>);
+pub struct Untied(pub(crate) Arc<dyn Fn(Verdict) -> Result<(), Error> + Send + Sync>);
+
+/// What a run has found out about an untied disk.
+pub(crate) enum Verdict {
+    Ours,
+    Refused,
+}
 
 impl Untied {
     /// Records that it is.
     pub fn tie(self) -> Result<(), Error> {
-        (self.0)()
+        (self.0)(Verdict::Ours)
+    }
+
+    /// Keeps it from opening for this cluster until it is adopted, even if it has been tied.
+    pub fn refuse(self) -> Result<(), Error> {
+        (self.0)(Verdict::Refused)
     }
 }
 

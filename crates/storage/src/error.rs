@@ -50,8 +50,9 @@ pub enum Error {
     Foreign(String),
     /// Nothing shows that the disk is this cluster's.
     #[error(
-        "an older release wrote the disk, perhaps for an earlier cluster of this topology; give the node \
-         an empty folder, or run `edgeward disk adopt` if you know that the disk is this cluster's"
+        "an older release wrote the disk, perhaps for an earlier cluster of this topology; keep it, \
+         since it may have the only copy of some writes. If you know that it is this cluster's, run \
+         `edgeward disk adopt`. If it is another's, start the node on its own volume or a new one"
     )]
     Untied,
     /// A founding disk was asked for where there is or was a disk already.

@@ -11,6 +11,7 @@ use crate::support::{TestCluster, until};
 const FIRST: NodeId = NodeId(0);
 const ADOPT: &str = "disk adopt --data $OUT/n0/data";
 const UNTIE_ALL: &str = "rm $OUT/n*/data/disk/tie*";
+const REMEMBERED_RUNS: usize = 32;
 const AWAITING: &str = "waiting for keepers";
 const REFUSAL: &str = "perhaps for an earlier cluster";
 
@@ -95,6 +96,42 @@ fn two_untied_disks_of_another_cluster_are_no_witnesses_for_each_other() {
     second.start(FIRST).unwrap();
     foreign.iter().for_each(|node| second.until_logged(*node, REFUSAL));
     second.kill_all().unwrap();
+}
+
+#[test]
+fn a_refused_disk_is_refused_again_with_no_peer_to_ask() {
+    let [first, second] = ["first", "second"].map(|gold| before_finalize(1, gold, &[]));
+    start_on_disks_of(&first, &second, &[FIRST]);
+    until("a refusal", || second.data_folder(FIRST).join("disk/refusal").exists());
+    second.kill_all().unwrap();
+    let refusals = || second.log(FIRST).matches(REFUSAL).count();
+    let before = refusals();
+    second.start(FIRST).unwrap();
+    until("another refusal", || refusals() > before);
+    second.kill_all().unwrap();
+}
+
+#[test]
+fn sound_untied_disks_wait_beside_a_keeper_that_has_only_runs_they_have_forgotten() {
+    let cluster = before_finalize(1, "early", &[]);
+    let sound = [FIRST, NodeId(1)];
+    cluster.kill(NodeId(2)).unwrap();
+    for _ in 0..REMEMBERED_RUNS + 2 {
+        sound.iter().for_each(|node| cluster.kill(*node).unwrap());
+        sound.iter().for_each(|node| cluster.start(*node).unwrap());
+        until("a restart", || sound.iter().all(|node| cluster.is_ready(*node)));
+        until("a write", || shell(&cluster, "edgeward put local/ada gold late").status.success());
+    }
+    cluster.kill_all().unwrap();
+    run(&cluster, 0, UNTIE_ALL);
+    let waits = |node| cluster.log(node).matches(AWAITING).count();
+    let before = sound.map(|node| (node, waits(node)));
+    cluster.nodes().iter().for_each(|node| cluster.start(*node).unwrap());
+    until("a wait", || before.iter().all(|(node, count)| waits(*node) > *count));
+    run(&cluster, 0, &format!("edgeward {ADOPT}"));
+    until_tied(&cluster, cluster.nodes());
+    until_well(&cluster);
+    check(&cluster, &[("get local/ada gold", 0, "late")]);
 }
 
 #[test]

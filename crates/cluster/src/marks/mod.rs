@@ -183,6 +183,11 @@ impl Marks {
         self.history.runs().iter().any(|run| run.run_id == mark.run_id)
     }
 
+    /// Whether the disk may have been through runs that it no longer knows.
+    pub fn may_have_forgotten_runs(&self) -> bool {
+        self.history.runs().len() >= Mark::RUNS
+    }
+
     /// Those that keep its mark.
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
         self.keepers.iter().map(|it| it.node)

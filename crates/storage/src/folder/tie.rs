@@ -5,7 +5,7 @@
 //! replaced one kind at a time, so a cluster's own secrets always do.
 //!
 //! A disk from before there were ties is refused if the secrets name a founding, since that tied all its disks. Otherwise it opens
-//! as [`Untied`], and its run must find out whose it is. An operator's word replaces both.
+//! as [`Untied`], and its run must find out whose it is. A run's refusal lasts. An operator's word replaces all of these.
 
 use std::fs;
 use std::path::Path;
@@ -15,11 +15,14 @@ use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::DISK;
+use crate::disk::Verdict;
 use crate::error::unless_full;
 use crate::files::{Files, publish};
 use crate::{Error, Untied};
 
 const FILES: [&str; 2] = ["tie", "tie.copy"];
+/// Has the tie of a cluster that has refused the disk.
+const REFUSAL: &str = "refusal";
 
 /// The cluster that a disk is made or opened for.
 #[derive(Clone, Debug)]
@@ -50,27 +53,44 @@ impl Tie {
     const OPEN: Self = Self { founding: None, keys: Vec::new() };
 
     pub(super) fn write(&self, files: &dyn Files) -> Result<(), Error> {
+        self.write_as(&FILES, files)
+    }
+
+    fn write_as(&self, names: &[&str], files: &dyn Files) -> Result<(), Error> {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.founding.unwrap_or(0));
         self.keys.iter().for_each(|key| bytes.put_u64_le(*key));
         bytes.put_u64_le(xxh3_64(&bytes));
-        FILES.iter().try_for_each(|name| publish(files, name, &bytes))
+        names.iter().try_for_each(|name| publish(files, name, &bytes))
     }
 
     /// Fails, and changes nothing, unless the disk may open under these secrets. They are then its last.
     pub(super) fn renew(self, files: Arc<dyn Files>) -> Result<Option<Untied>, Error> {
+        if self.has_refused(&*files)? {
+            return Err(Error::Untied);
+        }
         let copies = sound_copies(&*files)?;
         let last = match copies.first() {
             Some(last) if self.follows(last) => last,
             Some(_) => return Err(foreign()),
             None if self.founding.is_some() => return Err(Error::Untied),
-            None => return Ok(Some(Untied(Arc::new(move || self.write(&*files))))),
+            None => {
+                return Ok(Some(Untied(Arc::new(move |verdict| match verdict {
+                    Verdict::Ours => self.write(&*files),
+                    Verdict::Refused => self.write_as(&[REFUSAL], &*files),
+                }))));
+            }
         };
         let next = Self { founding: self.founding.or(last.founding), ..self };
         if copies.iter().filter(|it| **it == next).count() < FILES.len() {
             unless_full(next.write(&*files))?;
         }
         Ok(None)
+    }
+
+    fn has_refused(&self, files: &dyn Files) -> Result<bool, Error> {
+        Ok(has_refusal(files)?
+            && decode(&files.read(REFUSAL)?.whole()?).ok().is_none_or(|by| self.follows(&by)))
     }
 
     fn follows(&self, last: &Self) -> bool {
@@ -96,7 +116,15 @@ pub(super) fn lacks_founding(files: &dyn Files) -> Result<bool, Error> {
 }
 
 pub(super) fn adopt(files: &dyn Files) -> Result<(), Error> {
+    if has_refusal(files)? {
+        files.remove(REFUSAL)?;
+        files.sync_names()?;
+    }
     if sound_copies(files)?.is_empty() { Tie::OPEN.write(files) } else { Ok(()) }
+}
+
+fn has_refusal(files: &dyn Files) -> Result<bool, Error> {
+    Ok(files.list()?.iter().any(|(name, _)| name == REFUSAL))
 }
 
 /// It is empty only if the disk has no tie.
@@ -182,6 +210,21 @@ mod tests {
             folder::Adoptee::open(home.path()).unwrap().adopt(true).unwrap();
             assert_eq!(opens(home.path(), Some(7), &[key]), is_taken);
         }
+    }
+
+    #[test]
+    fn a_refusal_outlasts_a_tie_until_the_disk_is_adopted() {
+        let home = tempfile::tempdir().unwrap();
+        folder::found(home.path(), 1, 0).unwrap();
+        {
+            let disk = folder::open(home.path(), owner(None, &[1]), 0, 1, Options::default());
+            let untied = disk.unwrap().recovered.untied.unwrap();
+            untied.clone().refuse().unwrap();
+            untied.tie().unwrap();
+        }
+        assert!(!opens(home.path(), None, &[1]));
+        folder::Adoptee::open(home.path()).unwrap().adopt(true).unwrap();
+        assert!(opens(home.path(), None, &[1]));
     }
 
     #[test]
