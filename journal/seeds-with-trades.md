@@ -48,3 +48,7 @@ A second model checked `7871c279` and two other changes to tests since `559070fa
 | `7871c279` | No earlier check is eased. The rare states that the first 2,000 seeds need not reach are new, and 400 other seeds must reach them |
 | The tests of upgrades and of `can-stop` | Stricter. The roll from level 1 is kept, and one from level 2 added |
 | The store's `cold` | Its assertions are the same, and it draws more kinds. But only about the first 40 writes of a history now follow the rules from before `finalize`, where all 500 steps did. Level 1, which they had, is not drawn, and no whole history is at level 2 |
+
+## Vouching
+
+The simulator's operator had been [made to vouch more widely](disks-that-cannot-heal.md) after seeds stuck. It is narrow again, and each vouch is counted: 21 of 182 seeds had one.

@@ -228,20 +228,25 @@ impl Cluster {
         }
     }
 
-    /// Does an operator's part for the old disks that have caught up, but cannot heal because some other disk was
-    /// old or lost too. A zone's only old disk must be replaced unaided, if its groups are of three: one of one
-    /// always needs it, and one of five may wait for a spare node for longer than a recovery may take.
+    /// Does an operator's part for the old disks that have caught up, but can neither heal nor be replaced: another
+    /// disk of their zone is old now, or one has failed and they are all of a group or needed by a birth.
     pub(crate) fn vouch_for_stranded_disks(&mut self) -> Result<(), Violation> {
-        let has_threes = self.plan.partitions.iter().all(|it| it.tolerance.f_d == 1);
         let is_stranded = |id: &NodeId| {
             let Some(node) = self.node(*id) else { return false };
-            let is_only_old_one = (self.nemesis.rewound & self.neighbours_of(*id)).is_empty();
-            let must_be_replaced = is_only_old_one && has_threes;
-            (!is_only_old_one || self.has_lost_neighbour(*id))
-                && (!must_be_replaced && node.has_caught_up()
-                    || self.is_behind_only_in_births(node))
+            let has_old_neighbour = !(self.old_nodes() & self.neighbours_of(*id)).is_empty();
+            let cannot_heal = has_old_neighbour || self.has_lost_neighbour(*id);
+            let cannot_go = has_old_neighbour || self.is_whole_group(*id, node);
+            cannot_heal
+                && (cannot_go && node.has_caught_up() || self.is_behind_only_in_births(node))
         };
         self.vouch(Nodes::from_iter((self.old_nodes() & self.well()).iter().filter(is_stranded)))
+    }
+
+    /// A group of one always needs its disk.
+    fn is_whole_group(&self, id: NodeId, node: &Node) -> bool {
+        let alone = [self.machines[id.index()].member];
+        let mut live = node.replicas().flat_map(|it| it.acceptor().intents().live());
+        live.any(|it| it.groups().any(|group| group == alone))
     }
 
     /// A birth that nobody has led is not repaired, so its group can have a lost disk beside the old one.
