@@ -376,3 +376,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [The last copies of a lost directory were read only for their ends](entries-dropped-unread.md).
 - [A test sometimes lost two zones at once](two-zones-in-one-test.md).
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md).
+- [Two fresh seeds stuck](two-seeds-that-stuck.md).

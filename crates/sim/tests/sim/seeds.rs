@@ -115,4 +115,20 @@ mod known_issues {
             panic!("{violation}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the cluster is stuck: p40de3571 is led by []")]
+    fn a_node_that_restarts_twice_beside_a_dead_mate_serves() {
+        if let Some(violation) = run(Plan::draw(300_013_272), None).violation {
+            panic!("{violation}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "p7dedc59c has left pages on the disk of n9")]
+    fn the_balancer_leaves_a_resting_cluster_alone() {
+        if let Some(violation) = run(Plan::draw(300_012_004), None).violation {
+            panic!("{violation}");
+        }
+    }
 }
