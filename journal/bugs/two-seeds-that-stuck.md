@@ -5,6 +5,6 @@
 | seed | how it showed | what is known |
 |---|---|---|
 | 300013272 | n2 lost power for good, and the other seven nodes of its zone restarted. n0 was killed 31 ms later, and restarted. A directory partition had no leader 90 s on. | n0, n1 and n4 were still asking each other about it. It may be [the late question](a-late-question.md), but we did not trace it. |
-| 300012004 | n9 had pages of a partition that it no longer held. | The balancer had moved that partition to n9 and away again in the last 11 s of the second rest, after which nothing is excused. We did not find out why it still moved. |
+| 300012004 | n9 had pages of a partition that it no longer held. | A repair, and then the balancer, had moved that partition in the last 11 s of the second rest, after which nothing is excused. We did not find out why it still moved. |
 
 **Tests.** The expected failures in `seeds::known_issues`.
