@@ -17,7 +17,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K8 | A vouched run that nobody heard is lost | Open and listed. [Tried](losses-that-remain.md#a-run-that-was-vouched-for) |
 | K9 | A zone and most keepers go back to unused disks | [Mended in part](bugs/outvoted-keepers.md). As K3 |
 | K10 | A machine is resumed from a snapshot of its memory | Open and listed. [Tried](losses-that-remain.md#a-machine-that-is-resumed) |
-| K11 | A given-up zone confirms writes, and deletes them | [Mended in part](bugs/a-given-up-zone-deleted-its-copies.md). It keeps most as forks |
+| K11 | A given-up zone confirms writes, and deletes them | [Mended in part](bugs/a-given-up-zone-deleted-its-copies.md). It [keeps most as forks](bugs/copies-taken-for-saved.md) |
 | K12 | A wrong `vouch` forks a partition, and the fork is dropped | [Mended in part](bugs/a-fork-that-went-with-its-name.md). It still forks. [A drop now spares the copy](bugs/a-drop-that-took-forks.md) too |
 | K13 | A fork goes unnoticed | Open and listed. [Tried](losses-that-remain.md#a-fork-that-no-floor-shows) |
 | K14 | A former member drops the last copy | [Mended](bugs/a-copy-dropped-on-hearsay.md) |
@@ -25,7 +25,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K16 | A backup that is no cut loses a travelling item | [Mended in part](bugs/a-salvage-over-live-partitions.md). The command asks first, but the loss stays |
 | K17 | An item is destroyed if either end goes | [Mended in part](bugs/a-sweep-after-a-match.md). Open for expiry and a program's delete |
 | K18 | Keys expire early if most clocks are ahead | Open and listed |
-| K19 | A lost partition starts empty and unnamed | [Mended in part](bugs/names-in-no-backup.md). Only its versions are mended. Naming it is [impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
+| K19 | A lost partition starts empty and unnamed | [Mended in part](bugs/names-in-no-backup.md). Its versions are mended, and it is mostly [named if a copy of its entry is left](bugs/entries-dropped-unread.md). The rest is [impossible only after a cut](bugs/what-a-lost-zone-takes.md) |
 | K20 | Drives ignore syncs, or an engine loses a checkpoint | The syncs are open and listed. The checkpoint is [no loss](losses-that-remain.md#a-lost-checkpoint) |
 | K21 | `lost restore` revives a finished match | Open and listed. [A fix was undone](bugs/an-end-that-stayed-at-home.md). [Impossible after a cut](bugs/what-a-lost-zone-takes.md) |
 | K22 | A damaged registry is not read | [Mended](bugs/a-damaged-registry-was-not-read.md) |
@@ -87,7 +87,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | K78 | Tombstones stay for good | Open and listed. That is for a restored match. P73 allows a chosen name's |
 | K79 | A new node at a quiet site leads nothing | Open and listed |
 | K80 | A request waits for a node that died long ago | Open and listed |
-| K81 | Open bugs lack entries or tests | Open and listed. Many still have no test |
+| K81 | Open bugs lack entries or tests | Open and listed. Some still have no test |
 | K82 | `lost restore` once failed in a test | [The test was wrong](bugs/two-zones-in-one-test.md) |
 | K83 | A test waited for followers | [No bug](tests-that-raced.md). The test was wrong |
 | K84 | Deletes on a full disk failed in a test | [Mended](bugs/saves-that-do-not-fit.md). The test avoids K52 |
@@ -128,7 +128,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | clients/S17 | C# keeps sending a huge trade | [Mended](bugs/csharp-huge-trade.md) |
 | core/C1 | A forgotten partition of one starts empty | [Mended](bugs/a-forgotten-partition-of-one.md) |
 | core/C2 | Checks count on a lagging member | [Mended](bugs/a-member-that-could-not-carry.md) |
-| core/C3 | The directory is weaker than a keyspace | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md). Open for existing keyspaces, and for f_d = 2 after a change of the topology |
+| core/C3 | The directory is weaker than a keyspace | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md). Open for existing keyspaces, and for f_d = 2 after a change of the topology or in two confined keyspaces |
 | core/C4 | A busy move needs an election | [Mended](bugs/a-handoff-with-a-gap.md) |
 | core/C5 | A refused move cancels a pin | [Mended](bugs/refused-moves-with-effects.md) |
 | core/C6 | A stop leaves large partitions behind | [Mended](bugs/a-member-that-could-not-carry.md). `can-stop` asks for a drain first |
@@ -180,7 +180,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | operator/M13 | A stale catalog refuses for good | [Mended](bugs/refusals-by-an-old-catalog.md) |
 | operator/M14 | A drained zone stops expiry | [Open and listed](bugs/a-drained-zone-stopped-expiry.md). Two fixes expired keys early, and were undone |
 | operator/M15 | `invite` refuses a sound host | [Mended](bugs/refused-invitations.md) |
-| outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [many older volumes at once](bugs/foreign-volumes-as-witnesses.md) |
+| outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [older volumes that include all their own keepers](bugs/foreign-volumes-as-witnesses.md) |
 | outside/O2, O3 | One bad byte ends in a disk that never opens | [Mended](bugs/too-many-runs.md). A table that parity cannot mend is listed |
 | outside/O4 | A repeated restore deletes newer partitions | [Mended at level 3](bugs/a-restore-that-was-run-again.md) |
 | outside/O5 | A restore after a drop loads nothing | [Mended at level 3](bugs/a-restore-that-was-run-again.md) |
@@ -239,3 +239,26 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | trades/T18 | A dark holder stops another request's `Outcome` | [Mended at level 3](bugs/an-item-at-version-zero.md) |
 | trades/T19 | Parts share one limit on reads | [Mended in part](bugs/trades-and-their-neighbours.md). The limit is higher |
 | trades/T20 | Nodes that are low on room refuse views | [Mended in part](bugs/trades-and-their-neighbours.md). Open for busy partitions |
+
+## Found while the last fixes were tested
+
+Models tested `eefc11e5` and later commits from outside. The finds of earlier tests are among [the bugs' entries](bugs/README.md).
+
+| what it is | verdict |
+|---|---|
+| Plain restores double an item | [Mended in part](bugs/restored-once-stays.md). Open for a cut that is restored in part, or with different flags |
+| `lost restore` drops a revived match | [Mended in part](bugs/an-end-that-stayed-at-home.md#why-the-fix-was-undone), by undoing the fix of K21. Open for one that retired outside its birth zone |
+| A returning zone drops matches that a later backup restored | [Open and listed](bugs/copies-that-a-given-up-zone-still-drops.md) |
+| Going back a release drops forks | [Open and listed](bugs/copies-that-a-given-up-zone-still-drops.md) |
+| A reused name is lost unnamed | [Open and listed](bugs/entries-dropped-unread.md) |
+| Foreign volumes choose their own keepers | [Open and listed](bugs/foreign-volumes-as-witnesses.md#what-is-left). [A refusal now lasts](bugs/sound-disks-refused-by-a-stale-keeper.md) |
+| A stale keeper has sound disks refused | [Mended in part](bugs/sound-disks-refused-by-a-stale-keeper.md). They wait for one `disk adopt` |
+| Failures within f_d = 2 stop the directory | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md#more-nodes-than-the-directory). As core/C3 |
+| Dead keepers hold up a move | [Open and listed](bugs/a-move-that-keepers-hold-up.md) |
+| Partitions of one member move onto a healed disk | [Mended in part](bugs/stranded-on-a-healed-disk.md). Open until the disk is found old |
+| A disk refuses keys that were replaced under the older release | [Open and listed](bugs/keys-replaced-while-back.md) |
+| A trade that only reads starves | [Mended](bugs/a-starved-view.md) |
+| A retry is refused for want of room | [Mended](bugs/a-retry-with-no-room.md) |
+| Small gets starve in a full zone | [Mended](bugs/a-retry-with-no-room.md) |
+| One seed's death strands the SDKs | [Mended](bugs/a-detour-tied-to-one-seed.md) |
+| A zone's removal strands clients behind a balancer | [Mended](bugs/a-detour-tied-to-one-seed.md) |

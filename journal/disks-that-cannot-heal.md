@@ -28,7 +28,7 @@ An operator's word lifts the condemnation. The rule for leaving needed more care
 
 The stories are in `healing.rs`. The simulator's operator no longer vouches for a zone's only old disk, if its groups are of three.
 We first dropped that condition too, and six of 2,500 seeds stuck. A group of one always needs its disk, and a group of five in a zone of five first waits 45 s for a spare node.
-That eased the check, and was later undone. The simulator now waits those 45 s out, and demands the replacement. It vouches only beside a disk that is old at that moment,
+That eased the check, and was later [undone in part](seeds-with-trades.md#vouching). The simulator now waits those 45 s out, and demands the replacement. It vouches only beside a disk that is old at that moment,
 or after a neighbour's loss, for a disk that is all of a group or that a birth needs.
 
 ## What it costs

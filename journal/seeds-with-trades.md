@@ -48,7 +48,11 @@ A second model checked `7871c279` and two other changes to tests since `559070fa
 | `7871c279` | No earlier check is eased. The rare states that the first 2,000 seeds need not reach are new, and 400 other seeds must reach them |
 | The tests of upgrades and of `can-stop` | Stricter. The roll from level 1 is kept, and one from level 2 added |
 | The store's `cold` | Its assertions are the same, and it draws more kinds. But only about the first 40 writes of a history now follow the rules from before `finalize`, where all 500 steps did. Level 1, which they had, is not drawn, and no whole history is at level 2 |
+| `cold` since `454627da` | As strict as in `559070fa` again: whole histories also run at levels 1 and 2, with the same seeds and assertions |
 
 ## Vouching
 
-The simulator's operator had been [made to vouch more widely](disks-that-cannot-heal.md) after seeds stuck. It is narrow again, and each vouch is counted: 21 of 182 seeds had one.
+The simulator's operator had been [made to vouch more widely](disks-that-cannot-heal.md) after seeds stuck. It is narrower now, and each vouch is counted: 21 of 182 seeds had one.
+
+A second model checked that by reading. It vouches less than `e07ee012` did, but is **not as strict as before that commit**, in two ways, both only after a neighbour's disk was lost.
+It vouches for a group of one, which no repair could replace. And with f_d = 2 the limit for catching up is 65 s where it was 20, for every node and not only the old one.

@@ -39,3 +39,15 @@ The C# lane's large values once found no reachable leader, while the audit and f
 
 That order, and keeping compilers from the test of a new node's share, took two faults out of those tests. Each now has its own in the simulator:
 `slow_disks::a_large_first_write_is_answered_when_all_disks_are_slow`, and `placement::a_spare_node_takes_its_share…`. With repeated slow spells the spare node leads nothing, which is an expected failure.
+
+## Eased tests that were made strict again
+
+A model that wrote none of these changes checked them by reading.
+
+| change | verdict |
+|---|---|
+| `dbb9a6c3` | Stricter. Restores must be refused before they get `--accept-loss`, the simulator's stories vouch only for nodes that lack witnesses, and `old-candidacy` has no second look. `ls_leaves_out…` demands the exit code 1, but unlike at first it asks again after a 4 |
+| `de7e8189` | As strict. One write of 90 s replaces a loop of 90 s, and the test that must pass is unchanged |
+| `a0c94d25` | As strict. No assertion changed. The expected failure's second payer now has the gold that it needs to pay |
+| `908949d4` | As strict. Each item must still be in one place, and a parcel that names the source keyspace now counts as lost |
+| `454627da` | Stricter than before `dbb9a6c3`, when the audit's copies always had `--accept-loss`. They now add it only if changed partitions are the sole doubt, but do not check which are named. Those with loose transfers always have it, so a false doubt there goes unseen |

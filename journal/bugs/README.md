@@ -333,7 +333,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Trades were refused for their decider's limits](trades-at-a-deciders-limits.md).
 - [Reads failed behind a crowd of due keys, and exports had them](reads-behind-a-crowd.md).
 - [A seed that lacked a new site turned its clients away](a-seed-that-lacked-the-site.md).
-- [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md).
+- [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md). Open: two fixes expired keys early, and were undone.
 - [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).
 - [A confirmed trade lost a part to an expiry](a-part-that-lapsed.md)
 - [A held empty range made a live key expire](a-range-that-ends-before-it-starts.md)
@@ -369,7 +369,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Sound invitations were refused, and bad topologies taken](refused-invitations.md).
 - [A restart waited for keepers that had never run, or shared a dead host](keepers-that-could-not-answer.md).
 - [No start mended a bad sector in a large value](a-bad-sector-in-a-value.md).
-- [A late question from before a reboot spoils a seal](a-late-question.md).
+- [A late question from before a reboot spoils a seal](a-late-question.md). Open: its fix could lose a write, and was undone.
 - [Two of the simulator's checks failed right histories](two-checks-that-cried-wolf.md).
 - [Copies that were given up were taken for saved](copies-taken-for-saved.md).
 - [A match that finished in its birth zone comes back with a backup](an-end-that-stayed-at-home.md). Open: its fix lost live matches, and was undone.
@@ -377,3 +377,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A test sometimes lost two zones at once](two-zones-in-one-test.md).
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md).
 - [Two fresh seeds stuck](two-seeds-that-stuck.md).
+- [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
+- [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.

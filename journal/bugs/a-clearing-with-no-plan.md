@@ -1,6 +1,6 @@
 # A killed `restore --delete-others` deleted newer names
 
-**Found by** the developer who had made that restore resumable.
+**Found by** the model that had made that restore resumable.
 
 **How it showed.** A run was killed amid its deletions. Clients made new partitions, and the next run deleted them.
 

@@ -1,6 +1,6 @@
 # A former member dropped the last copy on hearsay
 
-**Who found it.** The developer of [the first fix](a-registry-that-follows-its-match.md), who left it open.
+**Who found it.** The model that wrote [the first fix](a-registry-that-follows-its-match.md), and left it open.
 
 **How it showed.** A node started just as the zone that its partition had moved to was lost. Its mates told it of the move, and it dropped the only copy that a salvage could have saved.
 

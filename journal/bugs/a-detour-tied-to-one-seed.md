@@ -12,3 +12,5 @@ Behind a balancer, calls also failed once the clients' zone had been removed.
 **Tests.** `a_client_changes_to_another_seed_when_the_first_leads_nowhere` and `a_client_outlives_the_removal_of_its_zone`, in the conformance suite's `balancer`.
 
 **Cost.** The change of seeds waits for the client's search, which comes after 5 s with no node. A client whose zone has no node keeps a few streams to its seed.
+
+**The check.** A second model read the changes to `balancer`, and found them stricter. The two older tests keep their faults and limits, and must now serve new clients too. Only the node that takes the removal differs.

@@ -8,7 +8,7 @@
 
 **A fix that was undone**, since it [could lose a write](#the-check), where the bug only waits. Each end used what it knew.
 
-- The asker passes over the mere question of a run that its disk has been through. That run came before the line. The model of seals already orders runs by their starts, and not by the arrival of their questions, so the code now does as it does. [That holds only if runs never overlap](#the-check).
+- The asker passes over the mere question of a run that its disk has been through. That run came before the line. The model of seals already orders runs by their starts, and not by the arrival of their questions, so the fix did the same. [That holds only if runs never overlap](#the-check).
 - A neighbour that has sighted the run, and another since, leaves the question unanswered until that run has shown itself to be the present one. To the protocol that is a lost message.
 
 The second alone did not mend the seed, since n3 had rebooted too. An earlier run that is still alive beside its successor is a stranger as before, once it has answered a neighbour.

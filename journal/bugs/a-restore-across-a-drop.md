@@ -1,6 +1,6 @@
 # A stalled restore overwrote a later keyspace of the same name
 
-**Found by** the developer of drops, by reading.
+**Found by** the model that mended drops, by reading.
 
 **How it showed.** A restore was paused. Its keyspace was dropped, made again and written to. The restore then went on in the new one.
 

@@ -26,6 +26,8 @@ A whole fix has the directory record the new generation before it serves, in a w
 
 **Cost.** The first bug is back.
 
+**The check.** A second model read the case `unheard-end`, whose match is now born in another zone. Its fault and verdict are the same, and its control again differs only by the cut. The expected failure above covers the birth zone.
+
 ## What is left
 
 A match that retires outside its birth zone still leaves an epitaph that outlives its revival. The case `revived-abroad` shows the same loss for it, on `559070fa` too.

@@ -1,6 +1,6 @@
 # An import revived a partition that expired just then
 
-**Found by** its developer, by reading.
+**Found by** the model that wrote it, by reading.
 
 **How it showed.** A partition expired between two writes of an import. The second revived it, with no expiry.
 

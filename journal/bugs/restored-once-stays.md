@@ -22,6 +22,9 @@ The three kinds count only if the run surely has a partition left to begin. A re
 **Cost.** Up to two probes for each changed partition, and one more reading of the cut's other backups and their partitions. More restores need `--accept-loss`: one that overwrites a copy beside any keyspace in use, and one without `--delete-others` whose cut's other backups are missing, or whose other keyspaces cannot be reached.
 Below level 3, so may a resumed one that had failed to close a held partition, if clients have since changed those that it loaded.
 
+**The check.** A second model read two changed tests. `a_restore_resumes_whole_if_only_one_run_has_the_rest_of_its_cut` is as strict: it demands the refusal before it gives the flag, and resumes without it.
+The audit's `lost-matches` (`9060daac`) judges as strictly, and still gives no `--accept-loss`. A second try no longer overwrites the first one's copy, which was never its subject.
+
 ## What is left
 
 Each keyspace of a cut has a run of its own, and the first cannot know whether the others will follow, or with which flags. Once it has ended, the item exists twice, and no refusal of the next run would mend that. It takes one command that restores a whole cut.

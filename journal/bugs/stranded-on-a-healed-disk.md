@@ -15,3 +15,5 @@
 ## What is left
 
 A partition can still be sent there before the node has found its disk old and said so. That is from reading.
+
+With and without this fix, draining B in the cluster of nine of the simulator's `standing` gave `NotDurable` for a partition with f_z = 1. That is not traced.

@@ -13,3 +13,5 @@
 
 **The check.** A second model checked both by reading, and accepted them. Keys of the dropped generation still fail. Old keys in a new one pass this check, but the count and the deletion are in the history, which is checked too.
 A leftover that is seen twice fails as before, and so does any after the last rest.
+
+Another read `6654dcf6`. Both rests are as long as before, and nothing is excused after the second. It is kinder in one way: pages of any partition that had no commit 10 s before the first look now get that rest, match or not.
