@@ -14,3 +14,7 @@ Behind a balancer, calls also failed once the clients' zone had been removed.
 **Cost.** The change of seeds waits for the client's search, which comes after 5 s with no node. A client whose zone has no node keeps a few streams to its seed.
 
 **The check.** A second model read the changes to `balancer`, and found them stricter. The two older tests keep their faults and limits, and must now serve new clients too. Only the node that takes the removal differs.
+
+## What is left
+
+A model that tested the fix from outside found that all four SDKs stay on the first seed if its node is cut off from its peers. By reading, that node still gives its topology, and so wins every search. That is open, and has no test.

@@ -13,3 +13,7 @@ A write that cannot be judged yet waits among the reads, which take their pages 
 **Tests.** `a_full_zone_gives_a_retry_its_first_answer` and `a_full_zone_takes_a_crowd_of_transactions_whose_keys_are_on_disk`, in the simulator's `room`.
 
 **Cost.** A refusal for room may first read the partition's head and a page of results.
+
+## What is left
+
+A model that tested the fix from outside found that a trade's retry is still refused. Each attempt prepares under a fresh ID, so a holder sees no repeat, and the outcome is looked up only after a failure whose fate is `refused`. That is open, and has no test.
