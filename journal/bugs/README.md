@@ -171,6 +171,7 @@ Tokens that had ended, and clients that could stop a node.
 - [A stolen token could prevent its own revocation](a-full-list-of-revocations.md): by filling the list.
 - [The greedy and the modest were refused alike](room-for-the-modest.md): disks, buffers and memory.
 - [A retry was refused for want of room](a-retry-with-no-room.md)
+- [A trade's retry was refused for want of room](a-trades-retry-with-no-room.md).
 - [Clients went on asking a removed node](a-removed-seed.md): and what a cut-off zone cannot know.
 - [The C# SDK ignored a certificate's key usage](csharp-key-usage.md)
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.

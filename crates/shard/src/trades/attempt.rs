@@ -145,7 +145,9 @@ impl Attempt {
                 let why = "a partition of the trade did not answer in time".into();
                 Progress::Done(Err(Failure::Unavailable(why)))
             }
-            _ if failure.fate() == Fate::Refused && number != self.decider => {
+            _ if (failure.fate() == Fate::Refused || failure == Failure::NoRoom)
+                && number != self.decider =>
+            {
                 self.look_up(Stage::Recalling(failure), errand);
                 Progress::Waiting
             }

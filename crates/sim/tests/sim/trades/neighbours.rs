@@ -87,6 +87,19 @@ fn a_view_is_served_by_nodes_that_are_low_on_room() -> Result<(), Violation> {
 }
 
 #[test]
+fn nodes_that_are_low_on_room_give_a_trades_retry_its_first_answer() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let payment = market.payment(1);
+    let first = market.ask(payment.clone())?;
+    assert!(first.is_ok(), "{first:?}");
+    market.cluster.inflict(Harm::InReserve.on(market.cluster.all()));
+    market.cluster.wait(5000)?;
+    let another = market.payment(1);
+    assert_eq!([market.ask(payment)?, market.ask(another)?], [first, Err(Failure::NoRoom)]);
+    Ok(())
+}
+
+#[test]
 fn views_draw_no_partition_from_its_writer() -> Result<(), Violation> {
     let mut plan = calm();
     plan.settings.placement.follow = true;
