@@ -350,6 +350,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A restore waited for partitions that it had closed, and left some unweighed](a-restore-that-waited-for-itself.md).
 - [A disk refused keys that were replaced under the older release](keys-replaced-while-back.md): still open.
 - [A restore overlooked partitions that stay](restored-once-stays.md).
+- [A restore overlooked what was loaded in the rest of its cut](loaded-in-the-rest-of-a-cut.md).
 - [A killed `restore --delete-others` deleted newer names](a-clearing-with-no-plan.md).
 - [A name that was in no backup used its versions again](names-in-no-backup.md).
 - [An import revived a partition that expired just then](an-import-that-revived.md).

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use edgeward_client::api::{ExportPartitionRequest, ListKeyspacesRequest, ends_at_ms, is_registry};
-use edgeward_client::{ClusterClient, Error};
+use edgeward_client::{ClusterClient, Error, TransferKey};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -73,6 +73,16 @@ struct Stages {
     is_any_sure: bool,
     done: BTreeSet<Bytes>,
 }
+
+/// The full names of changed partitions that do not go back.
+#[derive(Default)]
+struct Staying {
+    live: Vec<String>,
+    deleted: Vec<String>,
+}
+
+/// Whether a live partition, the first, is unchanged from a saved one.
+type Likeness = fn(&Image, &Image) -> bool;
 
 enum Live {
     At(u64),
@@ -152,17 +162,13 @@ impl Comparison<'_> {
         let revived = self.stages(&sides.revived, sides, loader).await?;
         // A run that only finishes what another has begun takes no new risk with these.
         let does_more = replaced.is_any_sure || revived.is_any_sure;
-        let mut staying = self.full_names(&sides.kept);
-        if does_more {
-            staying.extend(self.full_names(&self.unlike_the_backup(replaced.done).await?));
-        }
-        staying.extend(self.staying_elsewhere(does_more).await?);
+        let loaded = if does_more { [replaced.done, revived.done] } else { Default::default() };
+        let mut staying = self.staying(sides, loaded, has_same_values).await?;
+        self.add_staying_elsewhere(&mut staying, does_more).await?;
         // Between two that are both deleted there is no item left to lose or double.
-        let returning = revived.due.iter().filter(|_| !staying.is_empty());
+        let returning = revived.due.iter().filter(|_| !staying.live.is_empty());
         let going_back = self.full_names(replaced.due.iter().chain(returning));
-        staying.extend(
-            self.full_names(sides.gone.iter().chain(revived.done.iter().filter(|_| does_more))),
-        );
+        let staying = [staying.live, staying.deleted].concat();
         Ok((!going_back.is_empty() && !staying.is_empty()).then(|| {
             format!(
                 "these have changed since the backup, and would go back: {}\n  these may have traded \
@@ -171,6 +177,21 @@ impl Comparison<'_> {
                 list(staying)
             )
         }))
+    }
+
+    /// What stays in this keyspace, given those that an earlier run has replaced and revived.
+    async fn staying(
+        &self,
+        sides: &Sides,
+        [replaced, revived]: [BTreeSet<Bytes>; 2],
+        is_alike: Likeness,
+    ) -> Result<Staying> {
+        let changed = self.unlike_the_backup(replaced, is_alike).await?;
+        let kept = sides.kept.difference(self.names).chain(sides.kept.intersection(self.names));
+        Ok(Staying {
+            live: self.full_names(kept.chain(&changed)),
+            deleted: self.full_names(sides.gone.iter().chain(&revived)),
+        })
     }
 
     /// Enough for [`list`].
@@ -207,13 +228,16 @@ impl Comparison<'_> {
     }
 
     /// Those of `names` that do not have just the backup's keys and values. A restore leaves no version to compare.
-    async fn unlike_the_backup(&self, mut names: BTreeSet<Bytes>) -> Result<BTreeSet<Bytes>> {
+    async fn unlike_the_backup(
+        &self,
+        mut names: BTreeSet<Bytes>,
+        is_alike: Likeness,
+    ) -> Result<BTreeSet<Bytes>> {
         let large = Semaphore::new(1);
         let if_alike = async |saved: Image| {
             let source = Source::new(self.admin, &self.target.keyspace, &saved.name);
             let (live, _room) = source.read(&large).await.ok()?;
-            let now_ms = unix_ms();
-            values(&live, now_ms).eq(values(&saved, now_ms)).then(|| saved.name.clone())
+            is_alike(&live, &saved).then(|| saved.name.clone())
         };
         for number in 0..self.backup.manifest.segments.len() {
             if names.is_empty() {
@@ -232,34 +256,43 @@ impl Comparison<'_> {
         Ok(names)
     }
 
-    /// What stays in the other keyspaces.
-    async fn staying_elsewhere(&self, does_more: bool) -> Result<Vec<String>> {
+    async fn add_staying_elsewhere(&self, staying: &mut Staying, does_more: bool) -> Result<()> {
         let Self { admin, backup: Backup { manifest, .. }, target, .. } = *self;
-        let (mut staying, is_copy) = (Vec::new(), target.keyspace != manifest.keyspace);
+        let is_copy = target.keyspace != manifest.keyspace;
         if is_copy && !does_more {
-            return Ok(staying);
+            return Ok(());
         }
         let all = admin.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest {}).await);
         for name in all.await?.keyspaces.into_iter().map(|it| it.name) {
             let follows = !is_copy && target.partitions.is_empty() && manifest.is_cut_with(&name);
             if name == target.keyspace
-                || follows && (target.delete_others || !does_more)
+                || follows && !does_more
                 || admin.partitions(&name, Bytes::new()).await? == Default::default()
             {
                 continue;
             }
-            staying.extend(match follows {
-                true => (self.staying_in_cut(&name).await)
-                    .unwrap_or_else(|error| vec![format!("all of {name} ({error})")]),
-                false => vec![format!("all of {name}")],
-            });
+            if !follows {
+                staying.live.push(format!("all of {name}"));
+                continue;
+            }
+            match self.staying_in_cut(&name).await {
+                Ok(Staying { live, deleted }) => {
+                    staying.live.extend(live);
+                    staying.deleted.extend(deleted);
+                }
+                Err(error) => staying.live.push(format!("all of {name} ({error})")),
+            }
         }
-        Ok(staying)
+        Ok(())
     }
 
     /// The changed partitions that the same command leaves alone in another keyspace of the cut.
-    async fn staying_in_cut(&self, keyspace: &str) -> Result<Vec<String>> {
-        let backup = &self.backup.of_same_cut(keyspace).await?;
+    async fn staying_in_cut(&self, keyspace: &str) -> Result<Staying> {
+        let backup = &match self.backup.of_same_cut(keyspace).await {
+            // Without it, no earlier run can be recognized.
+            Err(_) if self.target.delete_others => return Ok(Staying::default()),
+            backup => backup?,
+        };
         let (mut saved, mut names) = (Versions::default(), BTreeSet::new());
         let note = |image: &Image| {
             saved.note(image);
@@ -268,12 +301,22 @@ impl Comparison<'_> {
         backup.verify_each(note).await?;
         let (saved, names) = (&saved, &names);
         let target = &Target { keyspace: keyspace.into(), ..self.target.clone() };
-        let other = Comparison { backup, target, saved, names, ..*self };
         let loader = target.loader(self.admin, backup, 0).await?;
-        let sides = other.sides(&loader).await?;
-        let unloaded = other.stages(sides.kept.intersection(names), &sides, &loader).await?.due;
-        let changed = other.unlike_the_backup(unloaded).await?;
-        Ok(other.full_names(sides.kept.difference(names).chain(&changed)))
+        if target.delete_others
+            && Clearing::plan(self.admin, keyspace, &loader, names).await?.is_due()
+        {
+            // No run has loaded anything there, so all of it goes back.
+            return Ok(Staying::default());
+        }
+        let clearing = &Clearing::default();
+        let other = Comparison { backup, target, saved, names, clearing, ..*self };
+        let mut sides = other.sides(&loader).await?;
+        let occupied = Vec::from_iter(sides.kept.extract_if(.., |it| names.contains(it)));
+        let Stages { due, mut done, .. } = other.stages(&occupied, &sides, &loader).await?;
+        sides.kept.extend(other.unlike_the_backup(due, has_same_values).await?);
+        done.extend(other.stages(sides.replaced.union(&sides.closed), &sides, &loader).await?.done);
+        let revived = other.stages(&sides.revived, &sides, &loader).await?;
+        other.staying(&sides, [done, revived.done], is_as_loaded).await
     }
 
     async fn read(&self, name: &Bytes) -> Result<Live, Error> {
@@ -310,6 +353,24 @@ impl Comparison<'_> {
             location => Ok(location?.bytes > 0),
         }
     }
+}
+
+fn has_same_values(live: &Image, saved: &Image) -> bool {
+    let now_ms = unix_ms();
+    values(live, now_ms).eq(values(saved, now_ms))
+}
+
+/// Allows for what a restore itself does: it mends the records of transfers, and may turn a ticket into its item.
+fn is_as_loaded(live: &Image, saved: &Image) -> bool {
+    let now_ms = unix_ms();
+    let (mut rest, mut used_tickets) = (BTreeMap::from_iter(values(live, now_ms)), 0);
+    for (key, value) in values(saved, now_ms) {
+        if rest.remove(key) != Some(value) {
+            let Some(record) = TransferKey::parse(key) else { return false };
+            used_tickets += usize::from(!record.is_parcel);
+        }
+    }
+    rest.into_keys().filter(|it| TransferKey::parse(it).is_none()).count() <= used_tickets
 }
 
 fn values(image: &Image, now_ms: u64) -> impl Iterator<Item = (&Bytes, &Bytes)> {

@@ -249,19 +249,25 @@ async fn a_copy_that_may_have_traded_with_another_keyspace_is_not_replaced_unask
     cluster.refused(&format!("{restore} --label again"), "would not: all of local");
 }
 
-/// Bob gives his sword to a newer name in Ada's keyspace. Returns the commands that restore her keyspace and his.
-async fn trade_after_a_cut(cluster: &TestCluster) -> ([String; 2], [Partition; 2]) {
-    cluster.run("keyspace create guilds");
-    let [ada, bob] = ada_and_bob(cluster, ["guilds", "local"]).await;
+/// Returns the commands that restore `guilds` and `local`.
+fn take_cut(cluster: &TestCluster) -> [String; 2] {
     let output = cluster.operator("backup create guilds local --to backups").output().unwrap();
     let mut cut = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>();
     let restore =
         |()| format!("restore {}", cut.next().unwrap().unwrap()["backup"].as_str().unwrap());
+    [(); 2].map(restore)
+}
+
+/// Bob gives his sword to a newer name in Ada's keyspace. Returns the commands that restore her keyspace and his.
+async fn trade_after_a_cut(cluster: &TestCluster) -> ([String; 2], [Partition; 2]) {
+    cluster.run("keyspace create guilds");
+    let [ada, bob] = ada_and_bob(cluster, ["guilds", "local"]).await;
+    let restores = take_cut(cluster);
     let newer = ada.client().partition("guilds", "newer");
     give(&bob, &ada).await;
     give(&ada, &newer).await;
     ada.put("fee", "1").await.unwrap();
-    ([(); 2].map(restore), [bob, newer])
+    (restores, [bob, newer])
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -280,6 +286,47 @@ async fn what_the_same_command_leaves_alone_in_the_rest_of_a_cut_stays() {
     );
     for restore in [&local, &guilds] {
         assert_eq!(cluster.run(&format!("{restore} --overwrite"))["loaded"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_an_earlier_run_loaded_in_the_rest_of_a_cut_stays() {
+    for first in ["", "--overwrite --delete-others"] {
+        let cluster = TestCluster::running(1, &[]);
+        cluster.run("keyspace create guilds");
+        let [ada, bob] = ada_and_bob(&cluster, ["guilds", "local"]).await;
+        let [guilds, local] = take_cut(&cluster);
+        ada.delete_partition().await.unwrap();
+        cluster.run(&format!("{guilds} {first}"));
+        give(&bob, &ada).await;
+        let second = format!("{local} {}", if first.is_empty() { "--overwrite" } else { first });
+        cluster.refused(&second, "would not: guilds/ada");
+        ada.delete_partition().await.unwrap();
+        cluster.refused(&second, "would not: guilds/ada");
+        assert_eq!(text(&bob, "sword").await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_item_that_one_run_delivers_does_not_stop_the_rest_of_its_cut() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create guilds");
+    let [ada, bob] = ada_and_bob(&cluster, ["guilds", "local"]).await;
+    for (holder, is_parcel, keyspace, partition) in
+        [(&ada, false, "local", "bob"), (&bob, true, "guilds", "ada")]
+    {
+        let (keyspace, partition, key) = (keyspace.into(), partition.into(), "ring".into());
+        let record = TransferRecord { keyspace, partition, key, ..Default::default() };
+        let item = TransferKey { id: "the-id".into(), is_parcel }.item(&record);
+        holder.put(item.key, item.value).await.unwrap();
+    }
+    let cut = take_cut(&cluster);
+    for flags in ["--overwrite", "--overwrite --delete-others"] {
+        give(&bob, &ada).await;
+        for restore in &cut {
+            cluster.run(&format!("{restore} {flags}"));
+            assert!(text(&ada, "ring").await.is_some());
+        }
     }
 }
 
