@@ -246,7 +246,7 @@ Models tested `eefc11e5` and later commits from outside. The finds of earlier te
 
 | what it is | verdict |
 |---|---|
-| Plain restores double an item | [Mended in part](bugs/restored-once-stays.md). Open for a cut that is restored in part, with different flags, or twice |
+| Plain restores double an item | [Mended in part](bugs/restored-once-stays.md). Open for a cut that is restored in part, or with different flags. [Mended](bugs/loaded-in-the-rest-of-a-cut.md) for one that is restored twice |
 | `lost restore` drops a revived match | [Mended in part](bugs/an-end-that-stayed-at-home.md#why-the-fix-was-undone), by undoing the fix of K21. Open for one that retired outside its birth zone |
 | A returning zone drops matches that a later backup restored | [Open and listed](bugs/copies-that-a-given-up-zone-still-drops.md) |
 | Going back a release drops forks | [Open and listed](bugs/copies-that-a-given-up-zone-still-drops.md) |
@@ -258,7 +258,7 @@ Models tested `eefc11e5` and later commits from outside. The finds of earlier te
 | Partitions of one member move onto a healed disk | [Mended in part](bugs/stranded-on-a-healed-disk.md). Open for moves from other zones, and until the disk is found old |
 | A disk refuses keys that were replaced under the older release | [Open and listed](bugs/keys-replaced-while-back.md) |
 | A trade that only reads starves | [Mended](bugs/a-starved-view.md) |
-| A retry is refused for want of room | [Mended in part](bugs/a-retry-with-no-room.md). Open for trades |
+| A retry is refused for want of room | [Mended](bugs/a-retry-with-no-room.md), [also for trades](bugs/a-trades-retry-with-no-room.md) |
 | Small gets starve in a full zone | [Mended](bugs/a-retry-with-no-room.md) |
 | One seed's death strands the SDKs | [Mended](bugs/a-detour-tied-to-one-seed.md) |
 | A cut-off seed strands them | [Open and listed](bugs/a-detour-tied-to-one-seed.md#what-is-left) |

@@ -17,4 +17,4 @@ Behind a balancer, calls also failed once the clients' zone had been removed.
 
 ## What is left
 
-A model that tested the fix from outside found that all four SDKs stay on the first seed if its node is cut off from its peers. By reading, that node still gives its topology, and so wins every search. That is open, and has no test.
+A model that tested the fix from outside found that all four SDKs stay on the first seed if its node is cut off from its peers. By reading, that node still gives its topology, and so wins every search. That is open. The case `cut-seed` shows it with the Rust client.

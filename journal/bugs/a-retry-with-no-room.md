@@ -14,6 +14,4 @@ A write that cannot be judged yet waits among the reads, which take their pages 
 
 **Cost.** A refusal for room may first read the partition's head and a page of results.
 
-## What is left
-
-A model that tested the fix from outside found that a trade's retry is still refused. Each attempt prepares under a fresh ID, so a holder sees no repeat, and the outcome is looked up only after a failure whose fate is `refused`. That is open, and has no test.
+A trade's retry took [another fix](a-trades-retry-with-no-room.md).

@@ -29,4 +29,4 @@ The audit's `lost-matches` (`9060daac`) judges as strictly, and still gives no `
 
 Each keyspace of a cut has a run of its own, and the first cannot know whether the others will follow, or with which flags. Once it has ended, the item exists twice, and no refusal of the next run would mend that. It takes one command that restores a whole cut.
 
-A model that tested the fix from outside found that the second story still doubles the sword if the two are in different keyspaces of a cut. `staying_in_cut` looks only at what is kept, and not at what an earlier run loaded. That is open, and has no test.
+The second story across two keyspaces took [another fix](loaded-in-the-rest-of-a-cut.md).
