@@ -33,4 +33,6 @@ and all 24 partitions of the keyspace had their values. So we saw no data lost, 
 
 **Tests.** `membership::no_keyspace_is_made_that_would_survive_more_nodes_than_the_directory`, and that of `remote/weak_directory`.
 
+**Cost.** The order of creation can matter. The audit's zones of 5, 5, 3, 3 and 3 take f_d = 2 only after a keyspace of f_z = 2, so it now makes that one first.
+
 **What is left.** A change of the topology can still lead there. To refuse it would stop the removal of a dead node from three zones of five. Two keyspaces that are each confined to a large zone pass too. The cure is a directory whose groups differ in size.
