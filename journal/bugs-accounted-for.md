@@ -101,7 +101,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | access/A2 | A write to crowded partitions kills their leader | [Mended](bugs/a-copy-for-each-watcher.md) |
 | access/A3 | A revoked token vouches | [Mended](bugs/a-revoked-token-that-vouched.md) |
 | access/A4 | One player's watches stall a node | [Mended](bugs/a-copy-for-each-watcher.md) |
-| access/A5, A5b | No contended trade completes | [Mended](bugs/trades-and-their-neighbours.md) |
+| access/A5, A5b | No contended trade completes | [Mended in part](bugs/trades-and-their-neighbours.md). A5 [still fails on a busy machine](runs/the-cases-and-seeds.md) |
 | access/A6 | A player exceeds its share of names | [Mended](bugs/holds-before-the-decider-was-found.md) |
 | access/A7 | Views fill the budget for results | [Mended at level 3](bugs/trades-and-their-neighbours.md) |
 | access/A8 | An admin holds off its revocation | [Mended](bugs/a-revocation-held-off.md) |
@@ -129,7 +129,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | core/C1 | A forgotten partition of one starts empty | [Mended](bugs/a-forgotten-partition-of-one.md) |
 | core/C2 | Checks count on a lagging member | [Mended](bugs/a-member-that-could-not-carry.md) |
 | core/C3 | The directory is weaker than a keyspace | [Mended in part](bugs/a-directory-weaker-than-its-keyspaces.md). Open for existing keyspaces, and for f_d = 2 after a change of the topology or in two confined keyspaces |
-| core/C4 | A busy move needs an election | [Mended](bugs/a-handoff-with-a-gap.md) |
+| core/C4 | A busy move needs an election | [Mended](bugs/a-handoff-with-a-gap.md), but it [failed once on a busy machine](runs/the-cases-and-seeds.md) |
 | core/C5 | A refused move cancels a pin | [Mended](bugs/refused-moves-with-effects.md) |
 | core/C6 | A stop leaves large partitions behind | [Mended](bugs/a-member-that-could-not-carry.md). `can-stop` asks for a drain first |
 | disks/D1 | A nearly full disk never opens again | [Mended](bugs/too-many-runs.md) |

@@ -18,4 +18,4 @@ A partition can still be sent there before the node has found its disk old and s
 
 A model that tested the fix from outside found that 6 to 8 of 15 partitions from other zones still moved there, and refused. By reading, a leader has no report of a peer that it does not monitor. That is open. The case `stranded-from-afar` shows it in some runs.
 
-With and without this fix, draining B in the cluster of nine of the simulator's `standing` gave `NotDurable` for a partition with f_z = 1. That is not traced.
+With and without this fix, draining B in the cluster of nine of the simulator's `standing` gave `NotDurable` for a partition with f_z = 1. The simulator's `drain` skips the front end's checks. Real nodes refuse that drain, since the zone would keep two active hosts, so we traced it no further.

@@ -7,4 +7,6 @@
 | 300013272 | n2 lost power for good, and the other seven nodes of its zone restarted. n0 was killed 31 ms later, and restarted. A directory partition had no leader 90 s on. | n0, n1 and n4 were still asking each other about it. It may be [the late question](a-late-question.md), but we did not trace it. |
 | 300012004 | n9 had pages of a partition that it no longer held. | A repair, and then the balancer, had moved that partition in the last 11 s of the second rest, after which nothing is excused. We did not find out why it still moved. |
 
+A third, 300013697, later failed as the second did: n7's pages were still there 10 s after the balancer had moved the partition. It is not traced.
+
 **Tests.** The expected failures in `seeds::known_issues`.
