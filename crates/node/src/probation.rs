@@ -125,15 +125,13 @@ fn is_undisputed(answers: &BTreeMap<NodeId, Answer>, level: Level, view: View) -
 }
 
 /// A keeper that holds nothing may be new, so it counts only once all the others have had their say.
+/// One that was down for long may hold a run that a sound disk has forgotten, but not all of a quorum can.
 fn is_refuted(answers: &BTreeMap<NodeId, Answer>, view: View) -> bool {
     let marks = view.marks();
-    // A keeper that was down for long holds an unknown run of a sound disk too.
-    if marks.may_have_forgotten_runs() {
-        return false;
-    }
     let witness = |keeper| answers.get(&keeper).filter(|it| it.is_witness);
     marks.is_quorum(|keeper| witness(keeper).is_some_and(|it| it.holds == Holds::OtherRun))
-        || marks.keepers().all(|keeper| answers.contains_key(&keeper))
+        || !marks.may_have_forgotten_runs()
+            && marks.keepers().all(|keeper| answers.contains_key(&keeper))
             && (marks.keepers().all(|keeper| witness(keeper).is_some())
                 || 2 * marks
                     .keepers()

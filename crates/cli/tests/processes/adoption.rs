@@ -111,17 +111,31 @@ fn a_refused_disk_is_refused_again_with_no_peer_to_ask() {
     second.kill_all().unwrap();
 }
 
+fn fill_histories(cluster: &TestCluster, nodes: &[NodeId]) {
+    for _ in 0..REMEMBERED_RUNS + 2 {
+        nodes.iter().for_each(|node| cluster.kill(*node).unwrap());
+        nodes.iter().for_each(|node| cluster.start(*node).unwrap());
+        until("a restart", || nodes.iter().all(|node| cluster.is_ready(*node)));
+        until("a write", || shell(cluster, "edgeward put local/ada gold late").status.success());
+    }
+}
+
+#[test]
+fn a_full_history_hides_no_disk_of_another_cluster() {
+    let [first, second] = ["first", "second"].map(|gold| before_finalize(1, gold, &[]));
+    fill_histories(&first, &[FIRST, NodeId(1)]);
+    start_on_disks_of(&first, &second, &[FIRST]);
+    second.until_logged(FIRST, REFUSAL);
+    second.kill(FIRST).unwrap();
+    check(&second, &[("get local/ada gold", 0, "second")]);
+}
+
 #[test]
 fn sound_untied_disks_wait_beside_a_keeper_that_has_only_runs_they_have_forgotten() {
     let cluster = before_finalize(1, "early", &[]);
     let sound = [FIRST, NodeId(1)];
     cluster.kill(NodeId(2)).unwrap();
-    for _ in 0..REMEMBERED_RUNS + 2 {
-        sound.iter().for_each(|node| cluster.kill(*node).unwrap());
-        sound.iter().for_each(|node| cluster.start(*node).unwrap());
-        until("a restart", || sound.iter().all(|node| cluster.is_ready(*node)));
-        until("a write", || shell(&cluster, "edgeward put local/ada gold late").status.success());
-    }
+    fill_histories(&cluster, &sound);
     cluster.kill_all().unwrap();
     run(&cluster, 0, UNTIE_ALL);
     let waits = |node| cluster.log(node).matches(AWAITING).count();
