@@ -37,3 +37,4 @@ What checks and measurements found, each on the commit that it names.
 - [The checks of the promises on `5bf97465`, `22d05d7f` and `12b04d30`](the-check-of-5bf97465.md): nothing lost, but late answers, slow retirement, and restarts beside a dead node.
 - [The record of `5bf97465`](the-record-of-5bf97465.md), beside `0579043e`, the baseline and etcd: every scenario passes its checks, and misses a target.
 - [The cases of `559070fa`'s bugs, and fresh seeds](the-cases-and-seeds.md): 121 of 137 cases pass, and three seeds of 14,000 stick.
+- [The check of the promises on `fa0d5637`](the-check-of-fa0d5637.md), on a real disk: nothing lost or late, but three bounds missed, and an audit that is behind the product. Also a second checker's verdicts on `eefc11e5`.

@@ -2,7 +2,7 @@
 
 A model that wrote none of the product made every run of `scripts/check-promises` once on each release build. Each run had four or five cores that nothing else used, though the rest of the machine was busy.
 The data was in memory, so neither check says how a real disk slows things. `0579043e` was the other release.
-The last check, [of `12b04d30`](#12b04d30-after-the-last-change), was made otherwise.
+The third check, [of `12b04d30`](#12b04d30-after-the-last-change), was made otherwise.
 
 ## `5bf97465`
 
