@@ -38,3 +38,4 @@ What checks and measurements found, each on the commit that it names.
 - [The record of `5bf97465`](the-record-of-5bf97465.md), beside `0579043e`, the baseline and etcd: every scenario passes its checks, and misses a target.
 - [The cases of `559070fa`'s bugs, and fresh seeds](the-cases-and-seeds.md): 121 of 137 cases pass, and three seeds of 14,000 stick.
 - [The check of the promises on `fa0d5637`](the-check-of-fa0d5637.md), on a real disk: nothing lost or late, but three bounds missed, and an audit that is behind the product. Also a second checker's verdicts on `eefc11e5`.
+- [The record of `fa0d5637`](the-record-of-fa0d5637.md), beside `559070fa`: the fixes made trades slower, and on both a zone's loss fails many requests elsewhere.
