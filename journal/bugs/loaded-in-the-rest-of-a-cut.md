@@ -17,3 +17,10 @@ The run for one keyspace delivers the items that were travelling, and that must 
 ## What is left
 
 Both are from reading. With `--delete-others`, a keyspace whose backup is not in the same folder is still taken to go back whole. And a partition is taken as unchanged if it has only gained one key and dropped a ticket that brought none.
+
+## An item that a restore delivered
+
+A model that tried to break the last fix found a gap, in four runs of four. A cut catches a ring on its way to a guild, and a restore revives the guild with it. The guild then swaps the ring for a sword of the cut's other keyspace.
+The whole cut is restored with `--overwrite`. Both runs exit with 0 without `--accept-loss`: the sword exists twice, and the ring nowhere.
+
+`is_as_loaded` allows as many extra keys as there are used tickets, so any key, or none, passes for the delivered item. It should demand the parcel's own key and value. That has not been tried, and there is no test.
