@@ -14,11 +14,13 @@ pub struct Level {
 
 impl Level {
     /// This release's own.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
     /// The first at which a transaction may span partitions.
     pub const TRADES: Self = Self { above_first: 1 };
     /// The first whose rules and forms `559070fa` does not know. The changelog lists them.
     pub const THIRD: Self = Self { above_first: 2 };
+    /// The first whose rules and forms `871cc16f` does not know. The changelog lists them.
+    pub const FOURTH: Self = Self { above_first: 3 };
     /// A command has six bits for it.
     const COUNT: u8 = 64;
 

@@ -1,4 +1,4 @@
-"""559070fa ran an earlier cluster from the same file. Today's is at level 3, and has three zones of three nodes. n2 and all its keepers start
+"""559070fa ran an earlier cluster from the same file. Today's is at level 4, and has three zones of three nodes. n2 and all its keepers start
 on their volumes of the earlier one, with secrets that lack `founding`, while n0 pauses for 2 s. CONTROL=1: only n2 does. Needs $RELEASED."""
 
 import asyncio
@@ -44,7 +44,7 @@ async def story():
         rig.start(*rig.site)
         assert await rig.until_whole()
         await write("second")
-        assert "at level 3" in (await rig.cli("status"))[1]
+        assert "at level 4" in (await rig.cli("status"))[1]
         rig.kill(*FOREIGN)
         for n in FOREIGN:
             rig.secrets[n] = f"{rig.dir}/s{n}"

@@ -399,6 +399,11 @@ fn every_operation_foresees_its_pages_and_answers_as_a_warm_state_does() {
 }
 
 #[test]
+fn so_it_does_in_a_cluster_that_rises_only_to_level_3() {
+    play_all([Level::TRADES, Level::THIRD]);
+}
+
+#[test]
 fn so_it_does_in_a_cluster_that_stays_at_level_1() {
     play_all([Level::default(); 2]);
 }
