@@ -82,8 +82,9 @@ impl Image {
 
     /// From one page of the partition, whose keys alone it has.
     pub(crate) fn of(name: Bytes, read_at_ms: u64, mut page: api::ExportPartitionResponse) -> Self {
-        let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
-            page.summary.take().unwrap_or_default();
+        let api::PartitionSummary {
+            version, expires_at_ms, provisional_ttl_ms, issue_times, ..
+        } = page.summary.take().unwrap_or_default();
         let key = |(at, item): (u32, api::Item)| {
             let expiry =
                 Expiry::new(item.expires_at_ms, page.provisional_ttls_ms.get(&at).copied());

@@ -125,6 +125,9 @@ impl<'a> Loader<'a> {
                 Ok(Outcome::Done) => restored.done_before += 1,
                 Ok(Outcome::Occupied) => restored.occupied.push(mended.image.name),
                 Ok(Outcome::Overtaken) => bail!("somebody else is restoring {name}"),
+                Ok(Outcome::Traded | Outcome::Finished) => {
+                    bail!("a guard has kept {name} as it was")
+                }
                 Err(error) if error.reason() == Reason::Finished => restored.finished += 1,
                 Err(error) => {
                     bail!("cannot restore {name}: {error}. Run the same command again to resume")
@@ -176,7 +179,7 @@ impl<'a> Loader<'a> {
             match self.probe(image, mark).await? {
                 Outcome::Done => return Ok(Stage::Done),
                 Outcome::Loaded => return Ok(Stage::Closed),
-                Outcome::Occupied | Outcome::Overtaken => {}
+                Outcome::Occupied | Outcome::Overtaken | Outcome::Traded | Outcome::Finished => {}
             }
         }
         Ok(Stage::Due)
@@ -251,7 +254,9 @@ impl<'a> Loader<'a> {
                 expires_at_ms,
                 provisional_ttl_ms,
                 issue_times,
+                trades: None,
             }),
+            guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
             ..RestorePartitionRequest::default()
         }
     }

@@ -159,6 +159,7 @@ impl Entry {
             lost_with: None,
             restore_marks: state.restore_marks(),
             restore_time: state.restore_time(),
+            trade_sum: state.trades().map(|it| it.sum),
             is_tentative: false,
             ..Descriptor::of(floor)
         };

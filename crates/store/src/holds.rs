@@ -302,7 +302,12 @@ impl Claim {
                 let conditions = conditions.into_iter().map(of_condition);
                 conditions.chain(actions.into_iter().map(of_action)).collect()
             }
-            Ok(WriteView::DeletePartition | WriteView::Restore(_)) => vec![Self::everything(true)],
+            Ok(
+                WriteView::DeletePartition
+                | WriteView::Restore(_)
+                | WriteView::Seal
+                | WriteView::Drop,
+            ) => vec![Self::everything(true)],
             Ok(WriteView::ExpirePartition(_) | WriteView::Trade { .. }) | Err(_) => Vec::new(),
         }
     }

@@ -37,6 +37,8 @@ pub const MAX_STRANDED_BYTES: usize = 3 * MAX_UNSETTLED_BYTES;
 /// The most keys and values that the gets of a trade's holders may return together. With their other results
 /// and the decider's part, that fits in [`MAX_TRANSACTION_BYTES`]. Only its coordinator checks this.
 pub const MAX_HELD_READ_BYTES: usize = 13 << 18;
+/// How many of the partitions that it has traded with a partition can name.
+pub const MAX_PARTNERS: usize = 16;
 /// The most keys in one page of a scan.
 pub const MAX_SCAN_ITEMS: usize = 10_000;
 /// The most keys and values in one page of a scan: any one key fits.

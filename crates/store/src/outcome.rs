@@ -34,6 +34,11 @@ impl Written {
         Self { version, failed_condition: None, results: vec![ActionResult::Put] }
     }
 
+    /// What a write with no actions gives.
+    pub fn nothing(version: Version) -> Self {
+        Self { version, failed_condition: None, results: Vec::new() }
+    }
+
     /// What a trade gives if a condition does not hold. No one version belongs to a trade.
     pub(crate) fn failed(condition: u32) -> Self {
         Self { version: Version(0), failed_condition: Some(condition), results: Vec::new() }
@@ -197,6 +202,8 @@ pub enum Edit {
         expires_at_ms: Option<u64>,
         provisional_ttl_ms: Option<u64>,
     },
+    /// The change altered the sum of the partition's trades, which was this. Only backups are shown it.
+    SumBefore(u64),
 }
 
 /// Another partition of a trade. The store only keeps its names.
@@ -211,6 +218,25 @@ impl Party {
     pub(crate) fn size(&self) -> usize {
         56 + self.keyspace.len() + self.name.len()
     }
+}
+
+/// The trades that have changed a partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TradeRecord {
+    /// Of the hashes of their attempts.
+    pub sum: u64,
+    /// The last few, newest first.
+    pub partners: Vec<Partner>,
+    /// Those of the trades up to this time may be missing.
+    pub forgotten_until_ms: u64,
+}
+
+/// Another partition, and the time of the last trade with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Partner {
+    pub party: Party,
+    pub at_ms: u64,
 }
 
 /// A stretch of a partition's changes, for a watcher.
@@ -284,6 +310,9 @@ pub enum Rejection {
     Abandoned,
     #[error("a trade must have from 1 to {limit} parts, each in another partition")]
     BadParts { limit: u64 },
+    /// It is not remembered. The same request may succeed in the keyspace's next edition.
+    #[error("the keyspace is being replaced by a restore: try again shortly")]
+    Sealed,
 }
 
 impl Rejection {
@@ -313,7 +342,7 @@ impl Rejection {
 }
 
 /// Why a part of a restore changed nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Obstacle {
     #[error("this restore has finished already")]
@@ -322,4 +351,9 @@ pub enum Obstacle {
     Occupied,
     #[error("another restore of the partition has begun since")]
     Overtaken,
+    /// With the partition's own.
+    #[error("the partition has not made the same trades as its backup")]
+    Traded(Box<TradeRecord>),
+    #[error("the match has finished, and does not come back in place")]
+    Finished,
 }

@@ -307,7 +307,7 @@ func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
 func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -360,7 +360,64 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52, 0}
+}
+
+// What else keeps the restore out. The partition checks that in its own log, with the first part.
+type RestorePartitionRequest_Guard int32
+
+const (
+	// Like `GUARD_NONE` below level 4 or with `REPLACES_UNFINISHED`, and otherwise refused.
+	RestorePartitionRequest_GUARD_UNSPECIFIED RestorePartitionRequest_Guard = 0
+	// Nothing, for a restore that is not in place.
+	RestorePartitionRequest_GUARD_NONE RestorePartitionRequest_Guard = 1
+	// The end of a match, and any trade that the partition or `source` lacks. It needs level 4.
+	RestorePartitionRequest_GUARD_SAME_TRADES RestorePartitionRequest_Guard = 2
+	// Only the end of a match. It needs level 4.
+	RestorePartitionRequest_GUARD_ACCEPT_LOSS RestorePartitionRequest_Guard = 3
+)
+
+// Enum value maps for RestorePartitionRequest_Guard.
+var (
+	RestorePartitionRequest_Guard_name = map[int32]string{
+		0: "GUARD_UNSPECIFIED",
+		1: "GUARD_NONE",
+		2: "GUARD_SAME_TRADES",
+		3: "GUARD_ACCEPT_LOSS",
+	}
+	RestorePartitionRequest_Guard_value = map[string]int32{
+		"GUARD_UNSPECIFIED": 0,
+		"GUARD_NONE":        1,
+		"GUARD_SAME_TRADES": 2,
+		"GUARD_ACCEPT_LOSS": 3,
+	}
+)
+
+func (x RestorePartitionRequest_Guard) Enum() *RestorePartitionRequest_Guard {
+	p := new(RestorePartitionRequest_Guard)
+	*p = x
+	return p
+}
+
+func (x RestorePartitionRequest_Guard) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePartitionRequest_Guard) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[6].Descriptor()
+}
+
+func (RestorePartitionRequest_Guard) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[6]
+}
+
+func (x RestorePartitionRequest_Guard) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePartitionRequest_Guard.Descriptor instead.
+func (RestorePartitionRequest_Guard) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52, 1}
 }
 
 // One of these.
@@ -375,6 +432,10 @@ const (
 	RestorePartitionResponse_OUTCOME_OCCUPIED RestorePartitionResponse_Outcome = 2
 	// Another restore of it has begun since.
 	RestorePartitionResponse_OUTCOME_OVERTAKEN RestorePartitionResponse_Outcome = 3
+	// The partition has not made the same trades as its backup, and was left alone.
+	RestorePartitionResponse_OUTCOME_TRADED RestorePartitionResponse_Outcome = 4
+	// The match has finished, and does not come back in place.
+	RestorePartitionResponse_OUTCOME_FINISHED RestorePartitionResponse_Outcome = 5
 )
 
 // Enum value maps for RestorePartitionResponse_Outcome.
@@ -384,12 +445,16 @@ var (
 		1: "OUTCOME_DONE",
 		2: "OUTCOME_OCCUPIED",
 		3: "OUTCOME_OVERTAKEN",
+		4: "OUTCOME_TRADED",
+		5: "OUTCOME_FINISHED",
 	}
 	RestorePartitionResponse_Outcome_value = map[string]int32{
 		"OUTCOME_LOADED":    0,
 		"OUTCOME_DONE":      1,
 		"OUTCOME_OCCUPIED":  2,
 		"OUTCOME_OVERTAKEN": 3,
+		"OUTCOME_TRADED":    4,
+		"OUTCOME_FINISHED":  5,
 	}
 )
 
@@ -404,11 +469,11 @@ func (x RestorePartitionResponse_Outcome) String() string {
 }
 
 func (RestorePartitionResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[6].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[7].Descriptor()
 }
 
 func (RestorePartitionResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[6]
+	return &file_edgeward_v1_cluster_proto_enumTypes[7]
 }
 
 func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -417,7 +482,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -457,11 +522,11 @@ func (x InspectPartitionsResponse_Health) String() string {
 }
 
 func (InspectPartitionsResponse_Health) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[7].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[8].Descriptor()
 }
 
 func (InspectPartitionsResponse_Health) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[7]
+	return &file_edgeward_v1_cluster_proto_enumTypes[8]
 }
 
 func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
@@ -470,7 +535,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // Asks for the topology.
@@ -3130,8 +3195,10 @@ type PartitionSummary struct {
 	// If `expires_at_ms` was set without an agreed time: the time to live, which starts again once
 	// there is one.
 	ProvisionalTtlMs *uint64 `protobuf:"varint,5,opt,name=provisional_ttl_ms,json=provisionalTtlMs,proto3,oneof" json:"provisional_ttl_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent until the partition has been changed at level 4. A restore then goes by a hash of `version`.
+	Trades        *TradeRecord `protobuf:"bytes,6,opt,name=trades,proto3" json:"trades,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionSummary) Reset() {
@@ -3192,6 +3259,77 @@ func (x *PartitionSummary) GetProvisionalTtlMs() uint64 {
 	return 0
 }
 
+func (x *PartitionSummary) GetTrades() *TradeRecord {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+// The trades that have changed a partition.
+type TradeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Two states of a partition have the same only if they have made the same trades.
+	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The last 16, newest first.
+	Partners []*TradeRecord_Partner `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
+	// The partners of the trades up to this time may be missing.
+	ForgottenUntilMs uint64 `protobuf:"varint,3,opt,name=forgotten_until_ms,json=forgottenUntilMs,proto3" json:"forgotten_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TradeRecord) Reset() {
+	*x = TradeRecord{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TradeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TradeRecord) ProtoMessage() {}
+
+func (x *TradeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TradeRecord.ProtoReflect.Descriptor instead.
+func (*TradeRecord) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *TradeRecord) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *TradeRecord) GetPartners() []*TradeRecord_Partner {
+	if x != nil {
+		return x.Partners
+	}
+	return nil
+}
+
+func (x *TradeRecord) GetForgottenUntilMs() uint64 {
+	if x != nil {
+		return x.ForgottenUntilMs
+	}
+	return 0
+}
+
 // The times from the start up to but not including the end, in milliseconds since 1970.
 type TimeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3203,7 +3341,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3353,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3366,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -3263,7 +3401,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3413,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3426,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -3365,7 +3503,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3515,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3528,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -3529,7 +3667,7 @@ type ExportChangesRequest struct {
 
 func (x *ExportChangesRequest) Reset() {
 	*x = ExportChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3679,7 @@ func (x *ExportChangesRequest) String() string {
 func (*ExportChangesRequest) ProtoMessage() {}
 
 func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3692,7 @@ func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesRequest.ProtoReflect.Descriptor instead.
 func (*ExportChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportChangesRequest) GetKeyspace() string {
@@ -3610,14 +3748,16 @@ type ExportChangesResponse struct {
 	Trades []*ExportChangesResponse_Trade `protobuf:"bytes,8,rep,name=trades,proto3" json:"trades,omitempty"`
 	// With no prefix, and from level 3 on: the expiry that the partition had at the end of each version
 	// that one of the changes follows. These have no issue times.
-	Expiries      []*PartitionSummary `protobuf:"bytes,9,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*PartitionSummary `protobuf:"bytes,9,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// All up to `through`, whatever their keys. From level 4 on.
+	Sums          []*ExportChangesResponse_Sum `protobuf:"bytes,10,rep,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportChangesResponse) Reset() {
 	*x = ExportChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3769,7 @@ func (x *ExportChangesResponse) String() string {
 func (*ExportChangesResponse) ProtoMessage() {}
 
 func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3782,7 @@ func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportChangesResponse) GetAfter() uint64 {
@@ -3708,6 +3848,13 @@ func (x *ExportChangesResponse) GetExpiries() []*PartitionSummary {
 	return nil
 }
 
+func (x *ExportChangesResponse) GetSums() []*ExportChangesResponse_Sum {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 // Names the keyspace whose new partitions keep their changes.
 type KeepChangesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3720,7 +3867,7 @@ type KeepChangesRequest struct {
 
 func (x *KeepChangesRequest) Reset() {
 	*x = KeepChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3879,7 @@ func (x *KeepChangesRequest) String() string {
 func (*KeepChangesRequest) ProtoMessage() {}
 
 func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3892,7 @@ func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesRequest.ProtoReflect.Descriptor instead.
 func (*KeepChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeepChangesRequest) GetKeyspace() string {
@@ -3771,7 +3918,7 @@ type KeepChangesResponse struct {
 
 func (x *KeepChangesResponse) Reset() {
 	*x = KeepChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3930,7 @@ func (x *KeepChangesResponse) String() string {
 func (*KeepChangesResponse) ProtoMessage() {}
 
 func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3943,7 @@ func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesResponse.ProtoReflect.Descriptor instead.
 func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 // A directory tombstone or an epitaph.
@@ -3815,7 +3962,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3974,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3987,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *End) GetKeyspace() string {
@@ -3891,7 +4038,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4050,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4063,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -3951,7 +4098,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4110,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4123,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4029,7 +4176,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4188,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4201,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TrackRestoreResponse) GetKeyspaceBirth() uint64 {
@@ -4102,14 +4249,15 @@ type RestorePartitionRequest struct {
 	// Give it in the first part too, or the partition denies those trades until the last has come.
 	Unsettled []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// As `TrackRestoreResponse` gave it. A later keyspace of that name refuses the part.
-	KeyspaceBirth *uint64 `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
+	KeyspaceBirth *uint64                       `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
+	Guard         RestorePartitionRequest_Guard `protobuf:"varint,14,opt,name=guard,proto3,enum=edgeward.v1.RestorePartitionRequest_Guard" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4269,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4282,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -4228,6 +4376,13 @@ func (x *RestorePartitionRequest) GetKeyspaceBirth() uint64 {
 	return 0
 }
 
+func (x *RestorePartitionRequest) GetGuard() RestorePartitionRequest_Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return RestorePartitionRequest_GUARD_UNSPECIFIED
+}
+
 // What a registry or a directory that is being rebuilt is to hold for one name.
 type RebuiltEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4249,7 +4404,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4416,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4429,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -4328,15 +4483,17 @@ func (x *RebuiltEntry) GetExpectsTrades() bool {
 
 // What came of one part.
 type RestorePartitionResponse struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Outcome       RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
+	state   protoimpl.MessageState           `protogen:"open.v1"`
+	Outcome RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
+	// With `OUTCOME_TRADED`: the partition's own.
+	Trades        *TradeRecord `protobuf:"bytes,2,opt,name=trades,proto3" json:"trades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4505,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4518,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -4369,6 +4526,13 @@ func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome
 		return x.Outcome
 	}
 	return RestorePartitionResponse_OUTCOME_LOADED
+}
+
+func (x *RestorePartitionResponse) GetTrades() *TradeRecord {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
 }
 
 // Asks one node which partitions it knows.
@@ -4387,7 +4551,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4563,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4576,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -4458,7 +4622,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4634,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4647,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -4534,7 +4698,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4710,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4723,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -4638,7 +4802,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4814,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4827,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -4716,7 +4880,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4892,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4905,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -4776,7 +4940,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +4952,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +4965,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -4832,7 +4996,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5008,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5021,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -4920,7 +5084,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5096,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5109,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -4974,7 +5138,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5150,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5163,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -5048,7 +5212,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5224,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5237,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -5102,7 +5266,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5278,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5348,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5360,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5409,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5421,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5483,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5495,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5541,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5553,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5625,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5637,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,6 +5723,67 @@ func (x *ListPartitionsResponse_Entry) GetHome() uint32 {
 	return 0
 }
 
+// Another partition, and the time of the last trade with it. It has no names if the caller may not read it.
+type TradeRecord_Partner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	AtMs          uint64                 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TradeRecord_Partner) Reset() {
+	*x = TradeRecord_Partner{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TradeRecord_Partner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TradeRecord_Partner) ProtoMessage() {}
+
+func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TradeRecord_Partner.ProtoReflect.Descriptor instead.
+func (*TradeRecord_Partner) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *TradeRecord_Partner) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *TradeRecord_Partner) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *TradeRecord_Partner) GetAtMs() uint64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Another partition of a trade.
 type ExportChangesResponse_Party struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5570,7 +5795,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +5807,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +5820,7 @@ func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Party.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Party) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *ExportChangesResponse_Party) GetKeyspace() string {
@@ -5625,7 +5850,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5862,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5875,7 @@ func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Trade.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Trade) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *ExportChangesResponse_Trade) GetVersion() uint64 {
@@ -5672,6 +5897,59 @@ func (x *ExportChangesResponse_Trade) GetOthers() []*ExportChangesResponse_Party
 		return x.Others
 	}
 	return nil
+}
+
+// Says that the change with this version altered `TradeRecord.sum`, and what that was until then.
+type ExportChangesResponse_Sum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Before        uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportChangesResponse_Sum) Reset() {
+	*x = ExportChangesResponse_Sum{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportChangesResponse_Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportChangesResponse_Sum) ProtoMessage() {}
+
+func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportChangesResponse_Sum.ProtoReflect.Descriptor instead.
+func (*ExportChangesResponse_Sum) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 2}
+}
+
+func (x *ExportChangesResponse_Sum) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExportChangesResponse_Sum) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
 }
 
 // Its record of one partition.
@@ -5710,7 +5988,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +6000,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +6013,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -5860,7 +6138,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +6150,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +6163,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -5927,7 +6205,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6217,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6230,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -5984,7 +6262,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6274,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6287,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -6043,7 +6321,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6333,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6346,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -6358,15 +6636,24 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x16IdentifyClusterRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\")\n" +
 	"\x17IdentifyClusterResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf0\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa2\x02\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x127\n" +
 	"\vissue_times\x18\x04 \x03(\v2\x16.edgeward.v1.TimeRangeR\n" +
 	"issueTimes\x121\n" +
-	"\x12provisional_ttl_ms\x18\x05 \x01(\x04H\x01R\x10provisionalTtlMs\x88\x01\x01B\x10\n" +
+	"\x12provisional_ttl_ms\x18\x05 \x01(\x04H\x01R\x10provisionalTtlMs\x88\x01\x01\x120\n" +
+	"\x06trades\x18\x06 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06tradesB\x10\n" +
 	"\x0e_expires_at_msB\x15\n" +
-	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"=\n" +
+	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"\xe5\x01\n" +
+	"\vTradeRecord\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12<\n" +
+	"\bpartners\x18\x02 \x03(\v2 .edgeward.v1.TradeRecord.PartnerR\bpartners\x12,\n" +
+	"\x12forgotten_until_ms\x18\x03 \x01(\x04R\x10forgottenUntilMs\x1aX\n" +
+	"\aPartner\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x04R\x04atMs\"=\n" +
 	"\tTimeRange\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\xfd\x01\n" +
@@ -6415,7 +6702,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x17\n" +
-	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\xa6\x04\n" +
+	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\x9b\x05\n" +
 	"\x15ExportChangesResponse\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.edgeward.v1.ChangeR\achanges\x12\x18\n" +
@@ -6427,14 +6714,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rfirst_version\x18\x06 \x01(\x04R\ffirstVersion\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\x12@\n" +
 	"\x06trades\x18\b \x03(\v2(.edgeward.v1.ExportChangesResponse.TradeR\x06trades\x129\n" +
-	"\bexpiries\x18\t \x03(\v2\x1d.edgeward.v1.PartitionSummaryR\bexpiries\x1aA\n" +
+	"\bexpiries\x18\t \x03(\v2\x1d.edgeward.v1.PartitionSummaryR\bexpiries\x12:\n" +
+	"\x04sums\x18\n" +
+	" \x03(\v2&.edgeward.v1.ExportChangesResponse.SumR\x04sums\x1aA\n" +
 	"\x05Party\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x1as\n" +
 	"\x05Trade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12@\n" +
-	"\x06others\x18\x03 \x03(\v2(.edgeward.v1.ExportChangesResponse.PartyR\x06others\"I\n" +
+	"\x06others\x18\x03 \x03(\v2(.edgeward.v1.ExportChangesResponse.PartyR\x06others\x1a7\n" +
+	"\x03Sum\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\"I\n" +
 	"\x12KeepChangesRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\rR\x06keepMs\"\x15\n" +
@@ -6461,7 +6753,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x14TrackRestoreResponse\x12%\n" +
 	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
 	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\x12\x12\n" +
-	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xe7\x05\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\"\x87\a\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -6476,14 +6768,21 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
 	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x12\x1c\n" +
 	"\tunsettled\x18\f \x01(\fR\tunsettled\x12*\n" +
-	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x1aD\n" +
+	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x12@\n" +
+	"\x05guard\x18\x0e \x01(\x0e2*.edgeward.v1.RestorePartitionRequest.GuardR\x05guard\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02B\x11\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\\\n" +
+	"\x05Guard\x12\x15\n" +
+	"\x11GUARD_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"GUARD_NONE\x10\x01\x12\x15\n" +
+	"\x11GUARD_SAME_TRADES\x10\x02\x12\x15\n" +
+	"\x11GUARD_ACCEPT_LOSS\x10\x03B\x11\n" +
 	"\x0f_keyspace_birth\"\xef\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
@@ -6494,14 +6793,17 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1a\n" +
 	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\x12%\n" +
-	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\xc1\x01\n" +
+	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\x9e\x02\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\x120\n" +
+	"\x06trades\x18\x02 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06trades\"\x86\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"\x83\x01\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\x12\x12\n" +
+	"\x0eOUTCOME_TRADED\x10\x04\x12\x14\n" +
+	"\x10OUTCOME_FINISHED\x10\x05\"\x83\x01\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
@@ -6654,8 +6956,8 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_cluster_proto_rawDescData
 }
 
-var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -6663,215 +6965,224 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0),            // 3: edgeward.v1.SetNodeStateRequest.State
 	(ExportPartitionRequest_Part)(0),          // 4: edgeward.v1.ExportPartitionRequest.Part
 	(RestorePartitionRequest_Replaces)(0),     // 5: edgeward.v1.RestorePartitionRequest.Replaces
-	(RestorePartitionResponse_Outcome)(0),     // 6: edgeward.v1.RestorePartitionResponse.Outcome
-	(InspectPartitionsResponse_Health)(0),     // 7: edgeward.v1.InspectPartitionsResponse.Health
-	(*GetTopologyRequest)(nil),                // 8: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                          // 9: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),              // 10: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),             // 11: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                          // 12: edgeward.v1.Keyspace
-	(*DropKeyspaceRequest)(nil),               // 13: edgeward.v1.DropKeyspaceRequest
-	(*DropKeyspaceResponse)(nil),              // 14: edgeward.v1.DropKeyspaceResponse
-	(*Rule)(nil),                              // 15: edgeward.v1.Rule
-	(*Grant)(nil),                             // 16: edgeward.v1.Grant
-	(*SigningKey)(nil),                        // 17: edgeward.v1.SigningKey
-	(*ListSigningKeysRequest)(nil),            // 18: edgeward.v1.ListSigningKeysRequest
-	(*ListSigningKeysResponse)(nil),           // 19: edgeward.v1.ListSigningKeysResponse
-	(*RetireSigningKeyRequest)(nil),           // 20: edgeward.v1.RetireSigningKeyRequest
-	(*RevokeTokenRequest)(nil),                // 21: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 22: edgeward.v1.RevokeTokenResponse
-	(*VouchRequest)(nil),                      // 23: edgeward.v1.VouchRequest
-	(*VouchResponse)(nil),                     // 24: edgeward.v1.VouchResponse
-	(*InstallCertificateRequest)(nil),         // 25: edgeward.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil),        // 26: edgeward.v1.InstallCertificateResponse
-	(*OpenSuccessorRequest)(nil),              // 27: edgeward.v1.OpenSuccessorRequest
-	(*OpenSuccessorResponse)(nil),             // 28: edgeward.v1.OpenSuccessorResponse
-	(*GetStatusRequest)(nil),                  // 29: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 30: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 31: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 32: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 33: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 34: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 35: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 36: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 37: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 38: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 39: edgeward.v1.Reliance
-	(*FinalizeRequest)(nil),                   // 40: edgeward.v1.FinalizeRequest
-	(*FinalizeResponse)(nil),                  // 41: edgeward.v1.FinalizeResponse
-	(*ListPartitionsRequest)(nil),             // 42: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 43: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 44: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 45: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 46: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 47: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                         // 48: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 49: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 50: edgeward.v1.ExportPartitionResponse
-	(*ExportChangesRequest)(nil),              // 51: edgeward.v1.ExportChangesRequest
-	(*ExportChangesResponse)(nil),             // 52: edgeward.v1.ExportChangesResponse
-	(*KeepChangesRequest)(nil),                // 53: edgeward.v1.KeepChangesRequest
-	(*KeepChangesResponse)(nil),               // 54: edgeward.v1.KeepChangesResponse
-	(*End)(nil),                               // 55: edgeward.v1.End
-	(*Gap)(nil),                               // 56: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 57: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 58: edgeward.v1.TrackRestoreResponse
-	(*RestorePartitionRequest)(nil),           // 59: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 60: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 61: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 62: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 63: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 64: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 65: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 66: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 67: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 68: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 69: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 70: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 71: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 72: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 73: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 74: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 75: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 76: edgeward.v1.NodeStatus.Certificate
-	nil,                                       // 77: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 78: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 79: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 80: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 81: edgeward.v1.ExportChangesResponse.Trade
-	nil,                                       // 82: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 83: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 84: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 85: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 86: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 87: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 88: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 89: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 90: edgeward.v1.Item
-	(*Ballot)(nil), // 91: edgeward.v1.Ballot
-	(*Change)(nil), // 92: edgeward.v1.Change
-	(*Intent)(nil), // 93: edgeward.v1.Intent
+	(RestorePartitionRequest_Guard)(0),        // 6: edgeward.v1.RestorePartitionRequest.Guard
+	(RestorePartitionResponse_Outcome)(0),     // 7: edgeward.v1.RestorePartitionResponse.Outcome
+	(InspectPartitionsResponse_Health)(0),     // 8: edgeward.v1.InspectPartitionsResponse.Health
+	(*GetTopologyRequest)(nil),                // 9: edgeward.v1.GetTopologyRequest
+	(*Topology)(nil),                          // 10: edgeward.v1.Topology
+	(*ListKeyspacesRequest)(nil),              // 11: edgeward.v1.ListKeyspacesRequest
+	(*ListKeyspacesResponse)(nil),             // 12: edgeward.v1.ListKeyspacesResponse
+	(*Keyspace)(nil),                          // 13: edgeward.v1.Keyspace
+	(*DropKeyspaceRequest)(nil),               // 14: edgeward.v1.DropKeyspaceRequest
+	(*DropKeyspaceResponse)(nil),              // 15: edgeward.v1.DropKeyspaceResponse
+	(*Rule)(nil),                              // 16: edgeward.v1.Rule
+	(*Grant)(nil),                             // 17: edgeward.v1.Grant
+	(*SigningKey)(nil),                        // 18: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),            // 19: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),           // 20: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),           // 21: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),                // 22: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 23: edgeward.v1.RevokeTokenResponse
+	(*VouchRequest)(nil),                      // 24: edgeward.v1.VouchRequest
+	(*VouchResponse)(nil),                     // 25: edgeward.v1.VouchResponse
+	(*InstallCertificateRequest)(nil),         // 26: edgeward.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil),        // 27: edgeward.v1.InstallCertificateResponse
+	(*OpenSuccessorRequest)(nil),              // 28: edgeward.v1.OpenSuccessorRequest
+	(*OpenSuccessorResponse)(nil),             // 29: edgeward.v1.OpenSuccessorResponse
+	(*GetStatusRequest)(nil),                  // 30: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 31: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 32: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 33: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 34: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 35: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 36: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 37: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 38: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 39: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 40: edgeward.v1.Reliance
+	(*FinalizeRequest)(nil),                   // 41: edgeward.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),                  // 42: edgeward.v1.FinalizeResponse
+	(*ListPartitionsRequest)(nil),             // 43: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 44: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 45: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 46: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 47: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 48: edgeward.v1.PartitionSummary
+	(*TradeRecord)(nil),                       // 49: edgeward.v1.TradeRecord
+	(*TimeRange)(nil),                         // 50: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 51: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 52: edgeward.v1.ExportPartitionResponse
+	(*ExportChangesRequest)(nil),              // 53: edgeward.v1.ExportChangesRequest
+	(*ExportChangesResponse)(nil),             // 54: edgeward.v1.ExportChangesResponse
+	(*KeepChangesRequest)(nil),                // 55: edgeward.v1.KeepChangesRequest
+	(*KeepChangesResponse)(nil),               // 56: edgeward.v1.KeepChangesResponse
+	(*End)(nil),                               // 57: edgeward.v1.End
+	(*Gap)(nil),                               // 58: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 59: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 60: edgeward.v1.TrackRestoreResponse
+	(*RestorePartitionRequest)(nil),           // 61: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 62: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 63: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 64: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 65: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 66: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 67: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 68: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 69: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 70: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 71: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 72: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 73: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 74: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 75: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 76: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 77: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 78: edgeward.v1.NodeStatus.Certificate
+	nil,                                       // 79: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 80: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 81: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 82: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 83: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 84: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 85: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 86: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 87: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 88: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 89: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 90: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 91: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 92: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 93: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 94: edgeward.v1.Item
+	(*Ballot)(nil), // 95: edgeward.v1.Ballot
+	(*Change)(nil), // 96: edgeward.v1.Change
+	(*Intent)(nil), // 97: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	72, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
-	12, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
+	74, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	13, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
-	15, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
-	15, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
-	17, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	16, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	16, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	18, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	75, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	31, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	33, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	34, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	76, // 11: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	32, // 12: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	77, // 13: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	77, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	32, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	34, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	35, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	78, // 11: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	33, // 12: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	79, // 13: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
 	3,  // 14: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	78, // 15: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	78, // 16: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	83, // 17: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	48, // 18: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	4,  // 19: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	47, // 20: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	90, // 21: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	79, // 22: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	91, // 23: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	56, // 24: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	55, // 25: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	92, // 26: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	81, // 27: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	47, // 28: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	5,  // 29: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	47, // 30: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	90, // 31: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	82, // 32: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	60, // 33: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	6,  // 34: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	91, // 35: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	83, // 36: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	88, // 37: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	89, // 38: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	44, // 39: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	73, // 40: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	74, // 41: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	2,  // 42: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	91, // 43: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	44, // 44: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	80, // 45: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	93, // 46: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	87, // 47: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	91, // 48: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	86, // 49: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	7,  // 50: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	84, // 51: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	85, // 52: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	91, // 53: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	91, // 54: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	44, // 55: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	8,  // 56: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	29, // 57: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	10, // 58: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	12, // 59: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 60: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	42, // 61: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	18, // 62: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	17, // 63: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	20, // 64: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	21, // 65: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	35, // 66: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	36, // 67: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	37, // 68: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	38, // 69: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	40, // 70: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	23, // 71: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	25, // 72: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	27, // 73: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	45, // 74: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	49, // 75: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	51, // 76: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	53, // 77: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	57, // 78: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	59, // 79: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	62, // 80: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	64, // 81: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	66, // 82: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	68, // 83: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	70, // 84: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	9,  // 85: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	30, // 86: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	11, // 87: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	12, // 88: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 89: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	43, // 90: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	19, // 91: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	17, // 92: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 93: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	22, // 94: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	36, // 95: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 96: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 97: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	39, // 98: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	41, // 99: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	24, // 100: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	26, // 101: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	28, // 102: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	46, // 103: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	50, // 104: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	52, // 105: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	54, // 106: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	58, // 107: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	61, // 108: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	63, // 109: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	65, // 110: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	67, // 111: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	69, // 112: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	71, // 113: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	85, // [85:114] is the sub-list for method output_type
-	56, // [56:85] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	80, // 15: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	80, // 16: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	87, // 17: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	50, // 18: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	49, // 19: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
+	81, // 20: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	4,  // 21: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	48, // 22: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	94, // 23: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	82, // 24: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	95, // 25: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	58, // 26: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	57, // 27: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	96, // 28: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	84, // 29: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	48, // 30: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	85, // 31: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	5,  // 32: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	48, // 33: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	94, // 34: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	86, // 35: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	62, // 36: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	6,  // 37: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
+	7,  // 38: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	49, // 39: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
+	95, // 40: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	87, // 41: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	92, // 42: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	93, // 43: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	45, // 44: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	75, // 45: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	76, // 46: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	2,  // 47: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	95, // 48: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	45, // 49: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	83, // 50: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	97, // 51: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	91, // 52: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	95, // 53: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	90, // 54: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	8,  // 55: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	88, // 56: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	89, // 57: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	95, // 58: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	95, // 59: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	45, // 60: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	9,  // 61: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	30, // 62: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	11, // 63: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	13, // 64: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	14, // 65: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	43, // 66: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	19, // 67: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	18, // 68: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	21, // 69: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	22, // 70: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	36, // 71: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	37, // 72: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	38, // 73: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	39, // 74: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	41, // 75: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	24, // 76: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	26, // 77: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	28, // 78: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	46, // 79: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	51, // 80: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	53, // 81: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	55, // 82: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	59, // 83: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	61, // 84: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	64, // 85: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	66, // 86: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	68, // 87: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	70, // 88: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	72, // 89: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	10, // 90: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	31, // 91: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	12, // 92: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	13, // 93: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	15, // 94: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	44, // 95: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	20, // 96: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	18, // 97: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	18, // 98: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	23, // 99: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	37, // 100: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	37, // 101: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	37, // 102: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	40, // 103: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	42, // 104: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	25, // 105: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	27, // 106: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	29, // 107: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	47, // 108: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	52, // 109: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	54, // 110: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	56, // 111: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	60, // 112: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	63, // 113: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	65, // 114: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	67, // 115: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	69, // 116: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	71, // 117: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	73, // 118: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	90, // [90:119] is the sub-list for method output_type
+	61, // [61:90] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -6885,20 +7196,20 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[43].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[49].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[75].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[50].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[56].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[71].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   82,
+			NumEnums:      9,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

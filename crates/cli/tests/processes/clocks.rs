@@ -105,6 +105,7 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
         site: "z0-s0".into(),
         last: true,
         replaces: api::restore_partition_request::Replaces::Anything.into(),
+        guard: api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     let restored = client.cluster(Some(0)).await.unwrap().restore_partition(request).await;
@@ -129,6 +130,7 @@ async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_
         site: "z0-s0".into(),
         last: true,
         replaces: api::restore_partition_request::Replaces::Anything.into(),
+        guard: api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     let mut service = client.cluster(Some(0)).await.unwrap();

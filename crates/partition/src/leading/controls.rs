@@ -151,7 +151,7 @@ impl Controls {
 
 /// The note as it will be once the inherited slots are applied, and what a new one must name.
 pub(super) fn coming_note(core: &mut Core, env: &mut Env) -> Option<(Note, NoteHash)> {
-    let applied = core.with_state(env, |state, _| Ok(state.note().clone()))?;
+    let applied = core.with_state(env, |state, _| Ok(state.note().to_vec()))?;
     let note = inherited(core).fold(&applied[..], Command::note_after);
     Some((env.intact(Note::decode(note))?, NoteHash::of(note)))
 }

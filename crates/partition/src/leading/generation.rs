@@ -384,7 +384,7 @@ pub(super) fn being_restored() -> Failure {
 /// Whether a partition that is being restored takes this write.
 #[cold]
 pub(super) fn is_taken_closed(body: &Body, core: &mut Core, env: &mut Env) -> bool {
-    body.is_restore()
+    body.is_taken_closed()
         || body.settles_trade()
             && core.with_state(env, |it, _| Ok(it.settles_while_restored())) == Some(true)
 }

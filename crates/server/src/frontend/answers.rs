@@ -148,7 +148,9 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
         Rejection::Finished => Reason::Finished,
         Rejection::TransferInRange { .. } => Reason::UnsafeChange,
-        Rejection::Closed | Rejection::Held | Rejection::Abandoned => Reason::Unavailable,
+        Rejection::Closed | Rejection::Held | Rejection::Abandoned | Rejection::Sealed => {
+            Reason::Unavailable
+        }
         Rejection::NotRestored(_) => Reason::Overtaken,
     };
     Error::new(reason, rejection)
@@ -245,7 +247,13 @@ pub(super) fn take_expiries(changes: &mut [store::Change]) -> Vec<api::Partition
             return None;
         };
         let (version, issue_times) = (change.version.0 - 1, Vec::new());
-        Some(api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times })
+        Some(api::PartitionSummary {
+            version,
+            expires_at_ms,
+            provisional_ttl_ms,
+            issue_times,
+            trades: None,
+        })
     };
     changes.iter_mut().filter_map(take).collect()
 }
@@ -258,7 +266,7 @@ pub(super) fn change(change: store::Change) -> api::Change {
         let (kind, key, value, expired) = match edit {
             Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
             Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
-            Edit::Traded { .. } | Edit::ExpiryBefore { .. } => {
+            Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {
                 unreachable!("a backup is told of these apart")
             }
             Edit::PartitionDeleted { expired } => {

@@ -16,7 +16,7 @@ use edgeward_schema::{
 };
 use edgeward_store::{
     Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore,
-    Retention, State, Version,
+    Retention, State, TradeRecord, Version, Written,
 };
 use edgeward_topology::{NodeId, Topology};
 
@@ -202,6 +202,9 @@ pub(super) fn answer(
     let issued = IssuedName::parse(address.name());
     let needs_fence = matches!(operation, Operation::Write { body, .. } if body.is_inquiry());
     let finding = match operation {
+        Operation::Write { body, .. } if body.is_seal() => {
+            return Some(Ok(Answer::Written(Written::nothing(version))));
+        }
         _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
             return Some(Err(ended(operation)));
         }
@@ -213,9 +216,8 @@ pub(super) fn answer(
         }
         _ if drops::is_step(request) => return Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
-            let marks = descriptor.as_ref().map_or(&[][..], |it| &it.restore_marks[..]);
-            let obstacle = obstacle(&part, marks)?;
-            return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
+            let ended = descriptor.unwrap_or_else(|| Descriptor::new(address));
+            return obstacle(&part, &ended, now_ms).map(|it| Err(not_restored(it)));
         }
         _ if let Some(zone) =
             descriptor.filter(|it| !it.is_abandoned).and_then(|it| it.lost_with) =>
@@ -279,15 +281,26 @@ fn ended(operation: &Operation) -> Failure {
     }
 }
 
-/// What keeps a restore from a name that has no partition, after the restores with these `marks`.
-fn obstacle(part: &Restore, marks: &[u64]) -> Option<Obstacle> {
-    match part.replaces {
+fn not_restored(obstacle: Obstacle) -> Failure {
+    Failure::Rejected(Rejection::NotRestored(obstacle))
+}
+
+/// What keeps a restore from a name that has no partition, and of which `ended` is all that is left.
+fn obstacle(part: &Restore, ended: &Descriptor, now_ms: u64) -> Option<Obstacle> {
+    let (marks, is_lost) = (&ended.restore_marks, ended.lost_with.is_some() && !ended.is_abandoned);
+    let occupied = match part.replaces {
+        Replaces::Unfinished => !marks.is_empty(),
+        Replaces::Empty => part.has_passed_over(marks),
+        Replaces::Anything => false,
+    };
+    let trades = TradeRecord::of_sum(ended.trade_sum.unwrap_or(0), now_ms);
+    let objection = part.objection(trades, ended.issued_name().is_some());
+    match part.number {
         _ if marks.contains(&part.mark) => Some(Obstacle::Done),
+        0 | Restore::PROBE if objection.is_some() && !occupied && !is_lost => objection,
         // Only a first part creates a generation. A later one may only be asking whether its restore is done.
-        _ if part.number > 0 => Some(Obstacle::Overtaken),
-        Replaces::Empty if part.has_passed_over(marks) => Some(Obstacle::Occupied),
-        Replaces::Unfinished if !marks.is_empty() => Some(Obstacle::Occupied),
-        _ => None,
+        1.. => Some(Obstacle::Overtaken),
+        0 => occupied.then_some(Obstacle::Occupied),
     }
 }
 

@@ -138,6 +138,7 @@ impl Attempt {
     fn on_failure(&mut self, number: usize, failure: Failure, errand: &mut Errand) -> Progress {
         let progress = match failure {
             Failure::Rejected(Rejection::Abandoned) => Progress::Again,
+            Failure::Rejected(Rejection::Sealed) => Progress::Done(Err(failure)),
             Failure::Rejected(rejection) => return self.on_rejected(number, rejection, errand),
             Failure::Finished => return self.on_rejected(number, Rejection::Finished, errand),
             // A hold whose fate is unknown still changes nothing.

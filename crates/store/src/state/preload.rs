@@ -173,7 +173,9 @@ impl Contents {
             Ok(
                 WriteView::DeletePartition
                 | WriteView::ExpirePartition(_)
-                | WriteView::Trade { .. },
+                | WriteView::Trade { .. }
+                | WriteView::Seal
+                | WriteView::Drop,
             )
             | Err(_) => {
                 return Ok(());

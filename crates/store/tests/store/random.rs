@@ -177,7 +177,7 @@ impl Workload {
 fn check_summary(state: &State, model: &Model) {
     let size = model.keys.values().map(|item| (item.key.len() + item.value.len()) as u64).sum();
     assert_eq!((state.version(), state.size()), (model.version, size));
-    assert_eq!((state.is_deleted(), state.note()), (model.deleted, &model.note));
+    assert_eq!((state.is_deleted(), state.note()), (model.deleted, &model.note[..]));
     assert_eq!((state.now_ms(), state.retention()), (model.clock.now_ms, &model.retention));
     assert_eq!(state.next_expiry_ms(), model.next_expiry_ms());
     assert_eq!(state.changes_kept_until_ms(), model.watched.map_or(0, |(_, until_ms)| until_ms));
@@ -199,7 +199,7 @@ fn check_changes(replica: &mut Replica, model: &Model, after: u64, prefix: &[u8]
         change.edits.retain(|edit| match edit {
             Edit::Put { key, .. } | Edit::Deleted { key, .. } => key.starts_with(prefix),
             Edit::PartitionDeleted { .. } => true,
-            Edit::Traded { .. } | Edit::ExpiryBefore { .. } => false,
+            Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => false,
         });
     }
     expected.retain(|change| !change.edits.is_empty());

@@ -74,6 +74,7 @@ async fn no_reader_draws_a_registry_out_of_its_zone_and_no_restore_overwrites_it
         partition: list.registry,
         site: "z0-s0".into(),
         replaces: Replaces::Anything.into(),
+        guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
         last: true,
         ..Default::default()
     };

@@ -167,6 +167,7 @@ async fn a_restore_that_an_earlier_release_began_is_finished_whole() {
         site: "z0-s0".into(),
         mark: u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()),
         replaces: Replaces::Anything.into(),
+        guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
         items: vec![bob.get("map").await.unwrap().item.unwrap()],
         ..Default::default()
     };

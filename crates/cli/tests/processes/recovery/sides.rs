@@ -193,6 +193,7 @@ async fn a_giver_that_another_restore_closed_or_that_a_copy_deleted_does_not_ret
         partition: "ada".into(),
         site: "z0-s0".into(),
         replaces: Replaces::Anything.into(),
+        guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     client.cluster(None).await.unwrap().restore_partition(closing).await.unwrap();

@@ -17,6 +17,7 @@ mod restores;
 mod returns;
 mod signing_keys;
 mod status;
+mod trade_records;
 mod unreplicated;
 mod unwritten;
 mod vouching;

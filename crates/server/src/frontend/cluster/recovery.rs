@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use super::catalog::{change_catalog, newest_catalog};
 use super::directory_reader::{DirectoryReader, Page};
 use super::page_tokens::PageTokens;
-use super::unwritten;
+use super::{trade_records, unwritten};
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
 
@@ -222,6 +222,13 @@ impl Recovery {
         let items = || page.items.iter().filter(|_| own_copy && lists_names);
         let entries = items().filter(|it| Listing::is_entry(it));
         let listed = entries.map(|it| Ok(decode(it)?.address.name().clone()));
+        let (slot, trades) = match exported.basis {
+            Basis::Counted(slot, it) => {
+                (Some(slot.0), Some(trade_records::shown(it, &self.caller)))
+            }
+            Basis::Through(slot) => (Some(slot.0), None),
+            Basis::Sound | Basis::Damaged(_) => (None, None),
+        };
         Ok(api::ExportPartitionResponse {
             ends: items().filter_map(end).collect(),
             listed: listed.collect::<Result<_, Error>>()?,
@@ -230,6 +237,7 @@ impl Recovery {
                 expires_at_ms,
                 provisional_ttl_ms,
                 issue_times,
+                trades,
             }),
             deleted: page.deleted,
             items: page.items.into_iter().map(answers::item).collect(),
@@ -243,7 +251,7 @@ impl Recovery {
             stamp: Some(answers::ballot(exported.stamp)),
             gaps: fragment.gaps.into_iter().map(|(start, end)| api::Gap { start, end }).collect(),
             unapplied: fragment.unapplied,
-            slot: if let Basis::Through(slot) = exported.basis { Some(slot.0) } else { None },
+            slot,
             unsettled: if own_copy { page.unsettled } else { Bytes::new() },
         })
     }
@@ -262,6 +270,7 @@ impl Recovery {
         Ok(api::ExportChangesResponse {
             after: it.after.0,
             expiries: answers::take_expiries(&mut it.changes.changes),
+            sums: trade_records::take_sums(&mut it.changes.changes),
             trades: answers::take_trades(&mut it.changes.changes, may_read),
             changes: it.changes.changes.into_iter().map(answers::change).collect(),
             through: it.changes.through.0,
@@ -312,7 +321,8 @@ impl Recovery {
         };
         let entries = request.entries.iter().map(|entry| self.rebuild(&address, entry));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
-        let mut part = part(request);
+        let terms = trade_records::terms(&request, self.catalog.level)?;
+        let mut part = Restore { terms, ..part(request) };
         super::restores::check_trades(&self.caller, &self.catalog, &address, &part)?;
         part.items.extend(entries);
         if address == Address::root() {
@@ -322,16 +332,22 @@ impl Recovery {
         }
         let body = Body::encode(&Write::Restore(Box::new(part)));
         let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
+        let mut trades = None;
         let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
             Ok(_) => Outcome::Loaded,
             Err(Failure::Rejected(Rejection::NotRestored(obstacle))) => match obstacle {
                 Obstacle::Done => Outcome::Done,
                 Obstacle::Occupied => Outcome::Occupied,
                 Obstacle::Overtaken => Outcome::Overtaken,
+                Obstacle::Finished => Outcome::Finished,
+                Obstacle::Traded(own) => {
+                    trades = Some(trade_records::shown(*own, &self.caller));
+                    Outcome::Traded
+                }
             },
             Err(failure) => return Err(answers::failure(&failure)),
         };
-        Ok(api::RestorePartitionResponse { outcome: outcome.into() })
+        Ok(api::RestorePartitionResponse { outcome: outcome.into(), trades })
     }
 
     pub(super) async fn records(
@@ -744,7 +760,7 @@ pub(super) fn part(request: api::RestorePartitionRequest) -> Restore {
         Allowed::Anything => Replaces::Anything,
     };
     let api::RestorePartitionRequest { mark, number, last, source, items, .. } = request;
-    let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
+    let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times, .. } =
         source.unwrap_or_default();
     let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
     let source =
@@ -757,6 +773,16 @@ pub(super) fn part(request: api::RestorePartitionRequest) -> Restore {
     };
     let items = items.into_iter().map(item).collect();
     let provisional_ttls_ms = request.provisional_ttls_ms.into_iter().collect();
-    let unsettled = request.unsettled;
-    Restore { mark, number, is_last: last, replaces, source, items, provisional_ttls_ms, unsettled }
+    let (unsettled, terms) = (request.unsettled, None);
+    Restore {
+        mark,
+        number,
+        is_last: last,
+        replaces,
+        source,
+        items,
+        provisional_ttls_ms,
+        unsettled,
+        terms,
+    }
 }
