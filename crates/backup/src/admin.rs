@@ -73,6 +73,8 @@ pub(crate) struct Listing {
     pub(crate) settled_fences: Vec<String>,
     pub(crate) fenced_zones: Vec<String>,
     pub(crate) agreed_ms: Option<u64>,
+    /// Absent if no name has an entry, not even a deleted one.
+    pub(crate) highest_version: Option<u64>,
     pub(crate) registries: Vec<Entry>,
     pub(crate) epitaphs: Vec<Record>,
     /// The registries that could not be read.
@@ -259,9 +261,12 @@ impl Admin {
     /// A node lists the keyspaces that it has heard of, so the list cannot show that one is absent.
     /// A call that names it can: that is refused for good only on the root partition's word.
     pub(crate) async fn keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
+        let request = ListKeyspacesRequest { all_editions: true, newest: false };
         let find = async |mut node: ClusterClient| {
-            let listed = node.list_keyspaces(ListKeyspacesRequest {}).await?.into_inner();
-            if let Some(keyspace) = listed.keyspaces.into_iter().find(|it| it.name == name) {
+            let listed = node.list_keyspaces(request).await?.into_inner();
+            if let Some(keyspace) =
+                listed.keyspaces.into_iter().find(|it| it.name == name || it.edition == name)
+            {
                 return Ok(tonic::Response::new(keyspace));
             }
             let request = ListPartitionsRequest { keyspace: name.into(), ..Default::default() };
@@ -272,6 +277,24 @@ impl Admin {
             Err(error) if error.reason() == Reason::NoSuchKeyspace => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    /// Like [`Self::keyspace`], in the edition that the root partition has, if that can be reached.
+    pub(crate) async fn newest_keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
+        let request = ListKeyspacesRequest { all_editions: true, newest: true };
+        let listed = self.attempt(async |mut it| it.list_keyspaces(request).await).await;
+        let mut listed = listed.unwrap_or_default().keyspaces.into_iter();
+        match listed.find(|it| it.name == name || it.edition == name) {
+            Some(keyspace) => Ok(Some(keyspace)),
+            None => self.keyspace(name).await,
+        }
+    }
+
+    /// The name that means the keyspace's present edition whichever is published later. It is the keyspace's
+    /// own below level 4, or if there is no such keyspace.
+    pub async fn edition(&self, keyspace: &str) -> Result<String> {
+        let edition = self.newest_keyspace(keyspace).await?.map(|it| it.edition);
+        Ok(edition.filter(|it| !it.is_empty()).unwrap_or_else(|| keyspace.into()))
     }
 
     /// The partitions whose names begin with `prefix`, in order, and the registries that could not be
@@ -350,6 +373,7 @@ impl Admin {
             listing.entries.extend(page.entries);
             listing.registries.extend(page.registries);
             listing.epitaphs.extend(page.epitaphs);
+            listing.highest_version = listing.highest_version.max(page.highest_version);
             listing.settled_fences = page.settled_fences;
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
             (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);

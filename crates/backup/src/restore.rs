@@ -305,7 +305,7 @@ async fn doubts(loader: &Loader<'_>, rejoin: &Rejoin<'_>) -> Result<Vec<String>>
 async fn create_keyspace(admin: &Admin, name: String, like: &Backup) -> Result<()> {
     let it = like.manifest.clone();
     let (f_d, f_z, result_ttl_ms, zones) = (it.f_d, it.f_z, it.result_ttl_ms, it.zones);
-    let keyspace = Keyspace { name, f_d, f_z, result_ttl_ms, zones };
+    let keyspace = Keyspace { name, f_d, f_z, result_ttl_ms, zones, ..Keyspace::default() };
     let created = admin.change(async |mut it| it.create_keyspace(keyspace.clone()).await).await;
     let advice = "create it by hand, with settings that suit this cluster";
     created.map(drop).map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))

@@ -262,7 +262,8 @@ impl Comparison<'_> {
         if is_copy && !does_more {
             return Ok(());
         }
-        let all = admin.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest {}).await);
+        let all =
+            admin.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest::default()).await);
         for name in all.await?.keyspaces.into_iter().map(|it| it.name) {
             let follows = !is_copy && target.partitions.is_empty() && manifest.is_cut_with(&name);
             if name == target.keyspace

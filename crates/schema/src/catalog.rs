@@ -58,7 +58,7 @@ pub struct Catalog {
     pub level: Level,
     /// Zones, sites and nodes.
     pub topology: Topology,
-    /// By name.
+    /// Every [edition](crate::edition), by its stored name.
     pub keyspaces: BTreeMap<String, Keyspace>,
     /// What servers want spread with the rest, such as revoked tokens. Nodes look only for
     /// [a zone's return](Self::note_return).
@@ -234,9 +234,10 @@ impl Catalog {
         until_ms.filter(|ms| near.contains(ms)).unwrap_or(0)
     }
 
-    /// Adds a keyspace, as part of the next version.
-    pub fn add_keyspace(&mut self, name: &str, keyspace: Keyspace) {
+    /// Adds an edition, as part of the next version.
+    pub(crate) fn insert_keyspace(&mut self, name: &str, keyspace: Keyspace, first_version: u64) {
         self.keyspaces.insert(name.to_owned(), keyspace);
+        self.raise_first_version(name, first_version);
         if self.level >= Level::THIRD {
             let version = (self.version + 1).to_be_bytes().to_vec();
             self.extras.insert(format!("{BORN}{name}"), version.into());
@@ -281,7 +282,7 @@ impl Catalog {
     }
 
     /// The least version of a chosen name that has no partition. It is above zero if clients may have seen versions
-    /// of which the directory knows nothing. It outlasts a drop, as tombstones do.
+    /// of which the directory knows nothing.
     pub fn first_version(&self, keyspace: &str) -> u64 {
         let bytes = self.extras.get(&format!("{FIRST_VERSION}{keyspace}"));
         bytes.and_then(|it| it.first_chunk().copied()).map_or(0, u64::from_be_bytes)
@@ -311,10 +312,14 @@ impl Catalog {
         self.dropping().any(|it| it == keyspace)
     }
 
-    /// Removes a keyspace whose partitions have all retired. Their tombstones keep them apart from any
-    /// later keyspace of that name, and so do its fences.
+    /// Removes a keyspace whose partitions have all retired. From level 4 on, it must have been
+    /// [bequeathed](Self::bequeath). Below that, its tombstones keep it apart from any later keyspace of that name.
     pub fn finish_drop(&mut self, keyspace: &str) {
+        self.forget_edition(keyspace);
         self.keyspaces.remove(keyspace);
+        if self.is_gone(keyspace) {
+            self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
+        }
         for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED, CLEARING] {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }

@@ -72,7 +72,7 @@ pub fn decider(trade: &Trade, catalog: &Catalog) -> usize {
         let part = &trade.parts[*number];
         let keyspace = catalog.keyspaces.get(&**part.address.keyspace());
         let tolerance = keyspace.map(|it| (it.tolerance.f_z, it.tolerance.f_d));
-        let name = (part.address.keyspace(), part.address.name());
+        let name = (crate::edition::public_name(part.address.keyspace()), part.address.name());
         (ends_ms(part).unwrap_or(u64::MAX), tolerance, Reverse(name))
     };
     (0..trade.parts.len()).max_by_key(rank).expect("a trade has a part")

@@ -274,6 +274,7 @@ impl Claim {
     fn of_read(read: &Read) -> Option<Self> {
         match read {
             Read::Get { key } => Some(Self::key(key, false)),
+            Read::GetBoth { .. } => Some(Self::range(&[], None, false)),
             Read::Scan { start, end, .. }
             | Read::ReverseScan { start, end, .. }
             | Read::Count { start, end } => Some(Self::range(start, end.as_deref(), false)),

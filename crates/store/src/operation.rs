@@ -315,6 +315,8 @@ pub enum Read {
     Count { start: Bytes, end: Option<Bytes> },
     /// What became of a write of this sender's.
     OutcomeFor(RequestId, Sender),
+    /// Those of two keys that are there, as items. Only lookups in the directory ask this, from level 4 on.
+    GetBoth { key: Bytes, other: Bytes },
 }
 
 impl Read {
@@ -331,6 +333,7 @@ impl Read {
     pub fn check(&self) -> Result<(), Rejection> {
         match self {
             Self::Get { key } => limits::check_key(key),
+            Self::GetBoth { key, other } => limits::check_key(key).and(limits::check_key(other)),
             Self::Scan { start, end, .. }
             | Self::ReverseScan { start, end, .. }
             | Self::Count { start, end } => limits::check_range(start, end.as_deref()),

@@ -218,18 +218,15 @@ fn found(found: Found, leader: Option<u32>) -> Reply {
     }
 }
 
-/// Takes the marks of trades out of some changes. A party has no name unless the caller `may_read` its keyspace.
+/// Takes the marks of trades out of some changes. A party has no name unless its keyspace has a `label` for the caller.
 pub(super) fn take_trades(
     changes: &mut [store::Change],
-    may_read: impl Fn(&str) -> bool,
+    label: impl Fn(&str) -> Option<String>,
 ) -> Vec<api::export_changes_response::Trade> {
     use api::export_changes_response::{Party, Trade};
-    let party = |it: store::Party| {
-        if may_read(&it.keyspace) {
-            Party { keyspace: it.keyspace, partition: it.name }
-        } else {
-            Party::default()
-        }
+    let party = |it: store::Party| match label(&it.keyspace) {
+        Some(keyspace) => Party { keyspace, partition: it.name },
+        None => Party::default(),
     };
     let take = |change: &mut store::Change| {
         let mark = change.edits.extract_if(.., |it| matches!(it, Edit::Traded { .. })).next();

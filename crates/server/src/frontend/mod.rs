@@ -31,6 +31,7 @@ mod intake;
 mod issuing;
 mod json_line;
 mod keyring;
+mod keyspaces;
 mod openapi;
 mod other_nodes;
 mod overview;

@@ -39,7 +39,8 @@ pub struct Listing {
     pub is_abandoned: bool,
     /// If it began as deleted, for a write that might change nothing: the version at which it did.
     pub tentative_at: Option<Version>,
-    first_version: Version,
+    /// The version at which its generation began, or for a tombstone, at which the last one ended.
+    pub first_version: Version,
 }
 
 /// How a partition is given up.
@@ -260,14 +261,21 @@ pub(super) fn answer(
         | Operation::Trade(_)
         | Operation::LearnEnd(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
-        Operation::Read(Read::Get { .. }) => Finding::Item(None),
-        Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {
-            Finding::Items { items: Vec::new(), next: None }
-        }
-        Operation::Read(Read::Count { .. }) => Finding::Count(0),
-        Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => Finding::Outcome(None),
+        Operation::Read(read) => nothing(read),
     };
     Some(Ok(Answer::Found(Found { version, finding })))
+}
+
+/// What a read finds where there are no keys.
+fn nothing(read: &Read) -> Finding {
+    match read {
+        Read::Get { .. } => Finding::Item(None),
+        Read::Scan { .. } | Read::ReverseScan { .. } | Read::GetBoth { .. } => {
+            Finding::Items { items: Vec::new(), next: None }
+        }
+        Read::Count { .. } => Finding::Count(0),
+        Read::Outcome(_) | Read::OutcomeFor(..) => Finding::Outcome(None),
+    }
 }
 
 /// What an issued name says once nothing is left of it. To a watcher, `Finished` means that it has had

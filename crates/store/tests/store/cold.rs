@@ -40,7 +40,7 @@ kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Sea
 kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
 kinds!(Action: Put, Delete, Add, Get, Max, DeleteRange);
-kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor);
+kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor, GetBoth);
 
 /// Draws what reaches furthest: ranges of many leaves, mass expiry, large values and late IDs.
 struct Dice {
@@ -304,6 +304,7 @@ impl Dice {
         let ((start, end), limit) = (self.range(), self.pick(&[0, 1, 1, 7, 7, 100]));
         let id = if self.sent.is_empty() { self.id() } else { self.earlier().0 };
         let read = match self.below(6) {
+            0 if limit % 2 == 1 => Read::GetBoth { key: self.key(), other: start },
             0 => Read::Get { key: self.key() },
             1 => Read::Scan { start, end, limit },
             2 => Read::ReverseScan { start, end, limit },

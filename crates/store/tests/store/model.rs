@@ -86,6 +86,7 @@ impl Model {
                 let next = next.map(|item| item.key.clone());
                 Finding::Items { items, next }
             }
+            Read::GetBoth { .. } => unreachable!("only the directory is asked this"),
             Read::OutcomeFor(..) => unreachable!("senders are tested through the frontend"),
             Read::Outcome(id) if self.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);

@@ -11,7 +11,10 @@ pub(super) fn shown(record: TradeRecord, caller: &Caller) -> api::TradeRecord {
     let partner = |Partner { party: Party { keyspace, name }, at_ms }| match caller
         .check_keyspace(Access::Read, Some(&keyspace))
     {
-        Ok(()) => api::trade_record::Partner { keyspace, partition: name, at_ms },
+        Ok(()) => {
+            let keyspace = caller.handle.catalog().label(&keyspace);
+            api::trade_record::Partner { keyspace, partition: name, at_ms }
+        }
         Err(_) => api::trade_record::Partner { at_ms, ..Default::default() },
     };
     let TradeRecord { sum, partners, forgotten_until_ms } = record;
