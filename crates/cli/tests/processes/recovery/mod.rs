@@ -4,6 +4,7 @@ mod backup;
 mod copies;
 mod cut;
 mod damaged;
+mod editions;
 mod forks;
 mod given_up;
 mod imports;
