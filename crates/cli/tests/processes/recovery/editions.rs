@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 
 use super::issued::{HOUR, issue, refusal};
 use super::{names, text};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, until};
 
 fn admin(client: &Client) -> Admin {
     Admin::new(client.clone(), Pace::default(), |_, _| {})
@@ -59,8 +59,7 @@ async fn publish(client: &Client, editions: &mut Editions, only_unused: bool) ->
 fn states(cluster: &TestCluster) -> Vec<String> {
     let listed = cluster.run("keyspace list");
     let all = listed["keyspaces"].as_array().unwrap().iter();
-    all.map(|it| format!("{} {}", it["name"], it["state"]).replace(['"'], "").replace("STATE_", ""))
-        .collect()
+    all.map(|it| format!("{} {}", it["name"], it["state"]).replace(['"'], "")).collect()
 }
 
 async fn is_refused_for_now(client: &Client, keyspace: &str, name: impl Into<Bytes>) -> bool {
@@ -88,7 +87,7 @@ async fn an_edition_is_hidden_until_it_is_published_and_the_old_one_is_kept_unti
     let old_version = ada.put("gold", "old").request_id(id).await.unwrap().version;
     let mut watch = ada.watch("").after(old_version);
     assert_eq!(text(&ada, "gold").await.unwrap(), "old");
-    assert!(states(&cluster).contains(&format!("{new} HIDDEN")));
+    until("it to be listed", || states(&cluster).contains(&format!("{new} hidden")));
     let server = cluster.client().await;
     let token = cluster.run("token create server --access write --keyspace game");
     server.set_token(token["token"].as_str().unwrap()).unwrap();
@@ -122,7 +121,8 @@ async fn an_edition_is_hidden_until_it_is_published_and_the_old_one_is_kept_unti
     cluster.refused("keyspace drop local --confirm local", "built in");
     cluster.run("keyspace drop local@0 --confirm local@0");
     cluster.run("keyspace drop game@0 --confirm game@0");
-    assert_eq!(states(&cluster), ["game PUBLISHED", "local PUBLISHED", "regional PUBLISHED"]);
+    let left = ["game published", "local published", "regional published"];
+    until("the old editions to go", || states(&cluster) == left);
     assert_eq!(text(&ada, "gold").await.unwrap(), "restored");
     assert_eq!(entries(&cluster, &client).await, 2, "only ada and cy have entries");
 }
