@@ -138,9 +138,9 @@ pub(crate) struct Writer {
 }
 
 impl Manifest {
-    /// Whether it lacks no partition, and no step of a transfer.
+    /// Whether it lacks no partition, no step of a transfer, and no expiry.
     pub fn is_complete(&self) -> bool {
-        self.missing.is_empty() && self.unsettled.is_empty()
+        self.missing.is_empty() && self.unsettled.is_empty() && self.without_expiry.is_empty()
     }
 
     /// Whether a backup of `keyspace` makes one cut with this one.

@@ -147,6 +147,13 @@ impl Contents {
         for name in manifest.unsettled.iter().filter(|_| is_whole) {
             risks.push(format!("the backup could not follow the trades and transfers of {name}"));
         }
+        for name in &manifest.without_expiry {
+            if self.names.iter().any(|it| it.escape_ascii().to_string() == *name) {
+                risks.push(format!(
+                    "the backup lacks the expiry of {name}, so it would never expire"
+                ));
+            }
+        }
         for id in self.sent.difference(&self.tickets).filter(|_| manifest.format < FIRST_CUT_FORMAT)
         {
             let id = id.escape_ascii();
@@ -323,5 +330,15 @@ mod tests {
         let risks = |format| contents.risks(&Manifest { format, ..Manifest::default() }, true);
         assert!(matches!(&risks(3)[..], [risk] if risk.contains("transfer lone")));
         assert!(risks(4).is_empty());
+    }
+
+    #[test]
+    fn a_backup_that_lacks_an_expiry_is_not_complete_and_puts_that_partition_at_risk() {
+        let manifest = Manifest { without_expiry: vec!["guest".into()], ..Manifest::default() };
+        assert!(!manifest.is_complete());
+        for (name, count) in [("guest", 1), ("ada", 0)] {
+            let contents = Contents { names: [name.into()].into(), ..Contents::default() };
+            assert_eq!(contents.risks(&manifest, false).len(), count);
+        }
     }
 }

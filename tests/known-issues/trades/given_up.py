@@ -84,7 +84,7 @@ def later_backup() -> Verdict:
         must(rig, *GIVE_UP, "--from", older)
         if not CONTROL:
             code, said = rig.cli("restore", newer, "--at", "s0", "--accept-loss")
-            assert code in (0, 3), said
+            assert code in (0, 3, 4), said
         rig.start(6, 7, 8)
         until(lambda: old in rig.cli("forks", "list")[1])
         time.sleep(10)

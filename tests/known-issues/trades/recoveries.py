@@ -1,10 +1,10 @@
-"""What `restore` and `lost` get wrong. The argument names the case. CONTROL=1 leaves its trigger out."""
+"""What `lost` gets wrong. The argument names the case. CONTROL=1 leaves its trigger out."""
 
 import glob
 import pathlib
 import sys
 
-from rig import CONTROL, Rig, at, put, run
+from rig import CONTROL, Rig, put, run
 
 
 def back_up(rig: Rig) -> str:
@@ -19,20 +19,6 @@ def lose_last_zone(rig: Rig) -> str:
     backup = back_up(rig)
     rig.kill(*rig.zones[-1])
     return backup
-
-
-def exit_code() -> tuple[bool, str]:
-    """A restore loads Ada, and leaves Bob alone since he has keys."""
-    with Rig(zones=1) as rig:
-        names = ["local/ada", "local/bob"]
-        for name in names:
-            rig.txn(0, name, put("gold", 1))
-        backup = back_up(rig)
-        for name in names if CONTROL else names[:1]:
-            rig.surely(0, "delete-partition", at(name))
-        code, text = rig.cli("restore", backup, "--accept-loss")
-        assert rig.value(0, "local/ada", "gold") == "1", text
-        return code == 3, f"a restore that changed data exited with {code}"
 
 
 def second_run() -> tuple[bool, str]:
@@ -62,4 +48,4 @@ def silent_host() -> tuple[bool, str]:
         return is_stopped, text.splitlines()[-1]
 
 
-run({"exit-code": exit_code, "second-run": second_run, "silent-host": silent_host}[sys.argv[1]])
+run({"second-run": second_run, "silent-host": silent_host}[sys.argv[1]])

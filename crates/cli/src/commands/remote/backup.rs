@@ -103,6 +103,8 @@ impl Run for Args {
 }
 
 impl Run for Restore {
+    const CAN_BE_PARTLY_DONE: bool = true;
+
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let Self {
             backup,
@@ -216,6 +218,7 @@ fn row(Backup { place, manifest }: &Backup, state: &str) -> String {
     let state = match manifest.missing.len() {
         0 if let Some(zone) = &manifest.salvaged => format!("{state}, salvaged from {zone}"),
         0 if !manifest.unsettled.is_empty() => format!("{state}, but not one cut"),
+        0 if !manifest.without_expiry.is_empty() => format!("{state}, but for some expiries"),
         0 => state.to_owned(),
         count => format!("{state}, but for {count} partitions"),
     };

@@ -88,6 +88,8 @@ impl Run for Export {
 }
 
 impl Run for Import {
+    const CAN_BE_PARTLY_DONE: bool = true;
+
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let (input, size): (Box<dyn Read>, _) = match &self.file {
             None => (Box::new(io::stdin()), None),

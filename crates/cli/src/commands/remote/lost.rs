@@ -67,6 +67,8 @@ struct Subject {
 }
 
 impl Run for Args {
+    const CAN_BE_PARTLY_DONE: bool = true;
+
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let (Action::List(subject)
         | Action::Salvage { subject, .. }

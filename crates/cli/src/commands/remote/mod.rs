@@ -87,7 +87,7 @@ pub(crate) enum Command {
     Import(Remote<lines::Import>),
     /// Back up a keyspace once or on a schedule, or list or verify backups
     Backup(Remote<backup::Args>),
-    /// Load a backup. Exits with 3 if partitions were in use, and left alone
+    /// Load a backup. Exits with 4 if it left some partitions alone, or with 3 if that was all of them
     Restore(Remote<backup::Restore>),
     /// List or restore the partitions of a zone that is gone for good
     Lost(Remote<lost::Args>),
@@ -117,6 +117,9 @@ pub(crate) struct Remote<T: clap::Args> {
 
 /// What a command does once its arguments are read.
 trait Run: clap::Args {
+    /// Whether a no means that some of its work was left undone, while the rest may have been done.
+    const CAN_BE_PARTLY_DONE: bool = false;
+
     /// Returns whether the answer was yes.
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool>;
 }
@@ -153,11 +156,15 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
     }
 }
 
-fn execute(Remote { args, options }: Remote<impl Run>) -> Result<ExitCode> {
+fn execute<T: Run>(Remote { args, options }: Remote<T>) -> Result<ExitCode> {
     let runtime = crate::commands::runtime()?;
     let mut output = Output::new(options.json);
     let error = match runtime.block_on(args.run(&options, &mut output)) {
-        Ok(yes) => return Ok(if yes { ExitCode::SUCCESS } else { EXIT_NO.into() }),
+        Ok(true) => return Ok(ExitCode::SUCCESS),
+        Ok(false) if T::CAN_BE_PARTLY_DONE && !options.footprint.is_empty() => {
+            return Ok(EXIT_UNKNOWN.into());
+        }
+        Ok(false) => return Ok(EXIT_NO.into()),
         // Whoever was reading, such as `head`, has seen enough.
         Err(error) if error.is::<output::Closed>() => return Ok(ExitCode::SUCCESS),
         Err(error) => error,

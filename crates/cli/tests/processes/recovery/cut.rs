@@ -417,10 +417,18 @@ async fn below_level_3_a_backup_ends_although_guests_with_expiries_keep_coming()
         let output = tokio::task::spawn_blocking(move || command.output().unwrap());
         let output = tokio::time::timeout(PATIENCE, output).await;
         is_over.store(true, Relaxed);
-        super::printed(&output.expect("the backup never ended").unwrap(), 0)
+        output.expect("the backup never ended").unwrap()
     };
-    let (backup, _) = tokio::join!(back_up, join_all((0..80).map(play)));
-    cluster.run(&format!("restore {} --into copy", backup["backup"].as_str().unwrap()));
+    let (output, _) = tokio::join!(back_up, join_all((0..80).map(play)));
+    let is_complete = !String::from_utf8_lossy(&output.stdout).contains("without_expiry");
+    let backup = super::printed(&output, if is_complete { 0 } else { 3 });
+    let restore = format!("restore {} --into copy", backup["backup"].as_str().unwrap());
+    if is_complete {
+        cluster.run(&restore);
+    } else {
+        cluster.refused(&restore, "would never expire");
+        cluster.run(&format!("{restore} --accept-loss"));
+    }
     cluster.run("export copy --to lines");
     let lines = std::fs::read_to_string(cluster.folder().join("lines")).unwrap();
     let (named, mut gold) = (backup["manifest"]["without_expiry"].to_string(), 0);

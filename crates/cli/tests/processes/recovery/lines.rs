@@ -151,12 +151,12 @@ async fn matches_are_copied_to_another_keyspace_and_no_import_revives_one() {
                         == 1
             });
             let import = cluster.operator(&format!("import {keyspace} lines")).output().unwrap();
-            assert_eq!(printed(&import, 3), json!({ "keys": 1, "expired": 0, "left_out": [name] }));
+            assert_eq!(printed(&import, 4), json!({ "keys": 1, "expired": 0, "left_out": [name] }));
             assert_eq!(refusal(partition).await, Reason::Finished);
         }
     }
     let there_and_back = cluster.operator("import game copied").output().unwrap();
-    assert_eq!(printed(&there_and_back, 3)["left_out"], json!([name]));
+    assert_eq!(printed(&there_and_back, 4)["left_out"], json!([name]));
     assert_eq!(refusal(&game).await, Reason::Finished);
 }
 

@@ -25,7 +25,7 @@ async fn load_beside_a_dead_site(save: impl FnOnce(&TestCluster) -> String) {
     let load = save(&cluster);
     cluster.kill(NodeId(2)).unwrap();
     let output = cluster.operator_for(&load, TIMEOUT).output().unwrap();
-    assert_eq!(printed(&output, 3)["unpinned"], json!({ "ada": "z0-s2" }));
+    assert_eq!(printed(&output, 4)["unpinned"], json!({ "ada": "z0-s2" }));
     assert_eq!(text(&copy, "gold").await.unwrap(), "1");
 }
 
@@ -87,6 +87,6 @@ async fn a_pin_to_a_drained_site_is_named_too() {
     }
     for words in [&*restore, "import imported lines"] {
         let output = cluster.operator(words).output().unwrap();
-        assert_eq!(printed(&output, 3)["unpinned"], json!({ "ada": "z0-s3" }), "{words}");
+        assert_eq!(printed(&output, 4)["unpinned"], json!({ "ada": "z0-s3" }), "{words}");
     }
 }

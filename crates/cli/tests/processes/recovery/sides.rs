@@ -231,7 +231,7 @@ async fn a_second_run_overwrites_the_rest_only_if_what_the_first_loaded_is_uncha
     let [ada, bob] = ada_and_bob(&cluster, ["local"; 2]).await;
     let restore = format!("restore {}", cluster.back_up("local", ""));
     ada.delete_partition().await.unwrap();
-    assert_eq!(printed(&cluster.operator(&restore).output().unwrap(), 3)["loaded"], 1);
+    assert_eq!(printed(&cluster.operator(&restore).output().unwrap(), 4)["loaded"], 1);
     give(&bob, &ada).await;
     cluster.refused(&format!("{restore} --overwrite"), "would not: local/ada");
     give(&ada, &bob).await;
