@@ -56,7 +56,6 @@ pub(crate) enum Measure {
     CutOffFirstWrite,
     /// For a `regional` name, in thousandths of the round trip to the nearest other zone.
     RegionalFirstWriteRtts,
-    Repair(u8),
     Bystander(u8),
     /// `local` writes in the other zones that were due so many whole seconds after the outage began.
     BystanderSecond(u8, u32),
@@ -100,8 +99,10 @@ pub(crate) enum Count {
     Trades,
     /// Due in that second, as are failed moves.
     FailedRequests,
-    /// Those of them whose client's own site was not lost before their deadline.
+    /// Those of them whose client's own site was not lost before their deadline. Those for a lost zone's own
+    /// `local` partitions are counted apart.
     FailedElsewhere,
+    FailedForDarkZone,
     /// Those of them that the lab never sent, because it was later than their deadline.
     FailedUnsent,
     FailedMoves,
@@ -158,6 +159,8 @@ pub(crate) enum Count {
     Leading,
     LiveIntents,
     ShortOfReplicas,
+    /// The partitions that lack a leader or a member, as the nodes outside a lost zone count them.
+    Unrepaired,
 }
 
 /// Something of which only the worst matters.
@@ -175,6 +178,8 @@ pub(crate) enum Worst {
     CapacityPerS,
     /// The size of a node's folder in one second of the run.
     DiskBytes(u32),
+    /// The longest sync that ended in one second of the run, rounded up as the nodes report it.
+    SyncUs(u32),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -198,6 +203,8 @@ pub(crate) struct Tally {
 }
 
 const UNANSWERED_LISTED: usize = 100;
+/// Nodes count their partitions only now and then, so a shorter lull does not show that a repair is over.
+const REPAIRED_FOR_S: usize = 5;
 
 /// A distribution, to within 1%, in which a failure counts as infinitely slow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -266,16 +273,27 @@ impl Tally {
         self.durations.get(&measure).map(|durations| durations.quantile(quantile))
     }
 
-    /// The worst p99 of an outage's bystanders in any five seconds in a row.
-    pub(crate) fn worst_bystander_p99(&self, outage: u8) -> Option<f64> {
+    /// The worst p99 of an outage's bystanders in any five seconds in a row, from so long after it began.
+    pub(crate) fn worst_bystander_p99(&self, outage: u8, from_s: u32) -> Option<f64> {
         let second = |number| Measure::BystanderSecond(outage, number);
-        let seconds: Vec<_> = self.durations.range(second(0)..=second(u32::MAX)).collect();
+        let seconds: Vec<_> = self.durations.range(second(from_s)..=second(u32::MAX)).collect();
         let p99 = |window: &[(_, &Durations)]| {
             let mut all = Durations::default();
             window.iter().for_each(|(_, second)| all.merge(second));
             all.quantile(0.99)
         };
         seconds.windows(seconds.len().clamp(1, 5)).map(p99).reduce(f64::max)
+    }
+
+    /// How many of an outage's `seconds` passed until its repair was over. Partitions that are whole again only
+    /// because their zone is back never were repaired: else a short outage would meet any target.
+    pub(crate) fn repair_s(&self, seconds: Range<usize>) -> Option<f64> {
+        let all = self.counts.get(&Count::Unrepaired)?;
+        let during = all.get(seconds.start..seconds.end.min(all.len()))?;
+        let noticed = during.iter().position(|it| *it > 0).unwrap_or(0);
+        let lull =
+            during[noticed..].windows(REPAIRED_FOR_S).position(|it| it == [0; REPAIRED_FOR_S]);
+        Some(lull.map_or(f64::INFINITY, |at| (noticed + at + 1) as f64))
     }
 
     /// Whether it was counted at all, if only as zero.
@@ -376,9 +394,25 @@ mod tests {
                 let is_slow = slow_seconds.contains(&second) && number < 3;
                 tally.time(Measure::BystanderSecond(1, second), Some(if is_slow { 90 } else { 5 }));
             }
-            assert_eq!(tally.worst_bystander_p99(0), None);
-            tally.worst_bystander_p99(1)
+            assert_eq!(tally.worst_bystander_p99(0, 0), None);
+            [0, 2].map(|from_s| tally.worst_bystander_p99(1, from_s).unwrap())
         };
-        assert_eq!([[43, 47], [43, 48], [0, 59]].map(worst), [90.0, 5.0, 5.0].map(Some));
+        let expected = [[90.0, 90.0], [5.0, 5.0], [5.0, 5.0], [90.0, 5.0]];
+        assert_eq!([[43, 47], [43, 48], [0, 59], [1, 2]].map(worst), expected);
+    }
+
+    #[test]
+    fn a_repair_is_over_once_nothing_is_short_for_a_while_before_the_zone_returns() {
+        let repair_s = |levels: &str| {
+            let mut tally = Tally::default();
+            for (second, level) in levels.chars().enumerate() {
+                tally.count(Count::Unrepaired, second, level.to_digit(10).unwrap().into());
+            }
+            tally.repair_s(2..16).unwrap()
+        };
+        assert_eq!(repair_s("009941000000000000"), 5.0);
+        assert_eq!(repair_s("009001100000000000"), 6.0);
+        assert_eq!(repair_s("000000009100000000"), 9.0);
+        assert_eq!(repair_s("009999999999990000"), f64::INFINITY);
     }
 }

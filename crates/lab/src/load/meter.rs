@@ -131,7 +131,11 @@ fn meter_failure(plan: &Plan, client: SiteId, sent: &Sent, tally: &mut Tally) {
             && sent.due_us < outage.during.end
     });
     tally.count(Count::FailedRequests, second(sent.due_us), 1);
-    tally.count(Count::FailedElsewhere, second(sent.due_us), (!client_was_lost).into());
+    if !client_was_lost {
+        let is_dark = plan.is_lost_with_its_zone(sent.number, &(sent.due_us..deadline_us));
+        let count = if is_dark { Count::FailedForDarkZone } else { Count::FailedElsewhere };
+        tally.count(count, second(sent.due_us), 1);
+    }
 }
 
 fn meter_phase(

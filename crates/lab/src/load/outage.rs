@@ -25,8 +25,6 @@ const LOCATES_AT_ONCE: usize = 256;
 /// one could slip through before every process has applied the cut.
 const GRACE_US: u64 = 10_000;
 const PROBE_PATIENCE: Duration = Duration::from_secs(60);
-/// The lab looks at the repair this often, which keeps its own questions from slowing it.
-const REPAIR_POLL: Duration = Duration::from_secs(2);
 
 /// How many of a lost zone's partitions the client of each site in the other zones writes to.
 const REMOTE_PROBES: usize = 32;
@@ -34,8 +32,6 @@ const REMOTE_PROBES: usize = 32;
 /// What an outage will do to one partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hit {
-    /// It loses a member, but can go on.
-    Weakens,
     /// It loses its leader, or a zone that its commits need.
     Stops,
     /// It was not located in time, so it may do either, or neither.
@@ -55,9 +51,8 @@ pub(super) async fn probe(generator: Rc<Generator>, index: usize) -> Result<()> 
 
     clock.wait(&mut alarm, outage.during.start + GRACE_US).await;
     let mut tasks = JoinSet::new();
-    for &(number, hit) in &hits {
+    for (number, hit) in hits {
         let measure = match hit {
-            Hit::Weakens => continue,
             Hit::Stops => Measure::Recovery(index as u8),
             Hit::Unknown => Measure::UnlocatedRecovery(index as u8),
         };
@@ -78,10 +73,6 @@ pub(super) async fn probe(generator: Rc<Generator>, index: usize) -> Result<()> 
             measure,
             outage.during.start,
         ));
-    }
-    if outage.scope.lost_zone().is_some() {
-        let numbers = hits.into_iter().map(|(number, _)| number).collect();
-        tasks.spawn_local(await_repair(Rc::clone(&generator), index, numbers));
     }
     if matches!(outage.scope, Scope::Zone(_)) {
         clock.wait(&mut alarm, outage.during.end).await;
@@ -148,13 +139,8 @@ async fn remote_sample(generator: &Generator, outage: &Outage) -> Vec<u32> {
 
 fn hit(generator: &Generator, outage: &Outage, location: &Location) -> Option<Hit> {
     let lost = |node: &u32| outage.takes(NodeId(*node as u16), &generator.plan.topology);
-    let intents = || location.live_intents.iter();
-    let mut data = intents().flat_map(|intent| &intent.data_groups);
-    let all = intents().flat_map(|intent| intent.data_groups.iter().chain(&intent.witness_groups));
-    if lost(&location.leader) || data.any(|group| group.nodes.iter().all(lost)) {
-        return Some(Hit::Stops);
-    }
-    all.flat_map(|group| &group.nodes).any(lost).then_some(Hit::Weakens)
+    let mut data = location.live_intents.iter().flat_map(|intent| &intent.data_groups);
+    (lost(&location.leader) || data.any(|group| group.nodes.iter().all(lost))).then_some(Hit::Stops)
 }
 
 /// Times a partition from the fault, or from its zone's return if it was dark with it.
@@ -191,31 +177,5 @@ async fn recover(
             tally.time(Measure::UnlocatedLocalRecovery(at), duration);
         }
         _ => {}
-    }
-}
-
-/// A partition is repaired when its members are all up and filled, and none is in the lost zone.
-/// One that is whole again only because the zone is back never was: else a short outage would meet
-/// any target.
-async fn await_repair(generator: Rc<Generator>, index: usize, mut numbers: Vec<u32>) {
-    let generator = &*generator;
-    let (outage, measure) = (&generator.plan.outages[index], Measure::Repair(index as u8));
-    let still_short = |number| async move {
-        let location = generator.locate(number, generator.deadline()).await;
-        if location.is_some_and(|it| it.whole && hit(generator, outage, &it).is_none()) {
-            let duration = generator.now_us() - outage.during.start;
-            generator.desk.tally.borrow_mut().time(measure, Some(duration));
-            return None;
-        }
-        Some(number)
-    };
-    tokio::time::sleep(2 * REPAIR_POLL).await;
-    while !numbers.is_empty() && generator.now_us() < outage.during.end {
-        tokio::time::sleep(REPAIR_POLL).await;
-        let looks = stream::iter(numbers).map(still_short).buffer_unordered(LOCATES_AT_ONCE);
-        numbers = looks.filter_map(ready).collect().await;
-    }
-    for _ in numbers {
-        generator.desk.tally.borrow_mut().time(measure, None);
     }
 }

@@ -12,7 +12,7 @@ use super::process::core_time;
 use super::{Leaders, allowed_cores, disk, usage};
 use crate::bins::{second, whole_seconds};
 use crate::clock::Clock;
-use crate::plan::{Plan, SECOND_US, micros};
+use crate::plan::{Outage, Plan, SECOND_US, micros};
 use crate::tally::{Count, Measure, Tally, Worst};
 
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
@@ -27,6 +27,7 @@ const ELECTION_POLL: Duration = Duration::from_secs(1);
 
 const LEADING: &str = "edgeward_partitions_leading";
 const LEADERLESS: &str = "edgeward_partitions_leaderless";
+const SHORT: &str = "edgeward_partitions_short_of_replicas";
 
 const COUNTERS: [(Count, &str); 16] = [
     (Count::Elections, "edgeward_elections_total"),
@@ -52,7 +53,7 @@ const LEVELS: [(Count, &str); 5] = [
     (Count::Replicas, "edgeward_partitions_held"),
     (Count::Leading, LEADING),
     (Count::LiveIntents, "edgeward_live_intents"),
-    (Count::ShortOfReplicas, "edgeward_partitions_short_of_replicas"),
+    (Count::ShortOfReplicas, SHORT),
 ];
 
 const HISTOGRAMS: [(Measure, &str); 3] = [
@@ -92,13 +93,13 @@ pub(crate) fn sample(
     clock: Clock,
     leaders: &Leaders,
 ) -> Tally {
-    let (end_us, steady) = (plan.measured.end, &whole_seconds(&plan.steady));
+    let end_us = plan.measured.end;
     thread::scope(|scope| {
         let nodes = cluster.iter().flat_map(|&it| it.nodes().iter().map(move |&node| (it, node)));
         let threads: Vec<_> = (nodes.zip(0..))
             .map(|((cluster, node), turn)| {
                 let clock = clock.from(turn * STAGGER_US % SECOND_US);
-                let read = move |it: &mut Sampler| it.read_node(cluster, node, steady, leaders);
+                let read = move |it: &mut Sampler| it.read_node(cluster, node, plan, leaders);
                 let period_s = cluster.nodes().len().div_ceil(NODES_A_SECOND);
                 scope.spawn(move || each_period(clock, (turn as usize, period_s), end_us, read))
             })
@@ -152,13 +153,7 @@ impl Sampler {
         }
     }
 
-    fn read_node(
-        &mut self,
-        cluster: &Cluster,
-        node: NodeId,
-        steady: &Range<usize>,
-        leaders: &Leaders,
-    ) {
+    fn read_node(&mut self, cluster: &Cluster, node: NodeId, plan: &Plan, leaders: &Leaders) {
         let pid = cluster.pid(node);
         let before = std::mem::replace(&mut self.pid, pid);
         if before != pid {
@@ -173,9 +168,18 @@ impl Sampler {
         let disk_bytes = disk::used_bytes(&cluster.data_folder(node));
         self.level(Count::DiskBytes, disk_bytes);
         self.tally.note_worst(Worst::DiskBytes(self.seconds.end as u32), disk_bytes);
-        let Ok(text) = cluster.metrics(node) else { return };
+        let text = cluster.metrics(node).ok();
+        let is_lost =
+            |it: &Outage| it.scope.lost_zone().is_some() && it.takes(node, &plan.topology);
+        if !plan.outages.iter().any(is_lost) {
+            // A node that runs and does not say must not pass for none.
+            let read = |name| text.as_ref().and_then(|text| total(text, name)).unwrap_or(1);
+            self.level(Count::Unrepaired, read(SHORT) + read(LEADERLESS));
+        }
+        let Some(text) = text else { return };
         leaders.set(node, total(&text, LEADING).unwrap_or(0));
-        let is_steady = self.seconds.clone().next_back().is_some_and(|it| steady.contains(&it));
+        let second = self.seconds.clone().next_back();
+        let is_steady = second.is_some_and(|it| whole_seconds(&plan.steady).contains(&it));
         for (count, name) in COUNTERS {
             total(&text, name).inspect(|&value| self.counter(count, value));
         }
@@ -185,6 +189,10 @@ impl Sampler {
         for (measure, name) in HISTOGRAMS {
             for (duration, count) in buckets(&text, name) {
                 let seen = self.timings.insert((name, duration), count).unwrap_or(0);
+                if let Some(second) = second.filter(|_| measure == Measure::Sync && count > seen) {
+                    let longest = duration.unwrap_or(u64::MAX);
+                    self.tally.note_worst(Worst::SyncUs(second as u32), longest);
+                }
                 for _ in (seen..count).filter(|_| is_steady) {
                     self.tally.time(measure, duration);
                 }

@@ -127,6 +127,21 @@ impl Plan {
         self.outages_at(at_us).any(|outage| outage.scope == Scope::LinksOfZone(self.zone_of(site)))
     }
 
+    /// Whether it is a `local` partition of a zone that is lost at some time `during` a request. Players who had only
+    /// just left that zone may have left their partition behind.
+    pub(crate) fn is_lost_with_its_zone(&self, number: u32, during: &Range<u64>) -> bool {
+        let partition = self.partition(number);
+        let is_lost = |outage: &Outage| {
+            let Range { start, end } = outage.during;
+            let lately = start.saturating_sub(FOLLOW_LIMIT_US)..=start;
+            let left = partition.moves.iter().filter(|it| lately.contains(&it.at_us));
+            let mut homes = left.map(|it| it.from).chain([partition.home_at(start)]);
+            (start <= during.end && during.start < end)
+                && homes.any(|home| outage.scope.lost_zone() == Some(self.zone_of(home)))
+        };
+        partition.class == Class::Local && self.outages.iter().any(is_lost)
+    }
+
     /// The phase that a time falls in, with its place. The warm-up is in none.
     pub(crate) fn phase_at(&self, at_us: u64) -> Option<(u16, &Phase)> {
         let index = self.phases.partition_point(|phase| phase.during.end <= at_us);

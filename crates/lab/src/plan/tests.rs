@@ -148,3 +148,27 @@ fn chaos_deals_every_kind_of_trouble() {
     let kinds: BTreeSet<_> = plan.episodes.iter().map(|it| it.label.split(' ').next()).collect();
     assert_eq!(kinds.len(), 14);
 }
+
+#[test]
+fn only_a_dark_zones_own_local_partitions_are_lost_with_it() {
+    let plan = plan("zone-loss");
+    let (outage, mut left_behind) = (&plan.outages[0], 0);
+    let Range { start, end } = outage.during;
+    for number in plan.numbers() {
+        let partition = plan.partition(number);
+        let is_lost = |from, to| plan.is_lost_with_its_zone(number, &(from..to));
+        let was_there = |at_us| plan.zone_of(partition.home_at(at_us)) == outage.zone(&plan);
+        assert!(!is_lost(0, start - 1) && !is_lost(end, end + 1));
+        match partition.class {
+            Class::Regional => assert!(!is_lost(start, end)),
+            Class::Local if was_there(start) => assert!(is_lost(start - 1, start)),
+            Class::Local if is_lost(start, end) => {
+                let left = partition.moves.iter().filter(|it| was_there(it.at_us - 1));
+                assert!(start - left.map(|it| it.at_us).max().unwrap() <= FOLLOW_LIMIT_US);
+                left_behind += 1;
+            }
+            Class::Local => {}
+        }
+    }
+    assert!((1..20).contains(&left_behind), "{left_behind}");
+}

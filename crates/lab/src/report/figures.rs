@@ -11,6 +11,8 @@ use crate::target::Target;
 
 const MS: f64 = 1e3;
 const S: f64 = 1e6;
+/// By then an outage's elections are over.
+const LATER_S: u32 = 2;
 
 /// Each figure's name, what it is a quantile of, and its unit.
 const QUANTILES: [(&str, Measure, f64, f64); 44] = [
@@ -141,6 +143,8 @@ impl Figures {
         self.add("moves_per_min", 60.0 * tally.mean(Count::Moves, steady.clone()));
         self.add("failed_requests", tally.sum(Count::FailedRequests, measured.clone()));
         self.add("failed_requests_elsewhere", tally.sum(Count::FailedElsewhere, measured.clone()));
+        let for_dark_zone = tally.sum(Count::FailedForDarkZone, measured.clone());
+        self.add("failed_requests_for_dark_zone", for_dark_zone);
         self.add("failed_requests_unsent", tally.sum(Count::FailedUnsent, measured.clone()));
         self.add("unanswered_requests", tally.unanswered.0 as f64);
         if summary.scenario.load.flood.is_some() {
@@ -189,8 +193,11 @@ impl Figures {
             add("dark_partitions", size(Measure::DarkRecovery(index)));
             add("dark_recovery_p99_ms", time(Measure::DarkRecovery(index), 0.99, MS));
             add("bystander_p99_ms", time(Measure::Bystander(index), 0.99, MS));
-            add("worst_bystander_p99_ms", tally.worst_bystander_p99(index).map(|it| it / MS));
-            add("repair_s", time(Measure::Repair(index), 1.0, S));
+            let bystander = |from_s| tally.worst_bystander_p99(index, from_s).map(|it| it / MS);
+            add("worst_bystander_p99_ms", bystander(0));
+            add("later_bystander_p99_ms", bystander(LATER_S));
+            let repair_s = tally.repair_s(second(during.start)..second(during.end));
+            add("repair_s", repair_s.filter(|_| scope == "zone"));
             let seconds = whole_seconds(&(during.start.saturating_sub(SECOND_US)..during.end));
             let sum = |count| tally.sum(count, seconds.clone());
             add("outage_elections", Some(sum(Count::Elections)));

@@ -7,6 +7,7 @@ mod matches;
 mod page;
 mod phases;
 mod plot;
+mod seconds;
 mod summary;
 mod traces;
 mod trend;
@@ -142,6 +143,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "figures": figures.iter().map(|(name, value)| (name.into(), number(value))).collect::<Map<_, _>>(),
         "targets": targets.collect::<Map<_, _>>(),
         "tenths": Trend::of(summary).to_json(),
+        "seconds": seconds::to_json(summary),
         "phases": Phases::of(summary).to_json(),
         "traces": Traces::of(summary).to_json(),
         "struck_leaders": summary.tally.struck_leaders.iter().map(struck).collect::<Vec<_>>(),

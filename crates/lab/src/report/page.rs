@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use super::figures::Figures;
 use super::plot::{Plot, escape};
+use super::seconds::longest_sync_ms;
 use super::{Phases, Summary, Traces, Trend, coverage, shown};
-use crate::bins::bin_us;
+use crate::bins::{bin_us, second};
 use crate::climb::Climb;
 use crate::plan::SECOND_US;
 use crate::tally::{Count, Measure, Series};
@@ -181,7 +182,12 @@ fn plots(summary: &Summary) -> String {
         Plot { title, x_label, log: false, lines: lines.collect(), bands: &bands, target: None }
             .render()
     });
-    latencies.concat() + &counts.concat()
+    let sync = |at| Some((at as f64 + 0.5, longest_sync_ms(summary, at)?));
+    let lines =
+        vec![("of any node".into(), (0..second(summary.measured.end)).filter_map(sync).collect())];
+    let title = "Longest sync, ms";
+    let syncs = Plot { title, x_label, log: true, lines, bands: &bands, target: None }.render();
+    latencies.concat() + &syncs + &counts.concat()
 }
 
 fn latency_line(summary: &Summary, name: &str, series: Series, quantile: f64) -> Line {

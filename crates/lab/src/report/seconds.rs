@@ -1,0 +1,40 @@
+//! What happened in each second of a run, for finding what caused what.
+
+use serde_json::{Map, Value};
+
+use super::{Summary, number};
+use crate::bins::second;
+use crate::tally::{Count, Measure, Worst};
+
+/// The longest sync of any node that ended in that second.
+pub(super) fn longest_sync_ms(summary: &Summary, second: usize) -> Option<f64> {
+    let longest_us = *summary.tally.worst.get(&Worst::SyncUs(second as u32))?;
+    Some(if longest_us < u64::MAX { longest_us as f64 / 1e3 } else { f64::INFINITY })
+}
+
+/// The warm-up is included. The bystanders are those of the last outage.
+pub(super) fn to_json(summary: &Summary) -> Value {
+    let tally = &summary.tally;
+    let bystander_p99_ms = |at: usize| {
+        let (index, (_, during)) = (0..).zip(&summary.outages).last()?;
+        let after_s = at.checked_sub(second(during.start))?;
+        Some(tally.quantile(Measure::BystanderSecond(index, after_s as u32), 0.99)? / 1e3)
+    };
+    let row = |at: usize| {
+        let count = |count, unit: f64| Some(tally.sum(count, at..at + 1) / unit);
+        let columns = [
+            ("longest_sync_ms", longest_sync_ms(summary, at)),
+            ("bystander_p99_ms", bystander_p99_ms(at)),
+            ("failed_requests_elsewhere", count(Count::FailedElsewhere, 1.0)),
+            ("unrepaired", count(Count::Unrepaired, 1.0)),
+            ("elections", count(Count::Elections, 1.0)),
+            ("handoffs", count(Count::Takeovers, 1.0)),
+            ("snapshot_mb", count(Count::SnapshotBytes, 1e6)),
+            ("written_mb", count(Count::WrittenBytes, 1e6)),
+            ("server_cores", count(Count::ServerCpuUs, 1e6)),
+        ];
+        let entry = |(name, value): (&str, Option<f64>)| Some((name.into(), number(value?)));
+        Value::from(columns.into_iter().filter_map(entry).collect::<Map<_, _>>())
+    };
+    (0..second(summary.measured.end)).map(row).collect()
+}
