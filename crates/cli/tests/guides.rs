@@ -100,8 +100,9 @@ fn run(blocks: &[&str]) -> Result<()> {
     shell.env("PATH", format!("{programs}:{}", env::var("PATH")?));
     shell.env("XDG_STATE_HOME", folder.path()).env("EDGEWARD_TIMEOUT", "90s").env("no_proxy", "*");
     // Build scripts watch these, so a page's `cargo run` would otherwise build everything again.
-    let is_ours =
-        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    let is_ours = |name: &str| {
+        ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"].iter().any(|it| name.starts_with(it))
+    };
     for (name, _) in env::vars().filter(|(name, _)| is_ours(name)) {
         shell.env_remove(name);
     }
