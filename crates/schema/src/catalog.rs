@@ -178,20 +178,9 @@ impl Catalog {
         self.fences.iter().map(|fence| fence.zone.as_str()).filter(|zone| self.is_given_up(zone))
     }
 
-    /// A node of the zone knows of its fences, and runs. The fences stay. From level 3 on, the time is kept.
-    pub fn note_return(&mut self, zone: &str, unix_ms: u64) {
-        let time = (self.level >= Level::THIRD).then(|| unix_ms.to_be_bytes().to_vec().into());
-        self.extras.insert(format!("{RETURNED}{zone}"), time.unwrap_or_default());
-    }
-
-    /// When the zone last came back from being given up, or `u64::MAX` if it has yet to. Zero if that
-    /// was not kept, or if the zone has no fence in this keyspace.
-    pub fn given_up_until_ms(&self, zone: &str, keyspace: &str) -> u64 {
-        if !self.zone_fences().any(|it| it.zone == zone && it.keyspace == keyspace) {
-            return 0;
-        }
-        let time = |it: &Bytes| it[..].try_into().map_or(0, u64::from_be_bytes);
-        self.extras.get(&format!("{RETURNED}{zone}")).map_or(u64::MAX, time)
+    /// A node of the zone knows of its fences, and runs. The fences stay.
+    pub fn note_return(&mut self, zone: &str) {
+        self.extras.insert(format!("{RETURNED}{zone}"), Bytes::new());
     }
 
     /// Takes an amended topology. From level 3 on, its new nodes are [expected](Self::is_expected).
