@@ -444,12 +444,22 @@ fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
     let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3");
     run(&cluster, 0, &closed("disk inspect --data $OUT/there/n1"));
     run(&cluster, 1, "edgeward disk inspect --data $OUT/there/n1 > /dev/full");
-    let prune = "disk prune --force --yes --data $OUT/there/n1";
-    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1");
-    run(&cluster, 0, &closed(prune));
-    run(&cluster, 0, "test ! -e $OUT/there/n1/remains-1");
-    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1; touch $OUT/there/n1/remains-2");
-    run(&cluster, 4, &format!("edgeward {prune}"));
+    let prune = "disk prune --yes --data $OUT/n1/data";
+    run(&cluster, 0, "mkdir $OUT/n1/data/remains-1");
+    run(&cluster, 2, &format!("edgeward {prune} --force"));
+    // It is refused, with nothing changed, until the nodes have counted their partitions.
+    let once_allowed = |line: &str| {
+        let mut code = None;
+        until("the nodes' counts", || {
+            code = shell(&cluster, line).status.code();
+            code != Some(1)
+        });
+        code
+    };
+    assert_eq!(once_allowed(&closed(prune)), Some(0));
+    run(&cluster, 0, "test ! -e $OUT/n1/data/remains-1");
+    run(&cluster, 0, "mkdir $OUT/n1/data/remains-1; touch $OUT/n1/data/remains-2");
+    assert_eq!(once_allowed(&format!("edgeward {prune}")), Some(4));
 }
 
 #[tokio::test(flavor = "multi_thread")]
