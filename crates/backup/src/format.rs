@@ -21,6 +21,7 @@ const FIRST_FORMAT_WITH_MOMENTS: u32 = 5;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
 const OLD_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
+const LISTED: &str = "directory.jsonl";
 /// A segment ends with the partition that takes it past this.
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -58,6 +59,9 @@ pub struct Manifest {
     /// What a salvage has saved of damaged replicas, apart from the segments.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fragments: Vec<Fragment>,
+    /// The BLAKE3 hash of the file in which a salvage has the names that a lost directory's last copies list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed: Option<String>,
     /// The BLAKE3 hash of each file of amendments, in order, with the segments that it amends.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<(String, BTreeSet<usize>)>,
@@ -248,7 +252,15 @@ impl Backup {
         for (file, hash) in self.manifest.fragments.iter().flat_map(|it| &it.files) {
             self.read(file, hash).await?;
         }
-        Ok(())
+        self.listed().await.map(drop)
+    }
+
+    /// The file of [`Manifest::listed`], or nothing.
+    pub(crate) async fn listed(&self) -> Result<Bytes> {
+        match &self.manifest.listed {
+            Some(hash) => self.read(LISTED, hash).await,
+            None => Ok(Bytes::new()),
+        }
     }
 
     /// With its amendments made. It checks the hashes each time, since a file may have changed since
@@ -356,6 +368,11 @@ impl Writer {
         let file = format!("fragment-{:06}-{kind}.jsonl", self.manifest.fragments.len());
         let hash = hash(&bytes);
         self.place.write(&file, bytes.into()).await.map(|()| (file, hash))
+    }
+
+    pub(crate) async fn add_listed(&mut self, bytes: Vec<u8>) -> Result<()> {
+        self.manifest.listed = Some(hash(&bytes));
+        self.place.write(LISTED, bytes.into()).await
     }
 
     pub(crate) async fn finish(self) -> Result<Backup> {

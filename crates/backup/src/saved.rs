@@ -17,7 +17,7 @@ use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 pub struct Holdings<'a> {
     pub(crate) backups: Vec<&'a Backup>,
     /// With those of other keyspaces, which a lost directory needs.
-    all: &'a [Backup],
+    pub(crate) all: &'a [Backup],
     pub(crate) partitions: BTreeMap<Bytes, Saved>,
     /// For each match that a backup has read beside its registry: that registry, in the first to do so.
     listed_by: BTreeMap<Bytes, Saved>,

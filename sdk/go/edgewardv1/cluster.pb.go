@@ -3355,6 +3355,8 @@ type ExportPartitionResponse struct {
 	// name to have ended, and the names of all the entries among them.
 	Ends   []*End   `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
 	Listed [][]byte `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The generation of each of `listed`.
+	ListedGenerations []uint32 `protobuf:"varint,30,rep,packed,name=listed_generations,json=listedGenerations,proto3" json:"listed_generations,omitempty"`
 	// The last slot of the log that it shows. Below level 3, only an own copy has this.
 	Slot *uint64 `protobuf:"varint,16,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
 	// For an own copy: the holds and decisions of the trades under way, in a form that only nodes read.
@@ -3494,6 +3496,13 @@ func (x *ExportPartitionResponse) GetEnds() []*End {
 func (x *ExportPartitionResponse) GetListed() [][]byte {
 	if x != nil {
 		return x.Listed
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetListedGenerations() []uint32 {
+	if x != nil {
+		return x.ListedGenerations
 	}
 	return nil
 }
@@ -6380,7 +6389,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PART_WHOLE\x10\x00\x12\x11\n" +
 	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
-	"\vPART_PIECES\x10\x02\"\xfa\x05\n" +
+	"\vPART_PIECES\x10\x02\"\xa9\x06\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -6400,7 +6409,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
 	"\tunapplied\x18\r \x01(\x04R\tunapplied\x12$\n" +
 	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x12\x16\n" +
-	"\x06listed\x18\x0f \x03(\fR\x06listed\x12\x17\n" +
+	"\x06listed\x18\x0f \x03(\fR\x06listed\x12-\n" +
+	"\x12listed_generations\x18\x1e \x03(\rR\x11listedGenerations\x12\x17\n" +
 	"\x04slot\x18\x10 \x01(\x04H\x03R\x04slot\x88\x01\x01\x12\x1c\n" +
 	"\tunsettled\x18\x11 \x01(\fR\tunsettled\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +

@@ -249,7 +249,7 @@ async fn one_unretired_that_z0_knows_of(cluster: &TestCluster) -> ([Partition; 2
     let backup = cluster.back_up("game", "");
     finish_in_z1(cluster, &game).await;
     let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
-    ([game, live], restore, others.join(" "))
+    ([game, live], restore, others.join(" ") + " --empty-if-missing")
 }
 
 /// Whether z0 has the data of the directory's partition that takes this match's epitaph.
@@ -437,8 +437,10 @@ async fn names_that_ended_in_a_lost_zone_stay_ended_when_the_directory_is_rebuil
 
     let from = backups.map(|it| format!("--from {it}")).join(" ");
     // The first run rebuilds the directory, and only a later one the registry of z1.
-    let output =
-        cluster.operator(&format!("lost restore z2 {from} --confirm z2")).output().unwrap();
+    let output = cluster
+        .operator(&format!("lost restore z2 {from} --confirm z2 --empty-if-missing"))
+        .output()
+        .unwrap();
     assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
     cluster.run("lost salvage z1 --keyspace game --to backups");
     cluster.run(&format!("lost restore z1 --keyspace game {from} --confirm z1"));
@@ -618,8 +620,9 @@ async fn lose_the_zone_of_a_finished_match_that_is_still_listed(is_directory_los
         wipe(&cluster, &cluster.zone("z1")[1..]);
     }
     let restore = format!(
-        "lost restore z2 --keyspace game --from {backup} {} --confirm z2",
-        others.join(" ")
+        "lost restore z2 --keyspace game --from {backup} {} --confirm z2 {}",
+        others.join(" "),
+        if is_directory_lost { "--empty-if-missing" } else { "" }
     );
     check_only_live_is_restored(&cluster, &[game, live], &restore).await;
     assert_eq!(cluster.run("ls game")["entries"].as_array().unwrap().len(), 1);

@@ -280,7 +280,8 @@ impl Cluster for Service {
         &self,
         request: Request<api::FenceZoneRequest>,
     ) -> Answer<api::FenceZoneResponse> {
-        Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner()).await?))
+        let level = finalize::level_for_fences(&*Caller::of(&request)?, &self.others).await;
+        Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner(), level).await?))
     }
 
     async fn refound_directory(

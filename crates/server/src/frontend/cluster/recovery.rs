@@ -221,10 +221,13 @@ impl Recovery {
         let lists_names = request.keyspace == SYSTEM_KEYSPACE || is_registry(&request.partition);
         let items = || page.items.iter().filter(|_| own_copy && lists_names);
         let entries = items().filter(|it| Listing::is_entry(it));
-        let listed = entries.map(|it| Ok(decode(it)?.address.name().clone()));
+        let listed =
+            entries.map(|it| decode(it).map(|it| (it.address.name().clone(), it.floor.generation)));
+        let (listed, listed_generations) = listed.collect::<Result<_, Error>>()?;
         Ok(api::ExportPartitionResponse {
             ends: items().filter_map(end).collect(),
-            listed: listed.collect::<Result<_, Error>>()?,
+            listed,
+            listed_generations,
             summary: Some(api::PartitionSummary {
                 version: version.0,
                 expires_at_ms,
@@ -453,6 +456,7 @@ impl Recovery {
     pub(super) async fn fence(
         self,
         request: api::FenceZoneRequest,
+        least: Level,
     ) -> Result<api::FenceZoneResponse, Error> {
         let api::FenceZoneRequest { keyspace, zone, settled } = request;
         self.admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})"))).await?;
@@ -465,6 +469,7 @@ impl Recovery {
             return Err(Error::new(Reason::CannotPlace, message));
         }
         let fence = |catalog: &mut Catalog| {
+            catalog.level = catalog.level.max(least);
             let own = catalog.fences.iter().find(|it| it.zone == zone && it.keyspace == keyspace);
             match settled && own.is_none_or(|it| it.is_settled) {
                 true => catalog.fence_disks(&zone, &keyspace),
