@@ -973,9 +973,11 @@ type Grant struct {
 	// more. If zero, it is 100 for a token with narrow rules, and unlimited for any other.
 	Rate uint32 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	// The fingerprint of the one signing key that this token may add.
-	AddsKey       string `protobuf:"bytes,3,opt,name=adds_key,json=addsKey,proto3" json:"adds_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddsKey string `protobuf:"bytes,3,opt,name=adds_key,json=addsKey,proto3" json:"adds_key,omitempty"`
+	// For a server whose token has narrow rules or a rate: it goes on sharing its request IDs with other servers.
+	SharesRequestIds bool `protobuf:"varint,4,opt,name=shares_request_ids,json=sharesRequestIds,proto3" json:"shares_request_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1027,6 +1029,13 @@ func (x *Grant) GetAddsKey() string {
 		return x.AddsKey
 	}
 	return ""
+}
+
+func (x *Grant) GetSharesRequestIds() bool {
+	if x != nil {
+		return x.SharesRequestIds
+	}
+	return false
 }
 
 // A public key that tokens are checked against, and the limits on what they may say.
@@ -6141,11 +6150,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\tR\n" +
 	"partitions\x12-\n" +
 	"\x12partition_prefixes\x18\x04 \x03(\tR\x11partitionPrefixes\x12!\n" +
-	"\fkey_prefixes\x18\x05 \x03(\tR\vkeyPrefixes\"_\n" +
+	"\fkey_prefixes\x18\x05 \x03(\tR\vkeyPrefixes\"\x8d\x01\n" +
 	"\x05Grant\x12'\n" +
 	"\x05rules\x18\x01 \x03(\v2\x11.edgeward.v1.RuleR\x05rules\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\rR\x04rate\x12\x19\n" +
-	"\badds_key\x18\x03 \x01(\tR\aaddsKey\"\x97\x02\n" +
+	"\badds_key\x18\x03 \x01(\tR\aaddsKey\x12,\n" +
+	"\x12shares_request_ids\x18\x04 \x01(\bR\x10sharesRequestIds\"\x97\x02\n" +
 	"\n" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +

@@ -39,7 +39,7 @@ fn translate(id: &mut RequestId, token: &Token) -> Sender {
         let bits = first_bits(blake3::Hasher::new().update(&id.0.to_be_bytes()));
         *id = RequestId::new(id.issued_ms(), bits & !VERSION_BITS);
     }
-    if token.rate().is_some() {
+    if token.rate().is_some() && !token.claims().grant().shares_request_ids {
         std::mem::swap(id, &mut other_id);
     }
     Sender { subject: token.subject_hash(), other_id }

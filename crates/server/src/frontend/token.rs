@@ -37,8 +37,13 @@ impl Token {
             let message = format!("the token's {what} is more than key {} may grant", key.id);
             Err(Error::new(Reason::BadToken, message))
         };
-        if let Some(index) = claims.scope().first_beyond(&Scope::new(key.rules.clone())?) {
+        let key_scope = Scope::new(key.rules.clone())?;
+        if let Some(index) = claims.scope().first_beyond(&key_scope) {
             return beyond(format!("rule {index}"));
+        }
+        // Such a key signs only players' tokens.
+        if claims.grant().shares_request_ids && (key.max_rate > 0 || key_scope.is_narrow()) {
+            return beyond("share in the servers' request IDs".into());
         }
         let rate = match (claims.grant().rate, key.max_rate) {
             (0, 0) => claims.scope().is_narrow().then_some(DEFAULT_RATE),

@@ -132,6 +132,18 @@ async fn a_players_request_ids_are_its_own_and_survive_a_new_token() {
 }
 
 #[tokio::test]
+async fn a_narrowed_server_that_shares_its_ids_can_be_the_first_to_send_anothers_write() {
+    let server = Server::start().await;
+    let rule = json!({ "access": "edit", "keyspaces": ["local"], "partitions": ["match"], "key_prefixes": [""] });
+    let narrowed = sign(&KEY, "shop", &json!({ "rules": [rule], "shares_request_ids": true }));
+    let id = RequestId::generate().to_string();
+    let pay = json!({ "request_id": id, "actions": [{ "add": { "key": "gold", "delta": 1 } }] });
+    for token in [&narrowed, &server.token, &narrowed] {
+        assert_eq!(post(&server, token, "transact", pay.clone()).await["version"], 1);
+    }
+}
+
+#[tokio::test]
 async fn a_write_in_doubt_names_the_id_that_the_player_must_retry_with() {
     let (server, token) = (Server::start().await, player_token("ada", 100_000));
     server.stalled.send_replace(true);

@@ -151,7 +151,8 @@ async fn a_login_key_grants_nothing_beyond_its_limits() {
         assert_eq!(refusal(&server, &token).await, Some(Reason::BadToken), "{changes}");
     }
     let fast = sign(&login, "ada", &json!({ "rate": 51 }));
-    for token in [fast, login.admin_token()] {
+    let sharing = sign(&login, "ada", &json!({ "shares_request_ids": true }));
+    for token in [fast, sharing, login.admin_token()] {
         assert_eq!(refusal(&server, &token).await, Some(Reason::BadToken));
     }
     let long = login.sign("ada", &json::from_json(&within).unwrap(), SystemTime::now() + 2 * HOUR);

@@ -117,7 +117,7 @@ async fn add(args: Add, options: &Options) -> Result<SigningKey> {
         ..SigningKey::default()
     };
     let rules = vec![whole_keyspaces(Access::Admin, &[ALL_KEYSPACES])];
-    let grant = Grant { rules, rate: 0, adds_key: public_key.fingerprint() };
+    let grant = Grant { rules, adds_key: public_key.fingerprint(), ..Grant::default() };
     let signer = args.signer.read(options)?;
     let token = signer.sign("signing-key add", &grant, SystemTime::now() + ADDING_TTL)?;
     let client = options.connect_with(Some(token.secret)).await?;

@@ -41,6 +41,9 @@ struct Create {
     /// The requests a second that each node takes [default: 100 with narrow rules, else no limit]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// For a server with narrow rules or a rate, so that it can repeat other servers' requests
+    #[arg(long)]
+    shares_request_ids: bool,
     #[command(flatten)]
     rules: RuleArgs,
     #[command(flatten)]
@@ -68,7 +71,8 @@ impl Run for Args {
 fn create(args: Create, options: &Options, output: &mut Output) -> Result<()> {
     let (rules, rate) = (args.rules.into_rules(), args.rate.unwrap_or(0));
     let expires_at = SystemTime::now().checked_add(args.ttl).context("--ttl is too long")?;
-    let grant = Grant { rules, rate, ..Grant::default() };
+    let grant =
+        Grant { rules, rate, shares_request_ids: args.shares_request_ids, ..Grant::default() };
     let token = args.signer.read(options)?.sign(&args.subject, &grant, expires_at)?;
     eprintln!("Token {} expires {}.", token.id, relative_time(token.expires_at_ms));
     match output.is_json {
