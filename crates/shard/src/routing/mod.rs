@@ -114,7 +114,9 @@ impl Router {
         }
         let is_trade = matches!(pending.operation(), Operation::Trade(_));
         let led = index.filter(|index| !is_trade && partitions.table()[*index].is_leading());
-        let needs_catalog = led.is_none() || recheck::site(pending.operation()).is_some();
+        let needs_catalog = led.is_none()
+            || recheck::site(pending.operation()).is_some()
+            || recheck::lacks_level(pending.operation(), view.catalog());
         if needs_catalog && recheck::unknown_name(pending.request(), view.catalog()).is_some() {
             return self.recheck.hold(key, traffic, view);
         }

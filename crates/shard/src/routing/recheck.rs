@@ -46,10 +46,19 @@ pub(super) fn fences_name(request: &Request) -> bool {
         && matches!(&request.operation, Operation::Write { body, .. } if body.is_inquiry())
 }
 
+/// Whether it is a step of a trade that would tell an item without its version. Its coordinator has a newer
+/// catalog, or else runs `559070fa`, which knows only one failure that says to finish the upgrade.
+#[inline]
+pub(super) fn lacks_level(operation: &Operation, catalog: &Catalog) -> bool {
+    catalog.level < Level::THIRD
+        && matches!(operation, Operation::Write { body, .. } if body.is_trade() && body.gets_own_write())
+}
+
 /// What the request names that the catalog does not have.
 pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failure> {
     let parts = match &request.operation {
         _ if fences_name(request) => return None,
+        step if lacks_level(step, catalog) => return Some(Failure::NoTradesYet),
         Operation::Trade(_) if catalog.level < Level::TRADES => return Some(Failure::NoTradesYet),
         Operation::Trade(trade)
             if catalog.level < Level::THIRD
