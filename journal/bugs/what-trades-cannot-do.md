@@ -16,7 +16,7 @@ A client writes another key of H, which P37 obliges H to confirm, with a version
 In the second the part never applies, and P17 and P19 allow no version to be skipped for it. H cannot tell the runs apart, so it is wrong in one.
 
 The first run is ruled out only if nobody can read any part before all have versions. A dark `local` holder would then block the keys and watchers of a `regional` decider, against P34.
-So this order and those promises cannot all hold. The story is `open_bug_a_write_that_follows_a_read_of_one_part_gets_its_version_before_another`.
+So this order and those promises cannot all hold. The story is `a_write_that_follows_a_read_of_one_part_gets_its_version_before_another`.
 
 ## Those that could be mended
 
@@ -27,7 +27,7 @@ So this order and those promises cannot all hold. The story is `open_bug_a_write
 | `Outcome` at the decider shows what other parts read, to a token that covers only the decider. Those values are also stored in the decider's zones. | A result must name its partitions, or each holder keep its own share of it. |
 | A part finds its partition full, room is made, and only then does the decider's condition come true. | The part's hold would cover every key. One that is stranded would then stop all writes to a full partition, deletes too, which is worse than the wrong error. Or the decider would first hold its own keys, and the full part be tried again, which is a new step of the protocol. |
 
-The first two have `open_bug_` stories, and the last is the case `full-of-no-moment`.
+The first two are now stated limits, and the others [are mended](../one-id-one-change.md).
 
 ## A reader cannot take a hold
 

@@ -475,6 +475,11 @@ pub enum Failure {
          `edgeward cluster finalize`"
     )]
     NoVersionsYet,
+    #[error(
+        "the trade's result would be stored outside the zones of keyspace {0}: make the gets, adds and \
+         maxes there conditions and puts"
+    )]
+    ResultsAbroad(String),
 }
 
 impl Failure {
@@ -496,9 +501,9 @@ impl Failure {
             | Self::RequestIdFromFuture => Fate::Retry,
             Self::TimedOut
             | Self::InDoubt(_)
-            | Self::Rejected(Rejection::RequestIdExpired | Rejection::MadeByAnother) => {
-                Fate::Unknown
-            }
+            | Self::Rejected(
+                Rejection::RequestIdExpired | Rejection::MadeByAnother | Rejection::OtherDecider,
+            ) => Fate::Unknown,
             Self::NoSuchKeyspace(_)
             | Self::NoSuchPartition
             | Self::Finished
@@ -509,6 +514,7 @@ impl Failure {
             | Self::NoName(_)
             | Self::NoTradesYet
             | Self::NoVersionsYet
+            | Self::ResultsAbroad(_)
             | Self::Rejected(_) => Fate::Refused,
         }
     }

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use edgeward_store::limits::{MAX_TRADE_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{Party, Rejection, RequestId};
+use edgeward_store::{Level, Party, Rejection, RequestId};
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
-use crate::{Address, Catalog, SYSTEM_KEYSPACE, encode};
+use crate::{Address, Catalog, Failure, SYSTEM_KEYSPACE, encode};
 
 /// An attempt at a trade, for which partitions may still hold keys.
 #[derive(Debug)]
@@ -62,20 +62,48 @@ pub fn fingerprint(trade: &Trade) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
-/// The number of the part whose partition keeps the decision and the result. Every attempt must find
-/// the same, so it goes only by what never changes, and not by the order of the parts.
+/// The number of the part whose partition keeps the decision and the result, and why that may not be.
 ///
+/// From level 4 it is the first in rank of the chosen names in whose zones the result may be stored. If
+/// that is not the [`usual_decider`], the usual one must prepare before all others: it may have decided already.
+pub fn decider(trade: &Trade, catalog: &Catalog) -> (usize, Option<Failure>) {
+    let usual = usual_decider(trade, catalog);
+    let Some(confined) = confined_against(usual, trade, catalog) else { return (usual, None) };
+    let may_decide = |it: &usize| {
+        ends_ms(&trade.parts[*it]).is_none() && confined_against(*it, trade, catalog).is_none()
+    };
+    let other =
+        (0..trade.parts.len()).filter(may_decide).max_by_key(|it| rank(&trade.parts[*it], catalog));
+    other.map_or_else(|| (usual, Some(Failure::ResultsAbroad(confined.into()))), |it| (it, None))
+}
+
+/// A keyspace whose values would leave its zones in the result that this part's partition keeps.
+fn confined_against<'a>(decider: usize, trade: &'a Trade, catalog: &Catalog) -> Option<&'a str> {
+    let zones = |part: &TradePart| {
+        catalog.keyspaces.get(&**part.address.keyspace()).map_or(&[][..], |it| &it.zones)
+    };
+    let own = zones(&trade.parts[decider]);
+    let is_within = |zones: &[String]| {
+        zones.is_empty() || !own.is_empty() && own.iter().all(|it| zones.contains(it))
+    };
+    let part = trade.parts.iter().find(|it| !is_within(zones(it)) && it.body.shows_values())?;
+    (catalog.level >= Level::FOURTH && !trade.only_reads()).then(|| &**part.address.keyspace())
+}
+
+/// Every attempt must find the same, so it goes only by what never changes, and not by the order of the parts.
+pub fn usual_decider(trade: &Trade, catalog: &Catalog) -> usize {
+    (0..trade.parts.len())
+        .max_by_key(|it| rank(&trade.parts[*it], catalog))
+        .expect("a trade has a part")
+}
+
 /// A decision must outlast every hold, and nothing is left of an issued name soon after its lifetime.
 /// So the name that lasts longest decides, and of those the lowest that survives the most failures.
-pub fn decider(trade: &Trade, catalog: &Catalog) -> usize {
-    let rank = |number: &usize| {
-        let part = &trade.parts[*number];
-        let keyspace = catalog.keyspaces.get(&**part.address.keyspace());
-        let tolerance = keyspace.map(|it| (it.tolerance.f_z, it.tolerance.f_d));
-        let name = (part.address.keyspace(), part.address.name());
-        (ends_ms(part).unwrap_or(u64::MAX), tolerance, Reverse(name))
-    };
-    (0..trade.parts.len()).max_by_key(rank).expect("a trade has a part")
+fn rank(part: &TradePart, catalog: &Catalog) -> impl Ord {
+    let keyspace = catalog.keyspaces.get(&**part.address.keyspace());
+    let tolerance = keyspace.map(|it| (it.tolerance.f_z, it.tolerance.f_d));
+    let name = (part.address.keyspace(), part.address.name());
+    (ends_ms(part).unwrap_or(u64::MAX), tolerance, Reverse(name))
 }
 
 /// When its partition's lifetime is over, if that has an issued name.

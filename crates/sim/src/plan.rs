@@ -103,6 +103,9 @@ impl Plan {
     /// From this seed on the load has trades, and some drop a keyspace or raise the level.
     pub const FIRST_SEED_WITH_TRADES: u64 = 200_000_000;
 
+    /// From this seed on, some writes and trades that differ have one request ID.
+    pub const FIRST_SEED_WITH_REUSED_IDS: u64 = 400_000_000;
+
     /// The share of the seeds that make limits smaller.
     pub(crate) const SHRUNK_PERCENT: u64 = 67;
 
@@ -190,6 +193,11 @@ impl Plan {
             self.settings.limits.level = Level::TRADES;
         }
         Self { has_trades: true, drops_keyspace, raises_level, ..self }
+    }
+
+    /// Whether its clients send one request ID with several requests.
+    pub(crate) fn reuses_ids(&self) -> bool {
+        self.seed >= Self::FIRST_SEED_WITH_REUSED_IDS && self.first_level() >= Level::FOURTH
     }
 
     /// The lowest level at which its clients trade.

@@ -350,6 +350,22 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Creates a keyspace like `local`, in one zone.
+    pub fn add_confined_keyspace(&mut self, name: &str, zone: ZoneId) -> Result<(), Violation> {
+        let (mut catalog, zones) =
+            (self.catalog.clone(), vec![self.topology.zone(zone).name.clone()]);
+        catalog
+            .keyspaces
+            .insert(name.into(), Keyspace { zones, ..Keyspace::new(Tolerance::LOCAL) });
+        self.publish(catalog)
+    }
+
+    /// Upgrades every node, and raises the level.
+    pub fn finalize(&mut self, level: edgeward_store::Level) -> Result<(), Violation> {
+        self.upgrade_nodes()?;
+        self.publish(Catalog { level, ..self.catalog.clone() })
+    }
+
     /// Takes the first step of a drop.
     pub fn close_keyspace(&mut self, name: &str) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();

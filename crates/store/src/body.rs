@@ -57,6 +57,7 @@ impl Body {
     #[cold]
     pub fn trade_level(&self) -> Level {
         match self.trade_step() {
+            Some(TradeStep::Prepare { request: Some(_), .. }) => Level::FOURTH,
             Some(
                 TradeStep::Conclude(_)
                 | TradeStep::Poll
@@ -189,6 +190,14 @@ impl Body {
     pub fn only_reads(&self) -> bool {
         let reads = |it: &ActionView| matches!(it, ActionView::Get { .. });
         matches!(WriteView::decode(&self.0), Ok(WriteView::Transaction { actions, .. }) if actions.iter().all(reads))
+    }
+
+    /// Whether its results can show a value, or one that was worked out from it.
+    pub fn shows_values(&self) -> bool {
+        let shows = |it: &ActionView| {
+            matches!(it, ActionView::Get { .. } | ActionView::Add { .. } | ActionView::Max { .. })
+        };
+        WriteView::steps(&self.0).1.iter().any(shows)
     }
 
     /// Whether it stands for a read: it is a step of a trade, or leaves no result, and has no action but gets.

@@ -150,8 +150,15 @@ impl Holds {
     }
 
     /// Holds the keys of a part that cannot be done, so that this is still so at the decision.
-    pub(crate) fn hold_stopped(&mut self, attempt: RequestId, others: Vec<Party>, part: &[u8]) {
-        let (claims, part) = (Claim::of_write(part), Bytes::from_static(&EMPTY_TRANSACTION));
+    pub(crate) fn hold_stopped(
+        &mut self,
+        attempt: RequestId,
+        others: Vec<Party>,
+        part: &[u8],
+        more: Option<Claim>,
+    ) {
+        let claims = Claim::of_write(part).into_iter().chain(more).collect();
+        let part = Bytes::from_static(&EMPTY_TRANSACTION);
         self.holds.push(Hold { attempt, others, claims, part, growth: 0 });
     }
 

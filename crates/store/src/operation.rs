@@ -72,6 +72,9 @@ pub enum TradeStep {
         decider: Party,
         /// The rest of the trade's partitions, which prepare too.
         others: Vec<Party>,
+        /// Unless the trade only reads. It needs level 4, and nothing follows it in a write.
+        #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+        request: Option<TradeRequest>,
     },
     /// Gives the request its result, unless it has one or the attempt is fenced.
     Decide(Decision),
@@ -89,6 +92,26 @@ pub enum TradeStep {
     Poll,
     /// Like `Commit`, for a hold that was polled, since another holder has committed.
     Follow,
+}
+
+/// The client's request, of which an attempt at a trade is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in its decision")]
+pub struct TradeRequest {
+    pub id: RequestId,
+    pub sender: Option<Sender>,
+    pub fingerprint: u64,
+}
+
+impl TradeRequest {
+    /// Whether a partition would forget its IDs together with this one, and tell them apart.
+    pub(crate) fn is_made_by(&self, attempt: RequestId) -> bool {
+        let other_id = self.sender.map(|it| it.other_id);
+        let fits = |it: RequestId| {
+            it.issued_ms() == attempt.issued_ms() && ![attempt, RequestId::REPEATABLE].contains(&it)
+        };
+        fits(self.id) && other_id.is_none_or(|it| fits(it) && it != self.id)
+    }
 }
 
 /// What a coordinator asks of a decider.
@@ -134,8 +157,12 @@ pub struct Restore {
     pub unsettled: Bytes,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(bytes: D) -> Result<Bytes, D::Error> {
-    Ok(Bytes::deserialize(bytes).unwrap_or_default())
+fn unless_ended<'de, T, D>(field: D) -> Result<T, D::Error>
+where
+    T: Default + Deserialize<'de>,
+    D: serde::Deserializer<'de>,
+{
+    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 /// What a restore may take the place of. Each includes those before it.

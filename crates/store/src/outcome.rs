@@ -284,6 +284,9 @@ pub enum Rejection {
     Abandoned,
     #[error("a trade must have from 1 to {limit} parts, each in another partition")]
     BadParts { limit: u64 },
+    /// A decider says so if it has been a holder of the same request, and a holder if it has decided it.
+    #[error("another partition has the result of this trade: repeat it under the same request ID")]
+    OtherDecider,
 }
 
 impl Rejection {

@@ -57,6 +57,7 @@ impl Remembered {
         match self {
             // It stands in for a result that there was no room to copy.
             Self::Result { outcome: Err(why @ Rejection::MadeByAnother), .. } => Err(why),
+            Self::Result { outcome: Err(Rejection::OtherDecider), .. } => Ok(None),
             Self::Result { outcome, .. } => Ok(Some(outcome)),
             Self::Nothing | Self::Foreign { .. } => Ok(None),
         }

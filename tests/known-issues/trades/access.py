@@ -2,13 +2,12 @@
 
 import base64
 import json
-import pathlib
 import re
 import shutil
 import sys
 import time
 
-from rig import CONTROL, Rig, add, at, get, new_id, part, put, run
+from rig import CONTROL, Rig, add, at, new_id, part, put, run
 from steps import Verdict, must, until
 
 
@@ -72,22 +71,6 @@ def player_writes_a_parcel() -> Verdict:
         rig.txn(0, "local/ada", put("gold", 1))
         reply = rig.call(0, "put", at("local/ada", key="~transfer/out/1", value="rare"), token=token)
         return "error" not in reply, f"its put gives {reply}"
-
-
-def result_abroad() -> Verdict:
-    """A trade reads a value that is confined to z2, and writes in z0. CONTROL=1: it reads another key."""
-    with Rig(flags=["--no-follow"]) as rig:
-        must(rig, "keyspace", "create", "vault", "--zones", "z2")
-        secret = new_id()
-        rig.txn(6, "vault/ada", put("secret", secret))
-        rig.txn(0, "local/bob", put("gold", 0))
-        parts = [part("local/bob", add("gold", 1)), part("vault/ada", get("other" if CONTROL else "secret"))]
-        rig.surely(0, "trade", dict(request_id=new_id(), parts=parts))
-        rig.kill(*rig.nodes)
-        files = {n: pathlib.Path(f"{rig.dir}/n{n}/data").rglob("*") for n in rig.nodes}
-        holders = {n for n in rig.nodes if any(it.is_file() and secret.encode() in it.read_bytes() for it in files[n])}
-        assert holders & set(rig.zones[2]), "the value cannot be seen even where it belongs"
-        return bool(holders - set(rig.zones[2])), f"the value is on the disks of {sorted(holders)}"
 
 
 def reader_in_a_trade() -> Verdict:

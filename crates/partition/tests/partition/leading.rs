@@ -166,7 +166,8 @@ fn a_leader_whose_catalog_lags_logs_no_step_of_a_trade_and_does_not_refuse_it() 
     let mut group = Group::new();
     let Operation::Write { id, body } = group.put("gold", 1) else { unreachable!() };
     let decider = Party { keyspace: "local".into(), name: "other".into() };
-    let body = Body::of_trade(Some(&body), TradeStep::Prepare { decider, others: vec![] });
+    let body =
+        Body::of_trade(Some(&body), TradeStep::Prepare { decider, others: vec![], request: None });
     let (before, leader) = (last(&group.hosts[0]), &mut group.hosts[0]);
     leader.set_level(Level::default().number());
     let prepare = leader.request(Operation::Write { id, body });

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use world::{Mistake, Rules, Step, World};
+use world::{Ids, Mistake, Rules, Step, World};
 
 const WHOLE: &str = "no read sees half a trade";
 const ONCE: &str = "a request applies at most once in each partition";
@@ -31,8 +31,23 @@ fn opposite_swaps_race_a_retry() {
 #[test]
 fn a_payout_races_a_swap_between_its_participants() {
     for attempts in [vec![0, 1], vec![1, 0]] {
-        explore(Rules { requests: vec![vec![0, 1, 2], vec![1, 2]], attempts, mistake: None });
+        explore(Rules {
+            requests: vec![vec![0, 1, 2], vec![1, 2]],
+            attempts,
+            ids: Ids::Apart,
+            mistake: None,
+        });
     }
+}
+
+#[test]
+fn two_trades_and_a_write_race_under_one_id() {
+    explore(purchases());
+}
+
+#[test]
+fn attempts_at_one_trade_prefer_different_deciders() {
+    explore(Rules { attempts: vec![0, 1, 0], ids: Ids::Repeated, ..swaps() });
 }
 
 #[test]
@@ -50,6 +65,8 @@ fn each_planted_mistake_breaks_a_property() {
         (Mistake::AlwaysWaiting, swaps(), NO_DEADLOCK),
         (Mistake::AnsweringBeforeCommits, swaps(), IN_ORDER),
         (Mistake::TellingBeforeClearing, swaps(), IN_ORDER),
+        (Mistake::NotMarking, purchases(), ONCE),
+        (Mistake::HoldingItsOwnDecision, Rules { ids: Ids::Repeated, ..swaps() }, ONCE),
     ];
     for (mistake, rules, property) in cases {
         let checker = Rules { mistake: Some(mistake), ..rules }.checker();
@@ -61,11 +78,21 @@ fn each_planted_mistake_breaks_a_property() {
 }
 
 fn payout() -> Rules {
-    Rules { requests: vec![vec![0, 1, 2]], attempts: vec![0, 0], mistake: None }
+    Rules { requests: vec![vec![0, 1, 2]], attempts: vec![0, 0], ids: Ids::Apart, mistake: None }
+}
+
+fn purchases() -> Rules {
+    let requests = vec![vec![0, 2], vec![1, 2], vec![2]];
+    Rules { requests, attempts: vec![0, 1, 2], ids: Ids::Reused, mistake: None }
 }
 
 fn swaps() -> Rules {
-    Rules { requests: vec![vec![0, 1], vec![1, 0]], attempts: vec![0, 1], mistake: None }
+    Rules {
+        requests: vec![vec![0, 1], vec![1, 0]],
+        attempts: vec![0, 1],
+        ids: Ids::Apart,
+        mistake: None,
+    }
 }
 
 fn explore(rules: Rules) {
@@ -95,7 +122,7 @@ impl Model for Rules {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(WHOLE, |rules, world| world.is_whole(rules)),
-            Property::<Self>::always(ONCE, |_, world| world.is_at_most_once()),
+            Property::<Self>::always(ONCE, |rules, world| world.is_at_most_once(rules)),
             Property::<Self>::always(ISOLATED, |_, world| world.is_isolated()),
             Property::<Self>::always(IN_ORDER, |_, world| world.is_in_order()),
             Property::<Self>::always(NO_DEADLOCK, |rules, world| !world.has_deadlock(rules)),

@@ -11,7 +11,18 @@ pub(crate) struct Rules {
     pub(crate) requests: Vec<Vec<usize>>,
     /// The request of each attempt, the oldest attempt first.
     pub(crate) attempts: Vec<usize>,
+    pub(crate) ids: Ids,
     pub(crate) mistake: Option<Mistake>,
+}
+
+/// What the requests have in common.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ids {
+    Apart,
+    /// They have one ID. A request of one partition stands for a plain write.
+    Reused,
+    /// They are one trade, whose coordinators prefer different deciders. The first's is at level 3, and marks nothing.
+    Repeated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +47,10 @@ pub(crate) enum Mistake {
     AnsweringBeforeCommits,
     /// A decider gives a request's outcome while it has a decision that may be that request's.
     TellingBeforeClearing,
+    /// A participant does not remember the request's ID.
+    NotMarking,
+    /// It holds its key for a trade that it has decided.
+    HoldingItsOwnDecision,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +94,8 @@ struct Partition {
     seen: [bool; MOST_ATTEMPTS],
     /// The requests that have one.
     answered: [bool; MOST_ATTEMPTS],
+    /// The request for which it has marked an ID that several have.
+    mark: Option<usize>,
     has_forgotten: bool,
     decisions: [bool; MOST_ATTEMPTS],
 }
@@ -125,7 +142,8 @@ impl World {
             allow(!it.has_asked || rules.makes(Mistake::ReleasingInDoubt), Step::GiveUp(number));
             allow(it.has_asked, Step::Decide(number));
             let is_hasty = it.may_commit && rules.makes(Mistake::AnsweringBeforeCommits);
-            allow(count(it.committed) == others.len() || is_hasty, Step::Answer(number));
+            let is_done = count(it.committed) == others.len() && !others.is_empty();
+            allow(is_done || is_hasty, Step::Answer(number));
             allow(true, Step::Outcome(rules.attempts[number]));
             allow(count(it.prepared) > 0, Step::Inquire(number));
             allow(count(it.committed) >= enough, Step::Clear(number));
@@ -168,7 +186,7 @@ impl World {
             }
             Step::Expire(at) => {
                 let partition = &mut self.partitions[at];
-                (partition.seen, partition.answered) = Default::default();
+                (partition.seen, partition.answered, partition.mark) = Default::default();
                 partition.has_forgotten = true;
                 if rules.makes(Mistake::DecisionsExpiring) {
                     partition.decisions = Default::default();
@@ -187,6 +205,11 @@ impl World {
         if partition.refuses(rules) || partition.seen[number] {
             return;
         }
+        let request = rules.attempts[number];
+        if !partition.take_id(request, rules) {
+            partition.seen[number] = true;
+            return;
+        }
         match partition.hold {
             Some(holder) => partition.seen[number] = !rules.waits(number, at, holder),
             None => {
@@ -202,7 +225,7 @@ impl World {
         let decider = &mut self.partitions[at];
         if decider.answered[request] {
             self.attempts[number].may_commit |= rules.makes(Mistake::CommittingOnARepeat);
-        } else if !decider.refuses(rules) && !decider.seen[number] {
+        } else if !decider.refuses(rules) && !decider.seen[number] && !decider.knows_id(rules) {
             match decider.hold {
                 Some(holder) if rules.waits(number, at, holder) => return,
                 Some(_) => decider.seen[number] = true,
@@ -252,8 +275,11 @@ impl World {
         })
     }
 
-    pub(crate) fn is_at_most_once(&self) -> bool {
-        self.partitions.iter().flat_map(|it| it.applied).all(|times| times <= 1)
+    pub(crate) fn is_at_most_once(&self, rules: &Rules) -> bool {
+        self.partitions.iter().all(|it| match rules.ids {
+            Ids::Apart => it.applied.iter().all(|times| *times <= 1),
+            Ids::Reused | Ids::Repeated => it.applied.iter().sum::<u8>() <= 1,
+        })
     }
 
     pub(crate) fn is_isolated(&self) -> bool {
@@ -262,7 +288,10 @@ impl World {
 
     pub(crate) fn has_applied_all(&self, rules: &Rules) -> bool {
         let mut requests = rules.requests.iter().enumerate();
-        requests.all(|(it, all)| all.iter().all(|at| self.partitions[*at].applied[it] == 1))
+        let has_applied = |(it, all): (usize, &Vec<usize>)| {
+            all.iter().all(|at| self.partitions[*at].applied[it] == 1)
+        };
+        if rules.ids == Ids::Apart { requests.all(has_applied) } else { requests.any(has_applied) }
     }
 
     /// Whether some attempts wait for each other, so that only a timer could end that.
@@ -305,6 +334,25 @@ impl World {
 }
 
 impl Partition {
+    fn knows_id(&self, rules: &Rules) -> bool {
+        rules.ids != Ids::Apart && (self.mark.is_some() || self.answered.contains(&true))
+    }
+
+    /// Whether it may hold its key for the request, whose ID it has then marked.
+    fn take_id(&mut self, request: usize, rules: &Rules) -> bool {
+        if rules.ids == Ids::Repeated && request == 0 {
+            return true;
+        } else if !self.knows_id(rules) {
+            let marks = rules.ids != Ids::Apart && !rules.makes(Mistake::NotMarking);
+            self.mark = marks.then_some(request);
+            return true;
+        }
+        match self.mark {
+            Some(marked) => marked == request || rules.ids == Ids::Repeated,
+            None => rules.ids == Ids::Repeated && rules.makes(Mistake::HoldingItsOwnDecision),
+        }
+    }
+
     fn refuses(&self, rules: &Rules) -> bool {
         self.has_forgotten && !rules.makes(Mistake::AcceptingForgottenIds)
     }

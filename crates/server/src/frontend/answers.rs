@@ -119,7 +119,7 @@ fn reason(failure: &Failure) -> Reason {
         Failure::NoSuchPartition => Reason::NoSuchPartition,
         Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
-        Failure::CannotPlace(_) => Reason::CannotPlace,
+        Failure::CannotPlace(_) | Failure::ResultsAbroad(_) => Reason::CannotPlace,
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::NoName(_) => Reason::PartitionFull,
@@ -148,7 +148,9 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
         Rejection::Finished => Reason::Finished,
         Rejection::TransferInRange { .. } => Reason::UnsafeChange,
-        Rejection::Closed | Rejection::Held | Rejection::Abandoned => Reason::Unavailable,
+        Rejection::OtherDecider | Rejection::Closed | Rejection::Held | Rejection::Abandoned => {
+            Reason::Unavailable
+        }
         Rejection::NotRestored(_) => Reason::Overtaken,
     };
     Error::new(reason, rejection)

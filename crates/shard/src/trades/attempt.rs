@@ -15,7 +15,7 @@ use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::MAX_HELD_READ_BYTES;
 use edgeward_store::{
     ActionResult, Body, Decision, Finding, Found, Level, Party, Prepared, Read, Rejection,
-    RequestId, Stopped, TradeStep, Verdict, Written,
+    RequestId, Stopped, TradeRequest, TradeStep, Verdict, Written,
 };
 use edgeward_topology::NodeId;
 
@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     read_bytes: usize,
     /// The partitions that may hold keys, and that have not been told to release them.
     holders: Vec<Address>,
+    /// The parts that are yet to be asked to prepare.
+    unasked: Vec<usize>,
     /// The first part so far whose conditions hold and whose actions cannot be done.
     stopped: Option<(usize, Rejection)>,
     stage: Stage,
@@ -58,13 +60,13 @@ impl Attempt {
         trade: Trade,
         errand: &mut Errand,
     ) -> Self {
-        let (id, decider) =
-            (errand.draw_id(trade.id.issued_ms()), trade::decider(&trade, errand.view().catalog()));
-        let (results, holders, stage) =
-            (vec![None; trade.parts.len()], Vec::new(), Stage::Locating);
+        let id = errand.draw_id(trade.id.issued_ms());
+        let (decider, objection) = trade::decider(&trade, errand.view().catalog());
+        let (results, stage) = (vec![None; trade.parts.len()], Stage::Locating);
+        let (read_bytes, holders, unasked, stopped) = Default::default();
         let mut this =
-            Self { trade, id, decider, results, read_bytes: 0, holders, stopped: None, stage };
-        match refusal {
+            Self { trade, id, decider, results, read_bytes, holders, unasked, stopped, stage };
+        match refusal.or(objection) {
             Some(failure) => this.look_up(Stage::Recalling(failure), errand),
             None => errand.ask(Some(decider), &this.trade.parts[decider], Operation::Locate),
         }
@@ -72,17 +74,36 @@ impl Attempt {
     }
 
     fn prepare(&mut self, errand: &mut Errand) {
-        let (id, decider, parts) = (self.id, self.decider, &self.trade.parts);
-        let party = |number: usize| Party::from(&parts[number].address);
-        for (number, part) in parts.iter().enumerate().filter(|it| it.0 != decider) {
-            let others = (0..parts.len()).filter(|it| ![number, decider].contains(it));
-            let (decider, others) = (party(decider), others.map(party).collect());
-            let body = Body::of_trade(Some(&part.body), TradeStep::Prepare { decider, others });
-            errand.ask(Some(number), part, Operation::Write { id, body });
-            self.holders.push(part.address.clone());
+        let usual = trade::usual_decider(&self.trade, errand.view().catalog());
+        self.unasked = (0..self.trade.parts.len()).filter(|it| *it != self.decider).collect();
+        self.holders =
+            self.unasked.iter().map(|it| self.trade.parts[*it].address.clone()).collect();
+        (self.results[self.decider], self.stage) = (Some(Vec::new()), Stage::Preparing);
+        if usual == self.decider {
+            return self.decide_if_prepared(errand);
         }
-        (self.results[decider], self.stage) = (Some(Vec::new()), Stage::Preparing);
-        self.decide_if_prepared(errand);
+        self.unasked.retain(|it| *it != usual);
+        self.ask_to_prepare(&[usual], errand);
+    }
+
+    fn ask_to_prepare(&self, numbers: &[usize], errand: &mut Errand) {
+        let Trade { id, sender, ref parts } = self.trade;
+        let is_marked = !numbers.is_empty()
+            && errand.view().catalog().level >= Level::FOURTH
+            && !self.trade.only_reads();
+        let request = is_marked.then(|| TradeRequest {
+            id,
+            sender,
+            fingerprint: trade::fingerprint(&self.trade),
+        });
+        let party = |number: usize| Party::from(&parts[number].address);
+        for &number in numbers {
+            let others = (0..parts.len()).filter(|it| ![number, self.decider].contains(it));
+            let (decider, others) = (party(self.decider), others.map(party).collect());
+            let step = TradeStep::Prepare { decider, others, request };
+            let body = Body::of_trade(Some(&parts[number].body), step);
+            errand.ask(Some(number), &parts[number], Operation::Write { id: self.id, body });
+        }
     }
 
     /// The decider's answer has the results of all parts, unless the trade only reads.
@@ -138,6 +159,11 @@ impl Attempt {
     fn on_failure(&mut self, number: usize, failure: Failure, errand: &mut Errand) -> Progress {
         let progress = match failure {
             Failure::Rejected(Rejection::Abandoned) => Progress::Again,
+            Failure::Rejected(Rejection::OtherDecider) => {
+                self.decider = number;
+                self.look_up(Stage::Recalling(failure), errand);
+                Progress::Waiting
+            }
             Failure::Rejected(rejection) => return self.on_rejected(number, rejection, errand),
             Failure::Finished => return self.on_rejected(number, Rejection::Finished, errand),
             // A hold whose fate is unknown still changes nothing.
@@ -178,7 +204,8 @@ impl Attempt {
 
     fn decide_if_prepared(&mut self, errand: &mut Errand) {
         if self.results.contains(&None) {
-            return;
+            let rest = std::mem::take(&mut self.unasked);
+            return self.ask_to_prepare(&rest, errand);
         }
         if let Some((number, rejection)) = self.stopped.take() {
             let (is_before, steps_before) =

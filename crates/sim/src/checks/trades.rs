@@ -5,6 +5,8 @@
 //! that, once, before anybody is told so. Any other answer must be that
 //! of one transaction at some moment since the call, with the parts that were owed by then.
 //!
+//! **A request ID changes each partition at most once,** whatever writes and trades it is sent with.
+//!
 //! Each part also goes into its partition's history, which holds reads, writes and watchers to it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,14 +34,18 @@ pub(crate) struct Trades {
     shadows: BTreeMap<PartitionId, Shadow>,
     /// What each partition has held since each moment, with the parts that it owed.
     pasts: BTreeMap<PartitionId, Vec<(Moment, Items)>>,
+    /// By [`deal_key`].
     deals: BTreeMap<RequestId, Deal>,
     asked_at: BTreeMap<Ticket, Moment>,
     owed: Vec<Debt>,
     /// The writes that have had a result, which a later slot only repeats.
     taken: BTreeSet<(PartitionId, RequestId)>,
+    /// The requests that have made a version in each partition.
+    spent: BTreeSet<(PartitionId, RequestId)>,
 }
 
 struct Deal {
+    id: RequestId,
     parts: Vec<Part>,
     first_asked: (Moment, Micros),
     /// How many of its attempts have not been refused.
@@ -82,13 +88,14 @@ impl Trades {
         });
         let first_asked = (self.now, now);
         let new = || Deal {
+            id: trade.id,
             parts: parts.collect(),
             first_asked,
             doubts: 0,
             applied: None,
             is_denied: false,
         };
-        self.deals.entry(trade.id).or_insert_with(new).doubts += 1;
+        self.deals.entry(key_of(trade)).or_insert_with(new).doubts += 1;
         self.asked_at.insert(ticket, self.now);
     }
 
@@ -149,22 +156,34 @@ impl Trades {
         {
             expiry::check_use(&steps, (&before, &after), *clock)?;
         }
+        if !body.is_trade() && after.version > before.version {
+            self.spend(id, *request)?;
+        }
         let mut changed = vec![id];
         if let Write::Trade { step, .. } = write
             && let TradeStep::Decide(decision) = *step
             && after.decisions.difference(&before.decisions).next().is_some()
             // A view that finds partitions busy makes a trade of its own, which writes nothing.
-            && self.deals.contains_key(request)
+            && let trade = deal_key(*request, decision.fingerprint)
+            && self.deals.contains_key(&trade)
         {
-            changed = self.decide(*request, decision.attempt, level)?;
+            changed = self.decide(trade, decision.attempt, level)?;
             tally.note(Rare::Traded);
         }
         let is_over = |it: &mut Debt| it.partition == id && !after.holds.contains(&it.attempt);
         for debt in Vec::from_iter(self.owed.extract_if(.., is_over)) {
             self.pay(&debt, &before, &after, now)?;
+            if after.version > before.version {
+                self.spend(id, self.deals[&debt.trade].id)?;
+            }
         }
         self.note_moment(changed);
         Ok(())
+    }
+
+    fn spend(&mut self, partition: PartitionId, id: RequestId) -> Result<(), String> {
+        let is_new = id == RequestId::REPEATABLE || self.spent.insert((partition, id));
+        is_new.then_some(()).ok_or_else(|| format!("{id:?} has changed it twice"))
     }
 
     /// Returns the trade's partitions.
@@ -252,7 +271,8 @@ impl Trades {
         result: &Result<Answer, Failure>,
         level: Level,
     ) -> Result<(), Violation> {
-        let (asked_at, deal) = (self.asked_at.remove(&ticket), &self.deals[&trade.id]);
+        let key = key_of(trade);
+        let (asked_at, deal) = (self.asked_at.remove(&ticket), &self.deals[&key]);
         // A view leaves no result, so each attempt reads anew.
         let is_view = trade.only_reads();
         let since = asked_at.filter(|_| is_view).unwrap_or(deal.first_asked.0);
@@ -265,7 +285,7 @@ impl Trades {
                 let told = written(it).effects;
                 (was_ever(&|it| matches!(it, Verdict::Applies(all) if all.concat() == told)), false)
             }
-            Ok(Answer::Written(it)) => (self.is_whole(trade.id, &written(it).effects), false),
+            Ok(Answer::Written(it)) => (self.is_whole(key, &written(it).effects), false),
             Ok(_) => (false, false),
             Err(Failure::Rejected(Rejection::NotAnInteger { action })) => {
                 // Below that level a holder's error does not wait for the other parts' conditions.
@@ -273,7 +293,7 @@ impl Trades {
             }
             Err(_) => (true, false),
         };
-        let deal = self.deals.get_mut(&trade.id).expect("it was asked for");
+        let deal = self.deals.get_mut(&key).expect("it was asked for");
         deal.is_denied |= is_denial;
         deal.doubts -= u32::from(result.as_ref().is_err_and(|it| it.fate() != Fate::Unknown));
         if is_right && (deal.applied.is_none() || !deal.is_denied && deal.doubts > 0) {
@@ -335,6 +355,15 @@ impl Trades {
             })
         })
     }
+}
+
+/// Tells apart the trades that have one request ID.
+fn deal_key(id: RequestId, fingerprint: u64) -> RequestId {
+    RequestId(id.0 ^ u128::from(fingerprint))
+}
+
+fn key_of(trade: &Trade) -> RequestId {
+    deal_key(trade.id, edgeward_schema::trade::fingerprint(trade))
 }
 
 fn first_expiry_ms(sight: &Sight) -> Option<u64> {

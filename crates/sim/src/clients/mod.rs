@@ -3,6 +3,7 @@
 //! Requests and answers take no time on their way. That gives the history the tightest bounds
 //! there can be; `Harm::Pause` holds them up instead.
 
+mod reuse;
 mod trading;
 mod workload;
 

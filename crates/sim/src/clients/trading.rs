@@ -25,6 +25,9 @@ impl Cluster {
                 self.rush_an_offer(first, parties[1]);
             }
             7..9 if parties.len() > 1 => self.flip_a_shop(first, parties[1]),
+            9..19 if parties.len() > 1 && self.plan.reuses_ids() => {
+                self.reuse_an_id(first, &parties[1..]);
+            }
             9..65 if parties.len() > 1 => {
                 let parts = parties.iter().map(|it| (*it, self.draw_part(*it))).collect();
                 let trade = self.trade_from(self.clients.workload.homes[first], parts);
@@ -67,7 +70,11 @@ impl Cluster {
         self.trade_from(site, partitions.iter().map(part).collect())
     }
 
-    fn trade_from(&mut self, site: SiteId, parts: Vec<(usize, Transaction)>) -> Operation {
+    pub(super) fn trade_from(
+        &mut self,
+        site: SiteId,
+        parts: Vec<(usize, Transaction)>,
+    ) -> Operation {
         let origin: NodeId = self.topology.site(site).nodes[0];
         let (partitions, steps): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
         let addresses: Vec<Address> =

@@ -28,6 +28,13 @@ fn seeds_that_trade_drop_keyspaces_and_raise_the_level_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_reuse_request_ids_keep_every_promise() {
+    let seeds = Plan::FIRST_SEED_WITH_REUSED_IDS..Plan::FIRST_SEED_WITH_REUSED_IDS + 60;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty() && summary.tally.get(Rare::Traded) > 0, "{summary}");
+}
+
+#[test]
 fn seeds_with_worn_disks_and_starved_nodes_keep_every_promise_and_reach_the_other_rare_states() {
     let seeds = Plan::FIRST_SEED_WITH_WEAR..Plan::FIRST_SEED_WITH_WEAR + 200;
     let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());

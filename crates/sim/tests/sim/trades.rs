@@ -1,10 +1,12 @@
 //! Transactions across partitions.
 
 mod answers;
+mod confinement;
 mod endings;
 mod expiry;
 mod known_issues;
 mod neighbours;
+mod request_ids;
 
 use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,

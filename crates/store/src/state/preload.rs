@@ -133,7 +133,7 @@ impl Contents {
         self.preload_expiry(clock, body, pager)
     }
 
-    /// A decision looks for a result under its attempt's ID too, and its end for those under the client's.
+    /// A decision looks for a result under its attempt's ID too, and its end and a preparation for those under the client's.
     #[inline]
     fn preload_other_results(
         &mut self,
@@ -147,6 +147,9 @@ impl Contents {
             return Ok(());
         };
         let ids = match *step {
+            TradeStep::Prepare { request: Some(it), .. } => {
+                return self.results.preload(it.id, it.sender, pager);
+            }
             TradeStep::Decide(decision) => vec![decision.attempt],
             TradeStep::Clear | TradeStep::Conclude(_) => self.requests_of(id),
             _ => Vec::new(),

@@ -158,22 +158,29 @@ impl Contents {
             _ => None,
         };
         let fingerprint = if step.is_some() { ATTEMPT_FINGERPRINT } else { fingerprint };
-        match step {
+        let request = match step {
             Some(TradeStep::Decide(decision)) => {
                 return self.decide_once((id, sender), (body, load), &decision, clock, pager);
             }
+            Some(TradeStep::Prepare { request, .. }) => request,
             // Holds and decisions outlast results, so these come before any test of the ID.
             Some(step) if let Some(outcome) = self.settle(id, &step, clock, pager)? => {
                 return Ok(outcome);
             }
-            _ => {}
-        }
+            _ => None,
+        };
+        let checked = request.map_or(Ok(Ok(())), |it| self.check_request(id, &it, pager))?;
         let load = match self.way(id, body) {
+            _ if checked.is_err() => checked.clone(),
             Way::Free => load,
             Way::Waits => Err(Rejection::Held),
             Way::GivesUp => Err(Rejection::Abandoned),
         };
-        self.write_once((id, sender), (body, load), fingerprint, clock, pager)
+        let outcome = self.write_once((id, sender), (body, load), fingerprint, clock, pager)?;
+        if let (Some(request), Ok(())) = (request, checked) {
+            self.mark_request(id, &request, pager)?;
+        }
+        Ok(outcome)
     }
 
     /// A step whose ID is new, and that no hold is in the way of.
@@ -185,7 +192,7 @@ impl Contents {
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
         match step {
-            TradeStep::Prepare { decider, others } => {
+            TradeStep::Prepare { decider, others, .. } => {
                 self.prepare(id, (part, [vec![decider], others].concat()), clock, pager)
             }
             TradeStep::Decide(decision) => self.decide((id, part), decision, clock, pager),
@@ -256,7 +263,15 @@ impl Contents {
         let plan = match self.plan_part(part, Version(0), read_room, clock, pager)? {
             Ok(plan) => plan,
             Err(Err(rejection)) if self.level >= Level::THIRD => {
-                self.change_holds(|it| it.hold_stopped(attempt, others, part));
+                // Any write could make room, so a part that lacks it stands for every key.
+                let is_full = matches!(rejection, Rejection::PartitionFull { .. });
+                let rest =
+                    || (is_full && self.level >= Level::FOURTH).then(|| Claim::everything(false));
+                if self.is_held(rest) {
+                    return Ok(Err(Rejection::Abandoned));
+                }
+                let rest = rest();
+                self.change_holds(|it| it.hold_stopped(attempt, others, part, rest));
                 return Ok(Err(rejection));
             }
             Err(outcome) => return Ok(outcome),

@@ -136,7 +136,18 @@ impl Dice {
             (None, 1..4) => (id, TradeStep::Decide(decision)),
             (None, _) => {
                 self.prepared.push(id);
-                (id, TradeStep::Prepare { decider: party, others: Vec::new() })
+                // It may be any earlier request of that time.
+                let earlier = self
+                    .sent
+                    .iter()
+                    .rev()
+                    .map(|it| it.0)
+                    .find(|it| it.issued_ms() == id.issued_ms());
+                let own = earlier.unwrap_or(decision.attempt);
+                let sender = Some(Sender { subject: 1, other_id: RequestId(own.0 ^ 1 << 79) });
+                let request =
+                    (own.0 % 2 == 0).then_some(TradeRequest { id: own, sender, fingerprint: 1 });
+                (id, TradeStep::Prepare { decider: party, others: Vec::new(), request })
             }
         };
         let has_part = matches!(step, TradeStep::Prepare { .. } | TradeStep::Decide(_));

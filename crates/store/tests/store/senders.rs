@@ -152,15 +152,32 @@ fn an_other_id_from_another_time_is_ignored() {
     assert_eq!(replica.send(id, body).unwrap().version, Version(2));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it applied twice")]
-    fn a_write_that_a_player_repeats_before_the_server_has_sent_it_applies_once() {
-        let mut replica = Replica::new();
-        Player(3).pay(&mut replica).unwrap();
-        Server(1).pay(&mut replica).unwrap();
-        assert_ne!(replica.value("gold"), Some(text("50")), "it applied twice");
+impl Token {
+    /// Holds keys for the trade with this fingerprint, and lets them go.
+    fn prepare(self, replica: &mut Replica, fingerprint: u64) -> Result<(), Rejection> {
+        let (attempt, (id, sender)) = (replica.next_id(), self.translate());
+        let decider = Party { keyspace: "local".into(), name: text("other") };
+        let request = Some(TradeRequest { id, sender: Some(sender), fingerprint });
+        let step = TradeStep::Prepare { decider, others: Vec::new(), request };
+        let part = Body::encode(&actions_only([add("gold", 25)]))?;
+        let outcome = replica.send(attempt, Body::of_trade(Some(&part), step));
+        replica.send(attempt, Body::of_trade(None, TradeStep::Release)).ok();
+        replica.reopen();
+        outcome.map(drop)
     }
+}
+
+#[test]
+fn a_holder_keeps_an_id_for_its_trade_and_a_player_takes_only_its_own() {
+    let mut replica = Replica::at(Level::FOURTH);
+    assert_eq!(Player(5).prepare(&mut replica, 8), Ok(()));
+    for token in [Server(1), Server(3), Player(3)] {
+        assert_eq!(token.prepare(&mut replica, 7), Ok(()), "{token:?}");
+        assert_eq!(token.prepare(&mut replica, 8), Err(Rejection::RequestIdReused));
+        assert_eq!(token.pay(&mut replica), Err(Rejection::RequestIdReused));
+        assert_eq!(token.look_up(&mut replica), Ok(None));
+    }
+    assert_eq!(Player(7).prepare(&mut replica, 7), Err(Rejection::MadeByAnother));
+    assert!(Player(7).pay(&mut replica).is_ok());
+    assert_eq!(Player(7).prepare(&mut replica, 9), Err(Rejection::RequestIdReused));
 }

@@ -38,7 +38,7 @@ impl Replica {
     }
 
     fn prepare_as(&mut self, attempt: RequestId, action: Action) -> Outcome {
-        let step = TradeStep::Prepare { decider: party(), others: vec![party()] };
+        let step = TradeStep::Prepare { decider: party(), others: vec![party()], request: None };
         self.step(attempt, Some(&part([action])), step)
     }
 
@@ -188,8 +188,10 @@ fn below_the_third_level_a_leader_adds_no_hold_to_a_key_that_is_due() {
     replica.hold(get("offer"));
     let mut refuses = |elapsed_ms, key| {
         replica.tick(elapsed_ms);
-        let (id, step) =
-            (replica.next_id(), TradeStep::Prepare { decider: party(), others: vec![] });
+        let (id, step) = (
+            replica.next_id(),
+            TradeStep::Prepare { decider: party(), others: vec![], request: None },
+        );
         replica.state.would_put_expiry_off(id, &Body::of_trade(Some(&part([get(key)])), step))
     };
     assert_eq!(
@@ -222,6 +224,26 @@ fn other_writes_cannot_take_the_room_that_a_part_needs() {
     }
     replica.end(attempt, TradeStep::Commit);
     assert_eq!(replica.value("large").map(|it| it.len()), Some(100_000));
+}
+
+#[test]
+fn a_part_that_finds_no_room_keeps_the_partition_full_until_its_decision() {
+    let mut replica = Replica::at(Level::FOURTH);
+    let large = |key: &str| put(key, vec![0; MAX_VALUE_BYTES]);
+    for number in 0.. {
+        if replica.write(&actions_only([large(&number.to_string())])).is_err() {
+            break;
+        }
+    }
+    let (other, early, attempt) = (replica.hold(delete("0")), replica.next_id(), replica.next_id());
+    assert_eq!(replica.prepare_as(early, large("sword")), Err(Rejection::Abandoned));
+    replica.end(other, TradeStep::Release);
+    let full = Rejection::PartitionFull { limit: MAX_PARTITION_BYTES };
+    assert_eq!(replica.prepare_as(attempt, large("sword")), Err(full));
+    assert_eq!(replica.write(&actions_only([delete("0")])), Err(Rejection::Held));
+    assert!(replica.value("0").is_some());
+    replica.end(attempt, TradeStep::Release);
+    replica.act([delete("0"), large("sword")]);
 }
 
 #[test]
@@ -426,7 +448,7 @@ fn holds_and_decisions_keep_their_bytes() {
 
 #[test]
 fn a_decision_whose_result_awaits_a_holders_version_needs_the_third_level() {
-    let step = TradeStep::Prepare { decider: party(), others: vec![] };
+    let step = TradeStep::Prepare { decider: party(), others: vec![], request: None };
     let mut holder = Replica::at(Level::THIRD);
     let attempt = holder.next_id();
     let mut written =

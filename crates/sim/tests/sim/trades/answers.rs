@@ -79,24 +79,30 @@ fn a_trade_that_needs_the_third_level_keeps_its_result_from_before_the_roll()
     Ok(())
 }
 
+/// The story sends the steps as a coordinator of `559070fa` does.
+#[test]
+fn a_step_that_needs_the_third_level_is_refused_at_once_until_then() -> Result<(), Violation> {
+    let mut plan = calm();
+    plan.settings.limits.level = Level::TRADES;
+    let mut market = Market::open_in([0, 1], plan)?;
+    let mut part = add("gold", 1);
+    part.actions.push(Action::Get { key: "gold".into() });
+    let Operation::Write { id, body } = market.cluster.identify(&Write::Transaction(part)) else {
+        unreachable!()
+    };
+    let step =
+        TradeStep::Prepare { decider: (&market.ada).into(), others: Vec::new(), request: None };
+    let prepare = Operation::Write { id, body: Body::of_trade(Some(&body), step) };
+    for node in market.cluster.all().iter() {
+        let answer = market.cluster.ask_as(None, node, &market.bob, prepare.clone())?;
+        assert_eq!(answer, Err(Failure::NoTradesYet), "{node}");
+    }
+    assert_eq!(market.paid()?, 0);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "it applied twice")]
-    fn an_id_that_is_sent_again_with_other_partitions_applies_once() {
-        let mut market = Market::open().unwrap();
-        let (abel, mut payment) = (market.join("abel", 7).unwrap(), market.payment(1));
-        market.ask(payment.clone()).unwrap().expect("it is calm");
-        let Operation::Trade(trade) = &mut payment else { panic!("it is a trade") };
-        let carl = market.join("carl", 7).unwrap();
-        (trade.parts[0].address, trade.parts[1].address) = (abel.clone(), carl.clone());
-        let before = market.read(7, &carl).unwrap().expect("it is calm");
-        market.write(7, &abel, &Write::Transaction(add("gold", 100))).unwrap().expect("it is calm");
-        drop(market.cluster.ask_as(None, COORDINATOR, &abel, payment).unwrap());
-        let after = market.read(7, &carl).unwrap().expect("it is calm");
-        assert_eq!(before, after, "it applied twice");
-    }
 
     #[test]
     #[should_panic(expected = "its outcome is not told")]

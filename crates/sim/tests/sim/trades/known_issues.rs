@@ -3,38 +3,6 @@
 use super::endings::steps;
 use super::*;
 
-fn get_gold() -> Transaction {
-    steps([Action::Get { key: "gold".into() }])
-}
-
-/// The values that gets have read.
-fn values(results: &[ActionResult]) -> Vec<String> {
-    let value = |result: &ActionResult| match result {
-        ActionResult::Got(Some(it)) => Some(String::from_utf8_lossy(&it.value).into_owned()),
-        _ => None,
-    };
-    results.iter().filter_map(value).collect()
-}
-
-fn read_by(outcome: Outcome) -> Vec<String> {
-    match outcome {
-        Ok(Ok(Answer::Written(it))) => values(&it.results),
-        other => panic!("a transaction gave {other:?}"),
-    }
-}
-
-#[test]
-#[should_panic(expected = r#"the retry read ["99", "1"]"#)]
-fn a_trade_that_only_reads_keeps_its_result() {
-    let mut market = Market::open().unwrap();
-    let parts = [(&market.ada, get_gold()), (&market.bob, get_gold())];
-    let (view, payment) = (market.cluster.draw_trade(COORDINATOR, &parts), market.payment(1));
-    assert_eq!(read_by(market.ask(view.clone())), ["100", "0"]);
-    market.ask(payment).unwrap().unwrap();
-    let again = read_by(market.ask(view));
-    assert_eq!(again, ["100", "0"], "the retry read {again:?}");
-}
-
 #[test]
 #[should_panic(expected = "the view gave Err(NoRoom)")]
 fn a_view_of_busy_partitions_is_served_by_nodes_that_are_low_on_room() {
