@@ -13,6 +13,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A ballot for every handoff](handoff-ballots.md): why a move does not pass its ballot on, as DPaxos does.
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [The last guard](forks.md): a true copy is not dropped for a revived group, and why one slot and digest were too few.
+- [A fault model](fault-model.md): which losses no node can prevent, and the fixes of those that it can.
 - [Repairs on a crowded core](crowded-repairs.md): fewer turns, and elections that outlast their timers.
 - [A disk that cannot heal is replaced](disks-that-cannot-heal.md): an old disk beside any earlier loss was a failure that nothing repaired.
 - [An old disk heals before its debts are paid](healing.md): what still lost partitions in `chaos` on one core.
@@ -121,6 +122,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The demo's build time](demo-build-time.md): which optimisations a first look can do without.
 - [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
 - [Trades](trades.md): a protocol for one transaction across partitions, and its model.
+- [One ID, one change](one-id-one-change.md): what holders remember, and a decider for confined results.
 - [One consistent cut](backup-cut.md): a backup that keeps the steps of transfers in order, without clocks.
 - [Object stores](object-stores.md): whose retries to use, and how long an upload may take.
 - [Listing partitions](listing-partitions.md): from twelve seconds to one round trip, and backups with it.

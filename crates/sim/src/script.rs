@@ -327,7 +327,7 @@ impl Cluster {
     /// Does what the zone's servers do once they know of that.
     pub fn note_return(&mut self, zone: ZoneId) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        catalog.note_return(&self.topology.zone(zone).name, 0);
+        catalog.note_return(&self.topology.zone(zone).name);
         self.publish(catalog)
     }
 
@@ -348,6 +348,22 @@ impl Cluster {
             None => catalog.finish_drop(name),
         }
         self.publish(catalog)
+    }
+
+    /// Creates a keyspace like `local`, in one zone.
+    pub fn add_confined_keyspace(&mut self, name: &str, zone: ZoneId) -> Result<(), Violation> {
+        let (mut catalog, zones) =
+            (self.catalog.clone(), vec![self.topology.zone(zone).name.clone()]);
+        catalog
+            .keyspaces
+            .insert(name.into(), Keyspace { zones, ..Keyspace::new(Tolerance::LOCAL) });
+        self.publish(catalog)
+    }
+
+    /// Upgrades every node, and raises the level.
+    pub fn finalize(&mut self, level: edgeward_store::Level) -> Result<(), Violation> {
+        self.upgrade_nodes()?;
+        self.publish(Catalog { level, ..self.catalog.clone() })
     }
 
     /// Takes the first step of a drop.

@@ -310,6 +310,9 @@ pub enum Rejection {
     Abandoned,
     #[error("a trade must have from 1 to {limit} parts, each in another partition")]
     BadParts { limit: u64 },
+    /// A decider says so if it has been a holder of the same request, and a holder if it has decided it.
+    #[error("another partition has the result of this trade: repeat it under the same request ID")]
+    OtherDecider,
     /// It is not remembered. The same request may succeed in the keyspace's next edition.
     #[error("the keyspace is being replaced by a restore: try again shortly")]
     Sealed,

@@ -94,7 +94,9 @@ impl Recovery {
         let lists_names = request.keyspace == SYSTEM_KEYSPACE || is_registry(&request.partition);
         let items = || page.items.iter().filter(|_| own_copy && lists_names);
         let entries = items().filter(|it| Listing::is_entry(it));
-        let listed = entries.map(|it| Ok(decode(it)?.address.name().clone()));
+        let listed =
+            entries.map(|it| decode(it).map(|it| (it.address.name().clone(), it.floor.generation)));
+        let (listed, listed_generations) = listed.collect::<Result<_, Error>>()?;
         let (slot, trades) = match exported.basis {
             Basis::Counted(slot, it) => {
                 (Some(slot.0), Some(trade_records::shown(it, &self.caller)))
@@ -104,7 +106,8 @@ impl Recovery {
         };
         Ok(api::ExportPartitionResponse {
             ends: items().filter_map(|it| end(it, &self.catalog)).collect(),
-            listed: listed.collect::<Result<_, Error>>()?,
+            listed,
+            listed_generations,
             summary: Some(api::PartitionSummary {
                 version: version.0,
                 expires_at_ms,
@@ -349,6 +352,7 @@ impl Recovery {
     pub(super) async fn fence(
         self,
         request: api::FenceZoneRequest,
+        least: Level,
     ) -> Result<api::FenceZoneResponse, Error> {
         let api::FenceZoneRequest { keyspace, zone, settled } = request;
         let keyspace = self
@@ -363,6 +367,7 @@ impl Recovery {
             return Err(Error::new(Reason::CannotPlace, message));
         }
         let fence = |catalog: &mut Catalog| {
+            catalog.level = catalog.level.max(least);
             let own = catalog.fences.iter().find(|it| it.zone == zone && it.keyspace == keyspace);
             match settled && own.is_none_or(|it| it.is_settled) {
                 true => catalog.fence_disks(&zone, &keyspace),
