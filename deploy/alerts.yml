@@ -78,7 +78,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the time that most zones agree on"
-          description: "Mend its time service. The cluster ignores the clock unless most zones go wrong too."
+          description: "Mend its time service. The cluster ignores the clock."
+      - alert: EdgewardTimeJumpRefused
+        expr: edgeward_time_refused == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most zones' clocks have jumped, and {{ $labels.instance }} does not follow them"
+          description: "If they are wrong, mend them. If they are right, writes may be refused until you run `edgeward cluster accept-time`."
       - alert: EdgewardTimeNotAgreed
         expr: edgeward_agreed_time_seconds == 0
         for: 5m
@@ -92,7 +99,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The agreed time at {{ $labels.instance }} differs from the monitoring server's"
-          description: "Either that server's clock is wrong, or those of most zones are, and keys and tokens expire at the wrong time. Mend the clocks; nothing needs a restart."
+          description: "Unless that server's clock is wrong, keys and tokens expire at the wrong time. Mend the nodes' clocks, and run `edgeward cluster accept-time`."
       - alert: EdgewardDiskSetAside
         expr: edgeward_disks_set_aside_total > 0
         for: 0m

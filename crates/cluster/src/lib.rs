@@ -48,7 +48,7 @@ pub mod timeouts;
 mod view;
 mod watermarks;
 
-pub use agreed_time::AgreedTime;
+pub use agreed_time::{AgreedTime, LONGEST_TIME_STEP_MS};
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
 pub use lifecycle::Room;
@@ -69,7 +69,7 @@ pub use placement::{
     unavailable, with_enough_voters, without_unreported_disks,
 };
 pub use report::{
-    AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, PeerStatus, Phase, RANKED, Rates,
+    AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,
     SETTLING_GRACE, ScrubTotals, SentTotals, Served, Slack, Stats, Status, Totals, Trace,
 };
 pub use runs::Runs;

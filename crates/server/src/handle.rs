@@ -94,6 +94,8 @@ pub(crate) struct Shared {
     pub(crate) slow: AtomicBool,
     /// An operator's word for the disk, which the present run has yet to judge.
     word: Mutex<Option<Word>>,
+    /// Added to the monotonic clock, this gives the time that an operator has given, until a run takes it.
+    accepted_offset_ms: AtomicI64,
     /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
@@ -135,6 +137,7 @@ impl NodeHandle {
             has_stepped_aside: AtomicBool::new(false),
             slow: AtomicBool::new(false),
             word: Mutex::default(),
+            accepted_offset_ms: AtomicI64::new(NOT_AGREED),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             reached_offset_ms: AtomicI64::new(NOT_AGREED),
@@ -270,6 +273,12 @@ impl NodeHandle {
         *self.shared.word.lock().expect("no holder panics") = status.is_some().then_some(word);
     }
 
+    /// Passes on an operator's word that it is now `unix_ms`.
+    pub(crate) fn accept_time(&self, unix_ms: i64) {
+        let offset_ms = unix_ms - (edgeward_link::now_us() / 1000) as i64;
+        self.shared.accepted_offset_ms.store(offset_ms, Relaxed);
+    }
+
     /// Whether it is worth a client's while. A node that is low on room still reads and deletes.
     pub(crate) fn takes_requests(&self) -> bool {
         self.shared.ready.load(Relaxed) && !self.shared.has_stepped_aside.load(Relaxed)
@@ -362,7 +371,7 @@ impl NodePort {
         };
         self.shared.caught_up_at.store(version, Release);
         self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
-        self.shared.slow.store(status.as_ref().is_some_and(|it| it.is_slow), Relaxed);
+        self.shared.slow.store(status.as_ref().is_some_and(|it| it.outliers.is_slow), Relaxed);
         self.shared.status.send_replace(status.map(Arc::new));
     }
 
@@ -414,6 +423,10 @@ impl NodePort {
 impl Shared {
     pub(crate) fn take_word(&self) -> Option<Word> {
         self.word.lock().expect("no holder panics").take()
+    }
+
+    pub(crate) fn take_accepted_ms(&self) -> Option<u64> {
+        time_by(&self.accepted_offset_ms.swap(NOT_AGREED, Relaxed).into())
     }
 
     /// Adds a read or a write that succeeded to the histograms of latency.

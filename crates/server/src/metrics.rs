@@ -328,13 +328,18 @@ impl Metrics {
 }
 
 fn register_status(registry: &mut Registry, status: &Status) {
-    let Status { stats, totals, peers, .. } = status;
+    let Status { stats, totals, peers, outliers, .. } = status;
     let down = peers.iter().filter(|peer| !peer.is_up).count();
     let detoured = peers.iter().filter(|peer| peer.is_detoured).count();
     let is = |standing| u64::from(status.standing == standing);
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
-        ("slow", "Whether it is much slower than the rest of its zone", status.is_slow.into()),
+        ("slow", "Whether it is much slower than the rest of its zone", outliers.is_slow.into()),
+        (
+            "time_refused",
+            "Whether most zones' clocks jumped",
+            outliers.refused_jump.is_some().into(),
+        ),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
         ("disk_old", "Whether the disk has gone back, and has not caught up", is(Standing::Old)),
         ("awaiting_keepers", "Whether too few keepers have judged the disk", is(Standing::Unknown)),

@@ -146,7 +146,7 @@ func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Phase.Descriptor instead.
 func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Whose it is.
@@ -201,7 +201,7 @@ func (x NodeStatus_Certificate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Certificate_Kind.Descriptor instead.
 func (NodeStatus_Certificate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22, 1, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 1, 0}
 }
 
 // A node goes through these in order, except that a drain can be called off.
@@ -254,7 +254,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // What may be read of a node's own copy.
@@ -307,7 +307,7 @@ func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
 func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -360,7 +360,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53, 0}
 }
 
 // One of these.
@@ -417,7 +417,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -470,7 +470,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // Asks for the topology.
@@ -1457,6 +1457,89 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
+// An operator's word for the time.
+type AcceptTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The present, as a Unix time. Only clocks that are within a minute of it are followed.
+	UnixMs        uint64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptTimeRequest) Reset() {
+	*x = AcceptTimeRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptTimeRequest) ProtoMessage() {}
+
+func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
+func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AcceptTimeRequest) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// The node acts on it within a few seconds.
+type AcceptTimeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptTimeResponse) Reset() {
+	*x = AcceptTimeResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptTimeResponse) ProtoMessage() {}
+
+func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
+func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
 // Carries no private key.
 type InstallCertificateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1469,7 +1552,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1564,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1577,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InstallCertificateRequest) GetPem() string {
@@ -1513,7 +1596,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1608,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1621,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // Names one of the sealed certificates that a node was issued.
@@ -1552,7 +1635,7 @@ type OpenSuccessorRequest struct {
 
 func (x *OpenSuccessorRequest) Reset() {
 	*x = OpenSuccessorRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1647,7 @@ func (x *OpenSuccessorRequest) String() string {
 func (*OpenSuccessorRequest) ProtoMessage() {}
 
 func (x *OpenSuccessorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1660,7 @@ func (x *OpenSuccessorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSuccessorRequest.ProtoReflect.Descriptor instead.
 func (*OpenSuccessorRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenSuccessorRequest) GetNode() uint32 {
@@ -1604,7 +1687,7 @@ type OpenSuccessorResponse struct {
 
 func (x *OpenSuccessorResponse) Reset() {
 	*x = OpenSuccessorResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1699,7 @@ func (x *OpenSuccessorResponse) String() string {
 func (*OpenSuccessorResponse) ProtoMessage() {}
 
 func (x *OpenSuccessorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1712,7 @@ func (x *OpenSuccessorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSuccessorResponse.ProtoReflect.Descriptor instead.
 func (*OpenSuccessorResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSuccessorResponse) GetKey() []byte {
@@ -1648,7 +1731,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1743,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1756,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 // A node's view of itself and its surroundings.
@@ -1706,14 +1789,16 @@ type NodeStatus struct {
 	// The cluster's level, as far as it knows.
 	Level uint32 `protobuf:"varint,27,opt,name=level,proto3" json:"level,omitempty"`
 	// Those in use. There are none without TLS.
-	Certificates  []*NodeStatus_Certificate `protobuf:"bytes,35,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Certificates []*NodeStatus_Certificate `protobuf:"bytes,35,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// One that it does not follow until `AcceptTime` is called.
+	RefusedJump   *NodeStatus_Jump `protobuf:"bytes,40,opt,name=refused_jump,json=refusedJump,proto3" json:"refused_jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1810,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1823,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -1867,6 +1952,13 @@ func (x *NodeStatus) GetCertificates() []*NodeStatus_Certificate {
 	return nil
 }
 
+func (x *NodeStatus) GetRefusedJump() *NodeStatus_Jump {
+	if x != nil {
+		return x.RefusedJump
+	}
+	return nil
+}
+
 // What a node holds. A second or so old.
 type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1919,7 +2011,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2023,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2036,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stats) GetLeading() uint64 {
@@ -2106,7 +2198,7 @@ type Stranded struct {
 
 func (x *Stranded) Reset() {
 	*x = Stranded{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2210,7 @@ func (x *Stranded) String() string {
 func (*Stranded) ProtoMessage() {}
 
 func (x *Stranded) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2223,7 @@ func (x *Stranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
 func (*Stranded) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stranded) GetNode() uint32 {
@@ -2182,7 +2274,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2286,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2299,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Totals) GetWrites() uint64 {
@@ -2298,7 +2390,7 @@ type EventCounts struct {
 
 func (x *EventCounts) Reset() {
 	*x = EventCounts{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2402,7 @@ func (x *EventCounts) String() string {
 func (*EventCounts) ProtoMessage() {}
 
 func (x *EventCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2415,7 @@ func (x *EventCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounts.ProtoReflect.Descriptor instead.
 func (*EventCounts) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EventCounts) GetElections() uint64 {
@@ -2391,7 +2483,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2495,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2508,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 // A topology as an operator writes it.
@@ -2432,7 +2524,7 @@ type TopologyFile struct {
 
 func (x *TopologyFile) Reset() {
 	*x = TopologyFile{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2536,7 @@ func (x *TopologyFile) String() string {
 func (*TopologyFile) ProtoMessage() {}
 
 func (x *TopologyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2549,7 @@ func (x *TopologyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFile.ProtoReflect.Descriptor instead.
 func (*TopologyFile) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TopologyFile) GetToml() string {
@@ -2485,7 +2577,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2589,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2602,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetNodeStateRequest) GetNodes() []uint32 {
@@ -2539,7 +2631,7 @@ type GetRelianceRequest struct {
 
 func (x *GetRelianceRequest) Reset() {
 	*x = GetRelianceRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2643,7 @@ func (x *GetRelianceRequest) String() string {
 func (*GetRelianceRequest) ProtoMessage() {}
 
 func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2656,7 @@ func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelianceRequest.ProtoReflect.Descriptor instead.
 func (*GetRelianceRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRelianceRequest) GetNodes() []uint32 {
@@ -2596,7 +2688,7 @@ type Reliance struct {
 
 func (x *Reliance) Reset() {
 	*x = Reliance{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2700,7 @@ func (x *Reliance) String() string {
 func (*Reliance) ProtoMessage() {}
 
 func (x *Reliance) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2713,7 @@ func (x *Reliance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reliance.ProtoReflect.Descriptor instead.
 func (*Reliance) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reliance) GetLeading() uint64 {
@@ -2656,7 +2748,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2760,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2773,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FinalizeRequest) GetForce() bool {
@@ -2704,7 +2796,7 @@ type FinalizeResponse struct {
 
 func (x *FinalizeResponse) Reset() {
 	*x = FinalizeResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2808,7 @@ func (x *FinalizeResponse) String() string {
 func (*FinalizeResponse) ProtoMessage() {}
 
 func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2821,7 @@ func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FinalizeResponse) GetPreviousLevel() uint32 {
@@ -2780,7 +2872,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2884,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2897,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartitionsRequest) GetKeyspace() string {
@@ -2891,7 +2983,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2995,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3008,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
@@ -2987,7 +3079,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3091,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3104,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -3047,7 +3139,7 @@ type IdentifyClusterRequest struct {
 
 func (x *IdentifyClusterRequest) Reset() {
 	*x = IdentifyClusterRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3151,7 @@ func (x *IdentifyClusterRequest) String() string {
 func (*IdentifyClusterRequest) ProtoMessage() {}
 
 func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3164,7 @@ func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IdentifyClusterRequest) GetKeyspace() string {
@@ -3093,7 +3185,7 @@ type IdentifyClusterResponse struct {
 
 func (x *IdentifyClusterResponse) Reset() {
 	*x = IdentifyClusterResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3197,7 @@ func (x *IdentifyClusterResponse) String() string {
 func (*IdentifyClusterResponse) ProtoMessage() {}
 
 func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3210,7 @@ func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IdentifyClusterResponse) GetId() string {
@@ -3145,7 +3237,7 @@ type PartitionSummary struct {
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3249,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3262,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -3212,7 +3304,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3316,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3329,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -3272,7 +3364,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3376,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3389,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -3376,7 +3468,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3480,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3493,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -3547,7 +3639,7 @@ type ExportChangesRequest struct {
 
 func (x *ExportChangesRequest) Reset() {
 	*x = ExportChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3651,7 @@ func (x *ExportChangesRequest) String() string {
 func (*ExportChangesRequest) ProtoMessage() {}
 
 func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3664,7 @@ func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesRequest.ProtoReflect.Descriptor instead.
 func (*ExportChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportChangesRequest) GetKeyspace() string {
@@ -3635,7 +3727,7 @@ type ExportChangesResponse struct {
 
 func (x *ExportChangesResponse) Reset() {
 	*x = ExportChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3739,7 @@ func (x *ExportChangesResponse) String() string {
 func (*ExportChangesResponse) ProtoMessage() {}
 
 func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3752,7 @@ func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportChangesResponse) GetAfter() uint64 {
@@ -3738,7 +3830,7 @@ type KeepChangesRequest struct {
 
 func (x *KeepChangesRequest) Reset() {
 	*x = KeepChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3842,7 @@ func (x *KeepChangesRequest) String() string {
 func (*KeepChangesRequest) ProtoMessage() {}
 
 func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3855,7 @@ func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesRequest.ProtoReflect.Descriptor instead.
 func (*KeepChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeepChangesRequest) GetKeyspace() string {
@@ -3789,7 +3881,7 @@ type KeepChangesResponse struct {
 
 func (x *KeepChangesResponse) Reset() {
 	*x = KeepChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3893,7 @@ func (x *KeepChangesResponse) String() string {
 func (*KeepChangesResponse) ProtoMessage() {}
 
 func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3906,7 @@ func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesResponse.ProtoReflect.Descriptor instead.
 func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 // A directory tombstone or an epitaph.
@@ -3833,7 +3925,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3937,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3950,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *End) GetKeyspace() string {
@@ -3909,7 +4001,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4013,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4026,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -3969,7 +4061,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4073,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4086,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4047,7 +4139,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4151,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4164,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TrackRestoreResponse) GetKeyspaceBirth() uint64 {
@@ -4127,7 +4219,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4231,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4244,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -4267,7 +4359,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4371,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4384,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -4354,7 +4446,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4458,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4471,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -4405,7 +4497,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4509,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4522,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -4476,7 +4568,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4580,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4593,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -4552,7 +4644,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4564,7 +4656,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4577,7 +4669,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -4656,7 +4748,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4760,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4773,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -4734,7 +4826,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4838,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4851,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -4794,7 +4886,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4898,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4911,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -4850,7 +4942,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4954,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4967,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -4938,7 +5030,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5042,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5055,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -4992,7 +5084,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5096,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5109,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -5066,7 +5158,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5170,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5183,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -5120,7 +5212,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5224,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5294,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5306,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5355,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5367,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5337,7 +5429,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5441,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5454,7 @@ func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Peer.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *NodeStatus_Peer) GetNode() uint32 {
@@ -5395,7 +5487,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5499,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5512,7 @@ func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Certificate.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Certificate) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *NodeStatus_Certificate) GetKind() NodeStatus_Certificate_Kind {
@@ -5451,6 +5543,61 @@ func (x *NodeStatus_Certificate) GetCannotRenew() bool {
 	return false
 }
 
+// A step of most zones' clocks.
+type NodeStatus_Jump struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ahead of the node's time, or behind it if negative.
+	ByMs int64 `protobuf:"varint,1,opt,name=by_ms,json=byMs,proto3" json:"by_ms,omitempty"`
+	// What they read, as a Unix time.
+	ToMs          uint64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus_Jump) Reset() {
+	*x = NodeStatus_Jump{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus_Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus_Jump) ProtoMessage() {}
+
+func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus_Jump.ProtoReflect.Descriptor instead.
+func (*NodeStatus_Jump) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 2}
+}
+
+func (x *NodeStatus_Jump) GetByMs() int64 {
+	if x != nil {
+		return x.ByMs
+	}
+	return 0
+}
+
+func (x *NodeStatus_Jump) GetToMs() uint64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
 // What the directory holds for one partition.
 type ListPartitionsResponse_Entry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -5479,7 +5626,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5491,7 +5638,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5504,7 +5651,7 @@ func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
@@ -5588,7 +5735,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +5747,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +5760,7 @@ func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Party.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Party) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *ExportChangesResponse_Party) GetKeyspace() string {
@@ -5643,7 +5790,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5655,7 +5802,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5668,7 +5815,7 @@ func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Trade.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Trade) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *ExportChangesResponse_Trade) GetVersion() uint64 {
@@ -5728,7 +5875,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5740,7 +5887,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5900,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -5878,7 +6025,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +6037,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6050,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -5945,7 +6092,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5957,7 +6104,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5970,7 +6117,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -6002,7 +6149,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6014,7 +6161,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6174,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -6061,7 +6208,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6220,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6233,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -6184,7 +6331,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLossB\a\n" +
 	"\x05_node\"\x0f\n" +
-	"\rVouchResponse\"-\n" +
+	"\rVouchResponse\",\n" +
+	"\x11AcceptTimeRequest\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\"\x14\n" +
+	"\x12AcceptTimeResponse\"-\n" +
 	"\x19InstallCertificateRequest\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\tR\x03pem\"\x1c\n" +
 	"\x1aInstallCertificateResponse\"F\n" +
@@ -6193,7 +6343,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\x84\t\n" +
+	"\x10GetStatusRequest\"\xf7\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -6214,7 +6364,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\arelease\x18\x19 \x01(\tR\arelease\x12!\n" +
 	"\fnewest_level\x18\x1a \x01(\rR\vnewestLevel\x12\x14\n" +
 	"\x05level\x18\x1b \x01(\rR\x05level\x12G\n" +
-	"\fcertificates\x18# \x03(\v2#.edgeward.v1.NodeStatus.CertificateR\fcertificates\x1a*\n" +
+	"\fcertificates\x18# \x03(\v2#.edgeward.v1.NodeStatus.CertificateR\fcertificates\x12?\n" +
+	"\frefused_jump\x18( \x01(\v2\x1c.edgeward.v1.NodeStatus.JumpR\vrefusedJump\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +
@@ -6227,7 +6378,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_NODE\x10\x01\x12\x12\n" +
 	"\x0eKIND_AUTHORITY\x10\x02\x12\x0f\n" +
-	"\vKIND_PUBLIC\x10\x03\"\xa5\x01\n" +
+	"\vKIND_PUBLIC\x10\x03\x1a0\n" +
+	"\x04Jump\x12\x13\n" +
+	"\x05by_ms\x18\x01 \x01(\x03R\x04byMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x04R\x04toMs\"\xa5\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_CHECKING\x10\x01\x12\x11\n" +
@@ -6630,7 +6784,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\x80\x13\n" +
+	"\fACCESS_ADMIN\x10\x032\xcf\x13\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -6647,7 +6801,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fSetNodeState\x12 .edgeward.v1.SetNodeStateRequest\x1a\x19.edgeward.v1.TopologyFile\x12E\n" +
 	"\vGetReliance\x12\x1f.edgeward.v1.GetRelianceRequest\x1a\x15.edgeward.v1.Reliance\x12G\n" +
 	"\bFinalize\x12\x1c.edgeward.v1.FinalizeRequest\x1a\x1d.edgeward.v1.FinalizeResponse\x12>\n" +
-	"\x05Vouch\x12\x19.edgeward.v1.VouchRequest\x1a\x1a.edgeward.v1.VouchResponse\x12e\n" +
+	"\x05Vouch\x12\x19.edgeward.v1.VouchRequest\x1a\x1a.edgeward.v1.VouchResponse\x12M\n" +
+	"\n" +
+	"AcceptTime\x12\x1e.edgeward.v1.AcceptTimeRequest\x1a\x1f.edgeward.v1.AcceptTimeResponse\x12e\n" +
 	"\x12InstallCertificate\x12&.edgeward.v1.InstallCertificateRequest\x1a'.edgeward.v1.InstallCertificateResponse\x12V\n" +
 	"\rOpenSuccessor\x12!.edgeward.v1.OpenSuccessorRequest\x1a\".edgeward.v1.OpenSuccessorResponse\x12\\\n" +
 	"\x0fIdentifyCluster\x12#.edgeward.v1.IdentifyClusterRequest\x1a$.edgeward.v1.IdentifyClusterResponse\x12\\\n" +
@@ -6675,7 +6831,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
@@ -6702,196 +6858,202 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),               // 22: edgeward.v1.RevokeTokenResponse
 	(*VouchRequest)(nil),                      // 23: edgeward.v1.VouchRequest
 	(*VouchResponse)(nil),                     // 24: edgeward.v1.VouchResponse
-	(*InstallCertificateRequest)(nil),         // 25: edgeward.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil),        // 26: edgeward.v1.InstallCertificateResponse
-	(*OpenSuccessorRequest)(nil),              // 27: edgeward.v1.OpenSuccessorRequest
-	(*OpenSuccessorResponse)(nil),             // 28: edgeward.v1.OpenSuccessorResponse
-	(*GetStatusRequest)(nil),                  // 29: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 30: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 31: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 32: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 33: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 34: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 35: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 36: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 37: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 38: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 39: edgeward.v1.Reliance
-	(*FinalizeRequest)(nil),                   // 40: edgeward.v1.FinalizeRequest
-	(*FinalizeResponse)(nil),                  // 41: edgeward.v1.FinalizeResponse
-	(*ListPartitionsRequest)(nil),             // 42: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 43: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 44: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 45: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 46: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 47: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                         // 48: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 49: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 50: edgeward.v1.ExportPartitionResponse
-	(*ExportChangesRequest)(nil),              // 51: edgeward.v1.ExportChangesRequest
-	(*ExportChangesResponse)(nil),             // 52: edgeward.v1.ExportChangesResponse
-	(*KeepChangesRequest)(nil),                // 53: edgeward.v1.KeepChangesRequest
-	(*KeepChangesResponse)(nil),               // 54: edgeward.v1.KeepChangesResponse
-	(*End)(nil),                               // 55: edgeward.v1.End
-	(*Gap)(nil),                               // 56: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 57: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 58: edgeward.v1.TrackRestoreResponse
-	(*RestorePartitionRequest)(nil),           // 59: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 60: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 61: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 62: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 63: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 64: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 65: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 66: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 67: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 68: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 69: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 70: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 71: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 72: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 73: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 74: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 75: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 76: edgeward.v1.NodeStatus.Certificate
-	nil,                                       // 77: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 78: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 79: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 80: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 81: edgeward.v1.ExportChangesResponse.Trade
-	nil,                                       // 82: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 83: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 84: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 85: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 86: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 87: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 88: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 89: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 90: edgeward.v1.Item
-	(*Ballot)(nil), // 91: edgeward.v1.Ballot
-	(*Change)(nil), // 92: edgeward.v1.Change
-	(*Intent)(nil), // 93: edgeward.v1.Intent
+	(*AcceptTimeRequest)(nil),                 // 25: edgeward.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),                // 26: edgeward.v1.AcceptTimeResponse
+	(*InstallCertificateRequest)(nil),         // 27: edgeward.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil),        // 28: edgeward.v1.InstallCertificateResponse
+	(*OpenSuccessorRequest)(nil),              // 29: edgeward.v1.OpenSuccessorRequest
+	(*OpenSuccessorResponse)(nil),             // 30: edgeward.v1.OpenSuccessorResponse
+	(*GetStatusRequest)(nil),                  // 31: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 32: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 33: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 34: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 35: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 36: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 37: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 38: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 39: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 40: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 41: edgeward.v1.Reliance
+	(*FinalizeRequest)(nil),                   // 42: edgeward.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),                  // 43: edgeward.v1.FinalizeResponse
+	(*ListPartitionsRequest)(nil),             // 44: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 45: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 46: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 47: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 48: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 49: edgeward.v1.PartitionSummary
+	(*TimeRange)(nil),                         // 50: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 51: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 52: edgeward.v1.ExportPartitionResponse
+	(*ExportChangesRequest)(nil),              // 53: edgeward.v1.ExportChangesRequest
+	(*ExportChangesResponse)(nil),             // 54: edgeward.v1.ExportChangesResponse
+	(*KeepChangesRequest)(nil),                // 55: edgeward.v1.KeepChangesRequest
+	(*KeepChangesResponse)(nil),               // 56: edgeward.v1.KeepChangesResponse
+	(*End)(nil),                               // 57: edgeward.v1.End
+	(*Gap)(nil),                               // 58: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 59: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 60: edgeward.v1.TrackRestoreResponse
+	(*RestorePartitionRequest)(nil),           // 61: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 62: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 63: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 64: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 65: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 66: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 67: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 68: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 69: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 70: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 71: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 72: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 73: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 74: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 75: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 76: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 77: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 78: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 79: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 80: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 81: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 82: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 83: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 84: edgeward.v1.ExportChangesResponse.Trade
+	nil,                                       // 85: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 86: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 87: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 88: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 89: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 90: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 91: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 92: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 93: edgeward.v1.Item
+	(*Ballot)(nil), // 94: edgeward.v1.Ballot
+	(*Change)(nil), // 95: edgeward.v1.Change
+	(*Intent)(nil), // 96: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	72, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	74, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	12, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	15, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	15, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	17, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	75, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	31, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	33, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	34, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	76, // 11: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	32, // 12: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	77, // 13: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
-	3,  // 14: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	78, // 15: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	78, // 16: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	83, // 17: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	48, // 18: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	4,  // 19: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	47, // 20: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	90, // 21: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	79, // 22: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	91, // 23: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	56, // 24: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	55, // 25: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	92, // 26: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	81, // 27: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	47, // 28: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	5,  // 29: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	47, // 30: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	90, // 31: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	82, // 32: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	60, // 33: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	6,  // 34: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	91, // 35: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	83, // 36: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	88, // 37: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	89, // 38: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	44, // 39: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	73, // 40: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	74, // 41: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	2,  // 42: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	91, // 43: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	44, // 44: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	80, // 45: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	93, // 46: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	87, // 47: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	91, // 48: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	86, // 49: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	7,  // 50: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	84, // 51: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	85, // 52: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	91, // 53: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	91, // 54: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	44, // 55: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	8,  // 56: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	29, // 57: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	10, // 58: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	12, // 59: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 60: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	42, // 61: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	18, // 62: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	17, // 63: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	20, // 64: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	21, // 65: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	35, // 66: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	36, // 67: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	37, // 68: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	38, // 69: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	40, // 70: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	23, // 71: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	25, // 72: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	27, // 73: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	45, // 74: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	49, // 75: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	51, // 76: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	53, // 77: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	57, // 78: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	59, // 79: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	62, // 80: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	64, // 81: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	66, // 82: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	68, // 83: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	70, // 84: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	9,  // 85: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	30, // 86: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	11, // 87: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	12, // 88: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 89: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	43, // 90: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	19, // 91: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	17, // 92: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 93: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	22, // 94: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	36, // 95: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 96: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 97: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	39, // 98: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	41, // 99: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	24, // 100: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	26, // 101: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	28, // 102: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	46, // 103: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	50, // 104: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	52, // 105: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	54, // 106: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	58, // 107: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	61, // 108: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	63, // 109: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	65, // 110: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	67, // 111: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	69, // 112: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	71, // 113: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	85, // [85:114] is the sub-list for method output_type
-	56, // [56:85] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	77, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	33, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	35, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	36, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	78, // 11: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	79, // 12: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	34, // 13: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	80, // 14: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	3,  // 15: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	81, // 16: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	81, // 17: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	86, // 18: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	50, // 19: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	4,  // 20: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	49, // 21: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	93, // 22: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	82, // 23: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	94, // 24: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	58, // 25: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	57, // 26: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	95, // 27: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	84, // 28: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	49, // 29: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	5,  // 30: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	49, // 31: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	93, // 32: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	85, // 33: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	62, // 34: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	6,  // 35: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	94, // 36: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	86, // 37: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	91, // 38: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	92, // 39: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	46, // 40: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	75, // 41: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	76, // 42: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	2,  // 43: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	94, // 44: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	46, // 45: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	83, // 46: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	96, // 47: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	90, // 48: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	94, // 49: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	89, // 50: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	7,  // 51: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	87, // 52: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	88, // 53: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	94, // 54: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	94, // 55: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	46, // 56: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	8,  // 57: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	31, // 58: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	10, // 59: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	12, // 60: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	13, // 61: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	44, // 62: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	18, // 63: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	17, // 64: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	20, // 65: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	21, // 66: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	37, // 67: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	38, // 68: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	39, // 69: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	40, // 70: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	42, // 71: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	23, // 72: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	25, // 73: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
+	27, // 74: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	29, // 75: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	47, // 76: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	51, // 77: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	53, // 78: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	55, // 79: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	59, // 80: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	61, // 81: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	64, // 82: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	66, // 83: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	68, // 84: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	70, // 85: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	72, // 86: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	9,  // 87: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	32, // 88: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	11, // 89: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	12, // 90: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	14, // 91: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	45, // 92: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	19, // 93: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	17, // 94: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 95: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	22, // 96: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	38, // 97: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	38, // 98: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	38, // 99: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	41, // 100: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	43, // 101: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	24, // 102: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	26, // 103: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	28, // 104: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	30, // 105: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	48, // 106: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	52, // 107: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	54, // 108: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	56, // 109: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	60, // 110: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	63, // 111: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	65, // 112: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	67, // 113: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	69, // 114: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	71, // 115: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	73, // 116: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	87, // [87:117] is the sub-list for method output_type
+	57, // [57:87] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -6902,23 +7064,23 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_edgeward_proto_init()
 	file_edgeward_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[49].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[50].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[75].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[57].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[73].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   82,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

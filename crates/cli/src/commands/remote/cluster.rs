@@ -12,6 +12,7 @@ use edgeward_topology::{NodeId, Topology};
 use serde_json::json;
 
 use super::Run;
+use super::accept_time::accept_time;
 use super::invite::Invite;
 use super::output::Output;
 use super::renew::Renew;
@@ -76,6 +77,11 @@ enum Action {
     /// that are silent. Use it only if you know that the disks were not put back to an earlier state.
     /// On a backup or a snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Vouch(Vouch),
+    /// Let the nodes follow a jump of most zones' clocks, if those agree with this machine's
+    ///
+    /// Nodes refuse a jump of over a minute, and `edgeward status` then says so. Once you accept it,
+    /// every key, partition and token that is due by the new time EXPIRES AT ONCE.
+    AcceptTime,
 }
 
 #[derive(clap::Args)]
@@ -89,6 +95,7 @@ impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = match self.action {
             Action::Vouch(vouch) => return vouch.run(options, output).await,
+            Action::AcceptTime => return accept_time(&options.connect().await?, output).await,
             Action::Renew(renew) => return renew.run(options, output).await,
             Action::Invite(ref invite) => options.connect_trusting(invite.ca_path()).await?,
             _ => options.connect().await?,
@@ -102,7 +109,9 @@ impl Run for Args {
                     .await
                     .map(|()| true);
             }
-            Action::Vouch(_) | Action::Renew(_) => unreachable!("they have returned"),
+            Action::Vouch(_) | Action::AcceptTime | Action::Renew(_) => {
+                unreachable!("they have returned")
+            }
             Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
             Action::Topology => return output.raw(file.toml.as_bytes()).map(|()| true),
             Action::Apply { file } => {

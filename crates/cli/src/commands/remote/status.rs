@@ -20,7 +20,7 @@ use super::weak_directory::weak_directory;
 use crate::connection::{EXPIRED_CERTIFICATE, Options, met_expired_certificate};
 
 const PATIENCE: Duration = Duration::from_secs(2);
-const ASKED_AT_ONCE: usize = 200;
+pub(super) const ASKED_AT_ONCE: usize = 200;
 /// A larger cluster is shown by zone.
 const MAX_LISTED_NODES: usize = 60;
 const MAX_NAMED_NODES: usize = 8;
@@ -274,6 +274,7 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
         }
     }
     problems.extend(refusing);
+    problems.extend(refused_jump(reports));
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for report in reports {
         if let Some(trouble) = report.trouble() {
@@ -309,6 +310,22 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
     }
     problems.extend(nearly_full(reports));
     problems
+}
+
+fn refused_jump(reports: &[Report]) -> Option<String> {
+    let jumps =
+        reports.iter().filter_map(|it| Some((it.node.id, it.status.as_ref().ok()?.refused_jump?)));
+    let (nodes, jumps): (Vec<_>, Vec<_>) = jumps.unzip();
+    let by_ms = jumps.first()?.by_ms;
+    Some(format!(
+        "{}: most zones' clocks have jumped {} by {}, and are not followed. If they are wrong, mend \
+         them. If they are right, run `edgeward cluster accept-time`.",
+        names(&nodes),
+        if by_ms > 0 { "ahead" } else { "back" },
+        humantime::format_duration(Duration::from_secs(
+            (by_ms.unsigned_abs() + 30_000) / 60_000 * 60
+        )),
+    ))
 }
 
 fn ending_certificates(reports: &[Report]) -> Vec<String> {

@@ -177,6 +177,14 @@ impl Cluster for Service {
         Ok(Response::new(vouching::vouch(caller, request.into_inner()).await?))
     }
 
+    async fn accept_time(
+        &self,
+        request: Request<api::AcceptTimeRequest>,
+    ) -> Answer<api::AcceptTimeResponse> {
+        let (caller, _) = Caller::once_started(&request).await?;
+        Ok(Response::new(vouching::accept_time(&caller, request.into_inner())?))
+    }
+
     async fn install_certificate(
         &self,
         request: Request<api::InstallCertificateRequest>,

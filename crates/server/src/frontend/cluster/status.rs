@@ -15,7 +15,7 @@ macro_rules! mirror {
 }
 
 pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
-    use api::node_status::{Peer, Phase as Shown};
+    use api::node_status::{Jump, Peer, Phase as Shown};
     let (catalog, counts) = (handle.catalog(), handle.counts());
     let (site, zone) = place(handle.me(), &catalog.topology);
     let events = Some(mirror!(counts => EventCounts {
@@ -56,6 +56,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase_detail,
         disk_stalled: status.disk_stalled,
         disk_low: handle.metrics().disk_low.get() != 0,
+        refused_jump: status.outliers.refused_jump.map(|(by_ms, to_ms)| Jump { by_ms, to_ms }),
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats)),
