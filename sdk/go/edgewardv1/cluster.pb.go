@@ -1791,7 +1791,9 @@ type NodeStatus struct {
 	// Those in use. There are none without TLS.
 	Certificates []*NodeStatus_Certificate `protobuf:"bytes,35,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// One that it does not follow until `AcceptTime` is called.
-	RefusedJump   *NodeStatus_Jump `protobuf:"bytes,40,opt,name=refused_jump,json=refusedJump,proto3" json:"refused_jump,omitempty"`
+	RefusedJump *NodeStatus_Jump `protobuf:"bytes,40,opt,name=refused_jump,json=refusedJump,proto3" json:"refused_jump,omitempty"`
+	// Whether it is given no partitions until its host has a name.
+	AwaitsHost    bool `protobuf:"varint,41,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1959,13 @@ func (x *NodeStatus) GetRefusedJump() *NodeStatus_Jump {
 		return x.RefusedJump
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetAwaitsHost() bool {
+	if x != nil {
+		return x.AwaitsHost
+	}
+	return false
 }
 
 // What a node holds. A second or so old.
@@ -6343,7 +6352,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xf7\t\n" +
+	"\x10GetStatusRequest\"\x98\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -6365,7 +6375,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fnewest_level\x18\x1a \x01(\rR\vnewestLevel\x12\x14\n" +
 	"\x05level\x18\x1b \x01(\rR\x05level\x12G\n" +
 	"\fcertificates\x18# \x03(\v2#.edgeward.v1.NodeStatus.CertificateR\fcertificates\x12?\n" +
-	"\frefused_jump\x18( \x01(\v2\x1c.edgeward.v1.NodeStatus.JumpR\vrefusedJump\x1a*\n" +
+	"\frefused_jump\x18( \x01(\v2\x1c.edgeward.v1.NodeStatus.JumpR\vrefusedJump\x12\x1f\n" +
+	"\vawaits_host\x18) \x01(\bR\n" +
+	"awaitsHost\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +

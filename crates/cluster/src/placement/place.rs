@@ -186,7 +186,8 @@ fn improve_followers(
         return None;
     };
     let has_new_members = configuration.members().iter().any(|it| !present.members().contains(it));
-    has_new_members.then_some(Target { leader, configuration, rule })
+    let is_allowed = configuration.members().iter().all(|it| placer.bar(it.node).is_none());
+    (has_new_members && is_allowed).then_some(Target { leader, configuration, rule })
 }
 
 impl Profile<'_> {

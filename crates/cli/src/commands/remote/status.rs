@@ -175,6 +175,10 @@ impl Report<'_> {
                 "low on disk space, so its groups take new data only while the others are up. Free \
                  some space, or add nodes. Until then, stop no other node."
             }
+            Phase::Serving if status.awaits_host => {
+                "given no partitions until the host has a name. If that lasts, see the log, or \
+                 start the node with `--host`."
+            }
             Phase::Serving => return None,
             Phase::Opening => "opening the disk. If that lasts, check for free space.",
             Phase::Checking if status.catalog_version == 0 && status.incarnation != 0 => {
