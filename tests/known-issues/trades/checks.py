@@ -9,19 +9,6 @@ from rig import CONTROL, Rig, at, put, reason, run
 from steps import Verdict, must, until
 
 
-def two_stops() -> Verdict:
-    """Two zones of one node each ask whether they can stop. CONTROL=1: the first stops before the second asks."""
-    with Rig(size=1) as rig:
-        must(rig, "keyspace", "create", "thin", "--f-d", "0", "--f-z", "1")
-        rig.txn(0, "thin/ada", put("gold", 1))
-        until(lambda: rig.cli("cluster", "can-stop", "n1")[0] == 0)
-        if CONTROL:
-            rig.kill(1)
-            time.sleep(5)
-        code, said = rig.cli("cluster", "can-stop", "n2")
-        return code == 0, f"n1 may stop, and n2 is told: {said!r}"
-
-
 def slow_zone() -> Verdict:
     """Every sync in one zone takes 2 s. CONTROL=1: none does."""
     with Rig(flags=["--no-follow"]) as rig:

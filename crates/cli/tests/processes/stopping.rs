@@ -36,10 +36,11 @@ fn nodes_of_two_zones_that_share_a_partition_with_groups_of_one_may_not_stop_tog
     let file = TopologyFile::grid([3, 1, 1], |_, _| 10, loopback_addresses());
     let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
     cluster.start_and_wait();
-    until_it_says(&cluster, "cluster can-stop n0", 0, "Yes");
-    until_it_says(&cluster, "cluster can-stop n0 n1", 3, "stop one of them at a time");
+    until_it_says(&cluster, "cluster can-stop n0 --alone", 0, "Yes");
+    until_it_says(&cluster, "cluster can-stop n0", 3, "say so with --alone");
+    until_it_says(&cluster, "cluster can-stop n0 n1 --alone", 3, "stop one of them at a time");
     cluster.kill(NodeId(1)).unwrap();
-    until_it_says(&cluster, "cluster can-stop n0", 3, "n0: needed");
+    until_it_says(&cluster, "cluster can-stop n0 --alone", 3, "n0: needed");
 }
 
 /// The directory is in the other zones, and still names the former members, whose disks are all there.

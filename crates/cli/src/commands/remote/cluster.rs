@@ -62,7 +62,13 @@ enum Action {
     /// Remove drained nodes for good. They may be running or dead
     Remove(Nodes),
     /// Say whether some nodes can all be stopped now, with every group keeping a majority. Exits with 3 if not
-    CanStop(Nodes),
+    CanStop {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// Declare that nobody stops any other node meanwhile, in any zone. Nodes with partitions of f_d = 0 need that
+        #[arg(long)]
+        alone: bool,
+    },
     /// End an upgrade: raise the cluster to its nodes' level. No node can go back after that
     ///
     /// Nodes that are down take no part again until they have been upgraded.
@@ -119,8 +125,9 @@ impl Run for Args {
                 let toml = toml.with_context(|| format!("cannot read {}", file.display()))?;
                 return apply(&client, &topology, toml, output).await.map(|()| true);
             }
-            Action::CanStop(nodes) => {
-                return can_stop(&client, &nodes.resolve(&topology)?, &topology, output).await;
+            Action::CanStop { nodes, alone } => {
+                let nodes = nodes.resolve(&topology)?;
+                return can_stop(&client, (&nodes, *alone), &topology, output).await;
             }
             Action::Finalize { force } => return finalize(&client, *force, output).await,
             Action::Drain { nodes, .. } => (nodes, State::Draining, "Draining {}."),
