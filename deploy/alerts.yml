@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is much slower than the rest of its zone, and leads nothing"
           description: "Look for another program that takes its CPU, a slow disk, or a congested link. It gets its partitions back by itself."
+      - alert: EdgewardZoneSlow
+        expr: max(edgeward_slow_zones) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most disks of a zone take over a second to sync"
+          description: "`edgeward status` names the zone. Check its storage."
       - alert: EdgewardClockWrong
         expr: abs(edgeward_clock_error_milliseconds) > 2000
         for: 1m

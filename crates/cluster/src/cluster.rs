@@ -607,6 +607,9 @@ impl Cluster {
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
             outliers: Outliers {
                 is_slow: view.is_slow(view.me().node),
+                slow_zones: (zone_disks(view).slow_zones())
+                    .map(|it| view.topology().zone(it).name.clone())
+                    .collect(),
                 refused_jump: view.time().refused_jump(view.now()),
             },
             lacks_catalog: self.lacks_catalog(),

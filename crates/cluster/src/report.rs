@@ -125,6 +125,8 @@ pub struct Status {
 pub struct Outliers {
     /// Whether most of its neighbours find it much slower than the rest of their zone.
     pub is_slow: bool,
+    /// The zones most of whose disks have for a while taken over a second.
+    pub slow_zones: Vec<String>,
     /// See [`crate::AgreedTime::refused_jump`].
     pub refused_jump: Option<(i64, u64)>,
 }

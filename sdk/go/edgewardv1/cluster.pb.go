@@ -1793,7 +1793,9 @@ type NodeStatus struct {
 	// One that it does not follow until `AcceptTime` is called.
 	RefusedJump *NodeStatus_Jump `protobuf:"bytes,40,opt,name=refused_jump,json=refusedJump,proto3" json:"refused_jump,omitempty"`
 	// Whether it is given no partitions until its host has a name.
-	AwaitsHost    bool `protobuf:"varint,41,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
+	AwaitsHost bool `protobuf:"varint,41,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
+	// Those of the zones that it hears whose disks mostly take over a second.
+	SlowZones     []string `protobuf:"bytes,42,rep,name=slow_zones,json=slowZones,proto3" json:"slow_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1966,6 +1968,13 @@ func (x *NodeStatus) GetAwaitsHost() bool {
 		return x.AwaitsHost
 	}
 	return false
+}
+
+func (x *NodeStatus) GetSlowZones() []string {
+	if x != nil {
+		return x.SlowZones
+	}
+	return nil
 }
 
 // What a node holds. A second or so old.
@@ -6352,7 +6361,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\n" +
+	"\x10GetStatusRequest\"\xb7\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -6377,7 +6386,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fcertificates\x18# \x03(\v2#.edgeward.v1.NodeStatus.CertificateR\fcertificates\x12?\n" +
 	"\frefused_jump\x18( \x01(\v2\x1c.edgeward.v1.NodeStatus.JumpR\vrefusedJump\x12\x1f\n" +
 	"\vawaits_host\x18) \x01(\bR\n" +
-	"awaitsHost\x1a*\n" +
+	"awaitsHost\x12\x1d\n" +
+	"\n" +
+	"slow_zones\x18* \x03(\tR\tslowZones\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +

@@ -1,6 +1,6 @@
 //! `edgeward status`. It asks each node by itself, so it needs no quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -279,6 +279,7 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
     }
     problems.extend(refusing);
     problems.extend(refused_jump(reports));
+    problems.extend(slow_zones(reports));
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for report in reports {
         if let Some(trouble) = report.trouble() {
@@ -330,6 +331,18 @@ fn refused_jump(reports: &[Report]) -> Option<String> {
             (by_ms.unsigned_abs() + 30_000) / 60_000 * 60
         )),
     ))
+}
+
+fn slow_zones(reports: &[Report]) -> Vec<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let zones = BTreeSet::from_iter(statuses.flat_map(|it| &it.slow_zones));
+    let line = |zone| {
+        format!(
+            "Most disks of zone {zone} take over a second to sync, and so do its writes. Partitions \
+             that can do without it have left. Check its storage."
+        )
+    };
+    zones.into_iter().map(line).collect()
 }
 
 fn ending_certificates(reports: &[Report]) -> Vec<String> {
