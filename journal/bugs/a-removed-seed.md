@@ -35,3 +35,11 @@ Nodes trust each other by design, and `ca.key` makes nodes. Whoever holds that k
 ## What is left
 
 A client does not know a removed node by its certificate. So it trusts one that a balancer, or a seed that is spelled otherwise, still leads to.
+
+## A root that is begun again
+
+We meant to join the revocations of all nodes that answer a rebuild. That gains nothing: catalogs form one line, and the rebuild already takes the newest that any of them has.
+We then guessed that a *silent* node could know more, and built a way for it to write that to the new root. Its test showed that no rebuild begins while a node is silent, so we dropped it.
+What a rebuild forgets, no surviving node knew when it was asked.
+
+A node that cannot yet judge a token now shows only how its start is going. It still shows its topology: if every node is waiting, `status` and `vouch` can find them in no other way.

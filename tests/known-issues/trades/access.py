@@ -31,23 +31,6 @@ def revoked_while_cut_off() -> Verdict:
         return "error" not in reply, f"10 s after the revocation, a write gives {reply}"
 
 
-def revoked_on_an_empty_disk() -> Verdict:
-    """A node that hears no peer starts on an empty disk. CONTROL=1: on its own."""
-    with Rig(zones=1) as rig:
-        token, token_id = create_token(rig, "--access", "admin")
-        must(rig, "token", "revoke", token_id)
-        until(lambda: "revoked" in json.dumps(rig.call(2, "get-status", {}, token=token).get("error")))
-        time.sleep(2)
-        rig.kill(2)
-        if not CONTROL:
-            shutil.rmtree(f"{rig.dir}/n2/data")
-        rig.cut(2)
-        rig.start(2)
-        until(lambda: rig.call(2, "get-status", {}).get("phase", "opening") != "opening")
-        reply = rig.call(2, "get-status", {}, token=token)
-        return "error" not in reply, f"the revoked token gets {reply}"
-
-
 def removed_while_cut_off() -> Verdict:
     """A client starts with the address of a node that has not heard of its removal. CONTROL=1: it has heard."""
     with Rig(zones=1, size=4) as rig:

@@ -175,6 +175,9 @@ impl Report<'_> {
                 "low on disk space, so its groups take new data only while the others are up. Free \
                  some space, or add nodes. Until then, stop no other node."
             }
+            Phase::Serving if status.stats.is_none() => {
+                "waiting to hear the newest catalog from a peer that serves. Start those that are down."
+            }
             Phase::Serving if status.awaits_host => {
                 "given no partitions until the host has a name. If that lasts, see the log, or \
                  start the node with `--host`."

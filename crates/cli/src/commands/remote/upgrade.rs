@@ -80,7 +80,7 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
             obstacles
                 .push(format!("{}: groups share hosts, so stop one node at a time.", zone.name));
         }
-        let counting = here().filter(|it| it.stats.as_ref().is_some_and(|it| it.counting));
+        let counting = here().filter(|it| it.stats.as_ref().is_none_or(|it| it.counting));
         if let Some(names) = among(&zone.nodes, &counting.map(|it| it.node).collect())
             && hosts > 0
         {

@@ -73,7 +73,10 @@ impl Cluster for Service {
     }
 
     async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
-        Ok(Response::new(status(&Caller::provisional(&request)?.handle)))
+        let caller = Caller::provisional(&request)?;
+        let (status, is_judged) =
+            (status(&caller.handle), caller.check_token(&caller.handle.catalog()).is_ok());
+        Ok(Response::new(if is_judged { status } else { status::of_the_start(status) }))
     }
 
     async fn list_keyspaces(

@@ -67,6 +67,28 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
     }
 }
 
+/// What an operator needs to get a node going, for a token that the node cannot yet tell from a revoked one.
+pub(super) fn of_the_start(status: api::NodeStatus) -> api::NodeStatus {
+    let api::NodeStatus { node, incarnation, phase, phase_detail, disk_stalled, disk_low, .. } =
+        status;
+    let api::NodeStatus { catalog_version, release, newest_level, level, certificates, .. } =
+        status;
+    api::NodeStatus {
+        node,
+        incarnation,
+        phase,
+        phase_detail,
+        disk_stalled,
+        disk_low,
+        catalog_version,
+        release,
+        newest_level,
+        level,
+        certificates,
+        ..Default::default()
+    }
+}
+
 /// Whom a node that has started is waiting for, if anybody.
 fn awaited(status: &Status) -> String {
     let mut nodes = status.stats.at_risk.awaited.clone();
