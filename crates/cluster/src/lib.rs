@@ -65,8 +65,8 @@ pub use peers::{
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
     first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost, is_repair_urgent,
-    may_be_false_alarm, place, registrars, regroup, shares_host, successors, too_few_nodes,
-    unavailable, with_enough_voters, without_unreported_disks,
+    lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host, successors,
+    too_few_nodes, unavailable, with_enough_voters, without_unreported_disks,
 };
 pub use report::{
     AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,

@@ -199,28 +199,27 @@ fn the_retry_of_a_transaction_that_read_a_name_with_no_partition_reads_afresh() 
     assert_ne!(first, second);
 }
 
+#[test]
+fn moves_give_no_node_more_replicas_than_fit_in_memory() -> Result<(), Violation> {
+    const MOST: usize = 20;
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; MOST + 2]);
+    (plan.settings.placement.max_replicas, plan.settings.placement.follow) = (MOST as u32, false);
+    let (mut cluster, all) = (Cluster::start(plan)?, 0..MOST + 2);
+    cluster.settle()?;
+    for (partition, node) in all.clone().zip([0, 3].map(NodeId).into_iter().cycle()) {
+        cluster.try_put(node, partition)?.expect("each zone has room for half");
+    }
+    for partition in all.clone() {
+        cluster.start_move(partition, NodeId(0));
+        cluster.wait(2000)?;
+    }
+    let held = all.filter(|it| cluster.holders(*it).contains(NodeId(0))).count();
+    assert!((MOST - 4..=MOST).contains(&held), "{held} replicas");
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "more replicas than fit")]
-    fn moves_give_no_node_more_replicas_than_fit_in_memory() {
-        const MOST: usize = 20;
-        let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; MOST + 2]);
-        (plan.settings.placement.max_replicas, plan.settings.placement.follow) =
-            (MOST as u32, false);
-        let (mut cluster, all) = (Cluster::start(plan).unwrap(), 0..MOST + 2);
-        cluster.settle().unwrap();
-        for (partition, node) in all.clone().zip([0, 3].map(NodeId).into_iter().cycle()) {
-            cluster.try_put(node, partition).unwrap().expect("each zone has room for half");
-        }
-        for partition in all.clone() {
-            cluster.start_move(partition, NodeId(0));
-            cluster.wait(2000).unwrap();
-        }
-        let held = all.filter(|it| cluster.holders(*it).contains(NodeId(0))).count();
-        assert!(held <= MOST, "{held} are more replicas than fit");
-    }
 
     /// With a reserve of 1 MiB, the disks have 1 MiB left for players.
     #[test]
