@@ -1795,7 +1795,9 @@ type NodeStatus struct {
 	// Whether it is given no partitions until its host has a name.
 	AwaitsHost bool `protobuf:"varint,41,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
 	// Those of the zones that it hears whose disks mostly take over a second.
-	SlowZones     []string `protobuf:"bytes,42,rep,name=slow_zones,json=slowZones,proto3" json:"slow_zones,omitempty"`
+	SlowZones []string `protobuf:"bytes,42,rep,name=slow_zones,json=slowZones,proto3" json:"slow_zones,omitempty"`
+	// Whether it has had no agreed time since it started.
+	LacksTime     bool `protobuf:"varint,43,opt,name=lacks_time,json=lacksTime,proto3" json:"lacks_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1975,6 +1977,13 @@ func (x *NodeStatus) GetSlowZones() []string {
 		return x.SlowZones
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLacksTime() bool {
+	if x != nil {
+		return x.LacksTime
+	}
+	return false
 }
 
 // What a node holds. A second or so old.
@@ -6361,7 +6370,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xb7\n" +
+	"\x10GetStatusRequest\"\xd6\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -6388,7 +6397,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vawaits_host\x18) \x01(\bR\n" +
 	"awaitsHost\x12\x1d\n" +
 	"\n" +
-	"slow_zones\x18* \x03(\tR\tslowZones\x1a*\n" +
+	"slow_zones\x18* \x03(\tR\tslowZones\x12\x1d\n" +
+	"\n" +
+	"lacks_time\x18+ \x01(\bR\tlacksTime\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +

@@ -98,7 +98,8 @@ type ClusterClient interface {
 	// for no silent peer. It needs no quorum. On a disk that was put back, it can lose writes.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
 	// Lets this very node follow a jump of most zones' clocks to the given time. It needs no quorum.
-	// Whatever is due by that time expires. Repeating it is harmless.
+	// With no agreed time, it follows its own zone's. Whatever is due by that time expires.
+	// Repeating it is harmless.
 	AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*AcceptTimeResponse, error)
 	// Gives this very node a renewed certificate, which it saves and shows from then on.
 	// Repeating it is harmless.
@@ -483,7 +484,8 @@ type ClusterServer interface {
 	// for no silent peer. It needs no quorum. On a disk that was put back, it can lose writes.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// Lets this very node follow a jump of most zones' clocks to the given time. It needs no quorum.
-	// Whatever is due by that time expires. Repeating it is harmless.
+	// With no agreed time, it follows its own zone's. Whatever is due by that time expires.
+	// Repeating it is harmless.
 	AcceptTime(context.Context, *AcceptTimeRequest) (*AcceptTimeResponse, error)
 	// Gives this very node a renewed certificate, which it saves and shows from then on.
 	// Repeating it is harmless.

@@ -178,6 +178,27 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
     partition.put("gold", "300").await.unwrap();
 }
 
+#[test]
+fn a_zone_that_restarts_alone_expires_keys_once_an_operator_accepts_its_clocks() {
+    let cluster = TestCluster::running(2, &[]);
+    run(&cluster, 0, "edgeward put local/ada gold 1 --site z0-s0");
+    cluster.until_settled();
+    cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
+    ZONE.iter().for_each(|node| cluster.start(*node).unwrap());
+    let address = &cluster.topology().node(ZONE[0]).unwrap().client_address;
+    let edgeward = |words| {
+        let output = shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {words}"));
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    };
+    until("the word", || edgeward("cluster vouch n0 n1 n2").0 == Some(0));
+    until("the advice", || {
+        edgeward("status").1.contains("n0, n1, n2: too few zones have confirmed")
+    });
+    until("the write", || edgeward("put local/ada pass paid --ttl 1s").0 == Some(0));
+    assert!(edgeward("cluster accept-time").1.contains("followed by n0, n1, n2"));
+    until("the expiry", || edgeward("get local/ada pass").0 == Some(3));
+}
+
 /// The cluster service's own method has no operator's clock to compare with.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {

@@ -142,7 +142,7 @@ impl AgreedTime {
     }
 
     /// Takes an operator's word that it is now `unix_ms`. For the rest of this run, most zones' clocks are
-    /// followed whenever they agree with that.
+    /// followed whenever they agree with that. While it has no agreed time, so are its own zone's.
     pub fn accept(&mut self, unix_ms: u64, now: Instant) {
         self.accepted_offset_ms = Some(offset_ms(unix_ms, now));
         self.follow_majority(now);
@@ -283,6 +283,15 @@ impl AgreedTime {
         }
         let [walls, kept] =
             [&poll.wall_clocks, &poll.kept_times].map(|it| Bounds::of_majority(poll.by_zone(it)));
+        let own_zone = poll.zones.iter().position(|nodes| nodes.contains(&self.me));
+        let own_walls = own_zone.and_then(|at| poll.by_zone(&poll.wall_clocks).nth(at));
+        if let Some((own, accepted_ms)) = own_walls.zip(self.accepted_offset_ms)
+            && !is_agreed
+            && own.is_precise()
+            && own.is_near(accepted_ms)
+        {
+            self.move_into(own);
+        }
         // So it is for a machine that was frozen, clocks and all.
         if is_agreed && !walls.is_near(offset_ms) && !kept.is_near(offset_ms) {
             self.move_into(kept);

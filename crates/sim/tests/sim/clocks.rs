@@ -439,6 +439,12 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
 
 /// Whether a key is there `wait_ms` after its zone restarts, with the only other zone drained and switched off.
 fn is_kept_beside_a_drained_zone(error_ms: i64, wait_ms: u64) -> Result<bool, Violation> {
+    let mut cluster = restarted_beside_a_drained_zone(error_ms)?;
+    cluster.wait(wait_ms)?;
+    has(&mut cluster, "k99")
+}
+
+fn restarted_beside_a_drained_zone(error_ms: i64) -> Result<Cluster, Violation> {
     let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
     cluster.put(LOCAL)?;
     cluster.move_to(LOCAL, HOME)?;
@@ -449,9 +455,23 @@ fn is_kept_beside_a_drained_zone(error_ms: i64, wait_ms: u64) -> Result<bool, Vi
     assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
     cluster.inflict(Harm::Kill.on(drained));
     cluster.inflict(Harm::ClockJump(error_ms).on(zone));
-    restart_cut_off(&mut cluster, zone)?;
-    cluster.wait(wait_ms)?;
-    has(&mut cluster, "k99")
+    restart_cut_off(&mut cluster, zone).map(|()| cluster)
+}
+
+#[test]
+fn a_zone_that_restarts_alone_expires_keys_once_an_operator_confirms_its_clocks()
+-> Result<(), Violation> {
+    for error_ms in [0, WEEK_MS] {
+        let mut cluster = restarted_beside_a_drained_zone(error_ms)?;
+        let put = put_expiring(&mut cluster, "k98");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.accept_time(0)?;
+        for (wait_ms, is_kept) in [(TTL_MS / 3, true), (TTL_MS, error_ms != 0)] {
+            cluster.wait(wait_ms)?;
+            assert_eq!([has(&mut cluster, "k98")?, has(&mut cluster, "k99")?], [is_kept; 2]);
+        }
+    }
+    Ok(())
 }
 
 #[test]

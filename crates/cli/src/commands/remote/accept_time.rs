@@ -36,7 +36,7 @@ pub(super) async fn accept_time(client: &Client, output: &mut Output) -> Result<
     }
     output.line(match &refusing[..] {
         _ if output.is_json => json!({ "nodes": refusing }).to_string(),
-        [] => "No node that answers refuses a jump of the clocks.".to_owned(),
+        [] => "No node that answers is in doubt of the time.".to_owned(),
         _ => format!("The clocks are now followed by {}.", names(&refusing)),
     })?;
     Ok(true)
@@ -57,7 +57,10 @@ async fn await_following(client: &Client) -> Result<()> {
         match &refusers(&statuses_of(client).await)[..] {
             [] => return Ok(()),
             left if Instant::now() >= deadline => {
-                bail!("{} still refuse the jump, so run this again", names(left))
+                bail!(
+                    "{} are still in doubt of the time. Check that their clocks agree with this machine's",
+                    names(left)
+                )
             }
             _ => tokio::time::sleep(POLL).await,
         }
@@ -70,5 +73,9 @@ async fn statuses_of(client: &Client) -> Vec<NodeStatus> {
 }
 
 fn refusers(statuses: &[NodeStatus]) -> Vec<u32> {
-    statuses.iter().filter(|it| it.refused_jump.is_some()).map(|it| it.node).collect()
+    statuses
+        .iter()
+        .filter(|it| it.refused_jump.is_some() || it.lacks_time)
+        .map(|it| it.node)
+        .collect()
 }

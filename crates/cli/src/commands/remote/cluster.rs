@@ -83,9 +83,10 @@ enum Action {
     /// that are silent. Use it only if you know that the disks were not put back to an earlier state.
     /// On a backup or a snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Vouch(Vouch),
-    /// Let the nodes follow a jump of most zones' clocks, if those agree with this machine's
+    /// Let nodes follow clocks that they doubt, if those agree with this machine's
     ///
-    /// Nodes refuse a jump of over a minute, and `edgeward status` then says so. Once you accept it,
+    /// Nodes refuse a jump of over a minute, and a zone that starts cut off distrusts its own clocks.
+    /// `edgeward status` then says so. Once you accept them,
     /// every key, partition and token that is due by the new time EXPIRES AT ONCE.
     AcceptTime,
 }

@@ -282,6 +282,7 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
     }
     problems.extend(refusing);
     problems.extend(refused_jump(reports));
+    problems.extend(lacking_time(reports));
     problems.extend(slow_zones(reports));
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for report in reports {
@@ -334,6 +335,18 @@ fn refused_jump(reports: &[Report]) -> Option<String> {
             (by_ms.unsigned_abs() + 30_000) / 60_000 * 60
         )),
     ))
+}
+
+fn lacking_time(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let nodes = Vec::from_iter(statuses.filter(|it| it.lacks_time).map(|it| it.node));
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "{}: too few zones have confirmed the time since the start, so nothing expires there. If \
+             that lasts, and you know their clocks to be right, run `edgeward cluster accept-time`.",
+            names(&nodes)
+        )
+    })
 }
 
 fn slow_zones(reports: &[Report]) -> Vec<String> {

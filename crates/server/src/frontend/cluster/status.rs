@@ -59,6 +59,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         refused_jump: status.outliers.refused_jump.map(|(by_ms, to_ms)| Jump { by_ms, to_ms }),
         awaits_host: catalog.bars_for_its_host(handle.me()),
         slow_zones: status.outliers.slow_zones.clone(),
+        lacks_time: phase == Shown::Serving && !handle.has_agreed_time(),
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats)),
