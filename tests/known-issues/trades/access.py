@@ -2,12 +2,11 @@
 
 import json
 import re
-import shutil
 import sys
 import time
 
-from rig import CONTROL, Rig, add, at, new_id, part, put, run
-from steps import Verdict, must, until
+from rig import CONTROL, Rig, at, put, run
+from steps import Verdict, must
 
 
 def create_token(rig: Rig, *flags: str) -> tuple[str, str]:
