@@ -54,6 +54,7 @@ func newLossStory() *record.Partition {
 	}
 	p.Attempts[3].Reply = written(reborn + 1)
 	delete(p.Last.Items, "r/w2")
+	p.Loss.IsForked = func(key string) bool { return key != "r/w3" }
 	return p
 }
 
@@ -76,6 +77,7 @@ func TestLostZones(t *testing.T) {
 		{"the zone serves old data as it returns", sound, answer(&record.Attempt{Start: 61, End: 62, Call: &pb.Call{}, Reply: got("w2", 3)})},
 		{"a write before the backup is lost", LostZone, lose("r/w0", "r/w1")},
 		{"more is lost than the command said", LostZone, func(p *history) { p.Loss.Kept = 3 }},
+		{"a lost write is in no fork", LostZone, func(p *history) { p.Loss.IsForked = func(string) bool { return false } }},
 		{"a write after the recovery is lost", LostZone, lose("r/w3")},
 		{"a partition that had left the zone is given up", LostZone, func(p *history) { p.Loss.Dark.Start = 19 }},
 		{"one in another zone is given up", LostZone, func(p *history) { p.Loss.Elsewhere = true }},

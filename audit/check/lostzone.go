@@ -17,7 +17,7 @@ func (j *judge) givenUp() bool {
 }
 
 // recovered is for a partition that was given up with its zone. It may lose the last writes between
-// the backup and the zone's end, and those that the zone took while it was coming back.
+// the backup and the zone's end, and those that the zone took while it was coming back. Its forks have those.
 func (j *judge) recovered() {
 	j.require(NothingLost, !j.Late, "could not be read after every fault had ended")
 	j.require(LostZone, !j.Loss.Elsewhere, "was given up, though it was pinned in another zone")
@@ -36,6 +36,7 @@ func (j *judge) recovered() {
 			afterwards := w.acknowledged > j.Loss.Returning && !j.answeredOnReturn(w)
 			safe := w.acknowledged < j.Loss.Backup || w.result.Version <= cut || w.result.Version > newGeneration || whileDark || afterwards
 			j.require(LostZone, !safe || j.receiptOf(w) != nil, "%v is lost (%+v)", w.attempts, j.Loss)
+			j.require(LostZone, j.receiptOf(w) != nil || j.Loss.IsForked(w.receipt), "%v is in no fork (%+v)", w.attempts, j.Loss)
 		} else if w.refused() {
 			j.require(NotApplied, j.receiptOf(w) == nil, "%v took effect", w.attempts)
 		}

@@ -46,8 +46,10 @@ func (d *Director) lostZone() {
 	d.linger()
 	r.loseAndRecover(func() { r.probe(record.Serves, r.others(r.Nodes...), partitions) })
 	d.probe(record.Serves, r.Nodes, partitions)
+	forked := r.keysInForks()
 	for _, p := range partitions {
 		loss := r.Loss
+		loss.IsForked = func(key string) bool { return forked[p.Name+" "+key] }
 		loss.Kept, loss.Elsewhere = r.keptThrough(p), p.Kind == load.Pinned && p.Zone != zone
 		p.Loss = &loss
 	}
@@ -97,7 +99,8 @@ func (r *recovery) bringBack() {
 	if !r.releasing.Swap(true) {
 		go func() {
 			for ; r.releasing.Load(); time.Sleep(time.Second) {
-				_, _ = r.Cluster.Operate(20*time.Second, "forks", "release", "--to", r.Cluster.Path("forks"))
+				// A run may meet a node that is still starting. What matters is what all the runs save.
+				_ = r.releaseForks()
 			}
 		}()
 	}
@@ -181,6 +184,7 @@ func (r *recovery) resume(zoneIsBack bool) error {
 // keptThrough finds the version after which the command said that a partition's writes may be lost.
 func (r *recovery) keptThrough(p *load.Partition) (version uint64) {
 	for line := range strings.Lines(r.said) {
+		line = strings.Replace(line, "was given up and restored by an earlier run. By these backups, it lost ", "", 1)
 		if _, err := fmt.Sscanf(line, p.String()+" writes after version %d", &version); err == nil {
 			break
 		}

@@ -56,6 +56,8 @@ type Loss struct {
 	Kept uint64
 	// Elsewhere means that the partition was pinned in another zone.
 	Elsewhere bool
+	// IsForked tells whether `forks release` saved a key of the old partition.
+	IsForked func(key string) bool
 }
 
 // Lifetime is a partition that was given one key, and a time to live for that key or for itself.
