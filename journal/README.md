@@ -113,7 +113,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Player tokens](player-tokens.md): JWTs that no node can sign, and what leaks across a scope besides keys.
 - [Connections that have not authenticated](unauthenticated-connections.md): a pool that closes its oldest, so that idle sockets lock nobody out.
 - [Leaving a silent node](leaving-a-silent-node.md): how a client tells a dead node from a slow call.
-- [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once.
+- [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once. The next entry overturns it.
+- [Transfers are trades](transfers-by-trade.md): one way for an item to cross, and what becomes of parcels whose ends are gone or copied.
 - [Retries and transfers in two SDKs](sdk-retries-and-transfers.md): testing that a library neither doubles nor loses a write.
 
 ## Operating

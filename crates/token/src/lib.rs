@@ -12,5 +12,5 @@ mod signer;
 
 pub use claims::{Claims, key_id};
 pub use public_key::PublicKey;
-pub use scope::{ALL_KEYSPACES, Role, Scope, whole_keyspaces};
+pub use scope::{ALL_KEYSPACES, Role, Scope, check_no_transfer_record, whole_keyspaces};
 pub use signer::{Signer, Token};

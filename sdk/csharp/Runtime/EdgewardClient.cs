@@ -103,7 +103,10 @@ namespace Edgeward
         /// Runs a transaction in each of up to 32 partitions, all or none, as if at one moment. The answer counts
         /// conditions and lists results through all the parts in order, and has no version.
         /// </summary>
-        public Task<WriteResult> TradeAsync(TradePart[] parts, string requestId = null, CancellationToken cancellationToken = default)
+        public Task<WriteResult> TradeAsync(TradePart[] parts, string requestId = null, CancellationToken cancellationToken = default) =>
+            TradeWithinAsync(_timeout, parts, requestId, cancellationToken);
+
+        internal Task<WriteResult> TradeWithinAsync(TimeSpan timeout, TradePart[] parts, string requestId, CancellationToken cancellationToken)
         {
             if (parts == null || parts.Length == 0 || Array.Exists(parts, it => it.Partition == null || it.Transaction == null))
             {
@@ -124,7 +127,7 @@ namespace Edgeward
                 part.Transaction.WriteTo(TransactRequestMessage.Encode(request, part.Partition.Keyspace, part.Partition.Name)).End(mark);
             }
             var route = new Route(parts[0].Partition.Keyspace, parts[0].Partition.Name.ToArray());
-            return Session.CallAsync(RequestType.Trade, route, request, id, _timeout, Responses.Write, cancellationToken);
+            return Session.CallAsync(RequestType.Trade, route, request, id, timeout, Responses.Write, cancellationToken);
         }
 
         /// <summary>

@@ -13,6 +13,7 @@ use futures_util::future::join_all;
 use crate::clients::{run, shell};
 use crate::clocks::{accept, wrong_by};
 use crate::support::{PATIENCE, TestCluster, until};
+use crate::tickets::Ticketed;
 
 /// The kinds of token that one subject may hold in turn. The last is a server's.
 const GRANTS: [&str; 4] = [
@@ -513,7 +514,7 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     ada.put("sword", "+2").await.unwrap();
     bob.put("slot/7", "hat").await.unwrap();
     let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    let transfer = ada.begin_with_ticket(sword, &bob, "sword").await;
     run(&cluster, 0, "edgeward keyspace create copy; edgeward backup create local --to $OUT/saved");
     let copies = [
         "edgeward export local --partition ada | edgeward import copy",
@@ -541,6 +542,21 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     run(&cluster, 0, "edgeward del local/bob --prefix '~transfer/in/'");
     run(&cluster, 0, "edgeward del local/bob --start slot/5");
     assert_eq!(bob.count("").await.unwrap().count, 0);
+}
+
+#[tokio::test]
+async fn a_parcel_stops_a_deletion_and_its_receipt_does_not() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let (ada, bob) = (client.partition("local", "ada"), client.partition("local", "bob"));
+    ada.put("sword", "+2").await.unwrap();
+    let sword = ada.get("sword").await.unwrap().item.unwrap();
+    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    assert!(run(&cluster, 1, "edgeward del local/ada --start a").contains("~transfer/"));
+    assert!(run(&cluster, 1, "edgeward del local/ada --all").contains(&transfer.id));
+    transfer.finish().await.unwrap();
+    run(&cluster, 0, "edgeward del local/ada --start a");
+    assert_eq!(ada.count("").await.unwrap().count, 0);
 }
 
 /// A node of a test build stops if its turn takes a request that is newer than the turn's time.

@@ -278,6 +278,7 @@ impl Caller {
         let (keyspace, partition) = request.address();
         self.check_keyspace(request.access(), Some(keyspace))?;
         let role = self.player().map(|player| player.check(&request)).transpose()?;
+        super::tickets::check(&request, catalog.level)?;
         let role = role.map(|role| (role, Cost::of(&request)));
         let (name, terms) = match &request {
             call::Request::IssuePartition(call) => {

@@ -43,6 +43,7 @@ mod revocations;
 mod root;
 mod splitter;
 mod stream;
+mod tickets;
 mod token;
 mod upload;
 mod websocket;

@@ -1,14 +1,9 @@
-//! The SDK's watches and transfers.
+//! The SDK's watches, and its sweep of tickets.
 
-use edgeward_client::{Partition, Reason, Transaction, TransferError};
+use edgeward_client::{Partition, Reason, Transaction};
 use futures_util::future::join_all;
 
 use crate::support::Server;
-
-async fn keys(partition: &Partition) -> Vec<String> {
-    let items = partition.scan("").await.unwrap().items;
-    items.iter().map(|item| item.key.escape_ascii().to_string()).collect()
-}
 
 async fn traders() -> (Partition, Partition) {
     let client = Server::start().await.client().await;
@@ -42,42 +37,6 @@ async fn a_snapshot_of_many_pages_is_consistent_and_its_watch_follows_on() {
         }
     }
     assert_eq!(snapshot, partition.snapshot("").await.unwrap());
-}
-
-#[tokio::test]
-async fn of_racing_transfers_one_wins_and_none_leaves_a_trace() {
-    let (ada, bob) = traders().await;
-    let results = join_all((0..8).map(|slot| ada.transfer("sword", &bob, format!("{slot}")))).await;
-    assert_eq!(results.iter().flatten().count(), 1);
-    assert_eq!((keys(&ada).await.len(), keys(&bob).await.len()), (0, 1));
-}
-
-#[tokio::test]
-async fn anyone_finishes_a_transfer_and_a_late_helper_delivers_nothing() {
-    let (ada, bob) = traders().await;
-    let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let late = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
-    assert_eq!(bob.sweep_tickets().await, Ok(0));
-
-    let [transfer] = &ada.unfinished_transfers().await.unwrap()[..] else { panic!() };
-    transfer.finish().await.unwrap();
-    assert_eq!(bob.get("sword").await.unwrap().item.unwrap().value, "sharp");
-    bob.delete("sword").await.unwrap();
-    late.finish().await.unwrap();
-    assert_eq!((keys(&ada).await, keys(&bob).await), (vec![], vec![]));
-}
-
-#[tokio::test]
-async fn a_transfer_never_overwrites_an_item() {
-    let (ada, bob) = traders().await;
-    let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let mut transfer = ada.begin_transfer(sword, &bob, "hand").await.unwrap();
-    bob.put("hand", "shield").await.unwrap();
-    assert!(matches!(transfer.finish().await, Err(TransferError::Blocked)));
-    transfer.key = "belt".into();
-    transfer.finish().await.unwrap();
-    assert!(matches!(bob.transfer("belt", &bob, "hand").await, Err(TransferError::Occupied)));
-    assert_eq!(keys(&bob).await, ["belt", "hand"]);
 }
 
 #[tokio::test]

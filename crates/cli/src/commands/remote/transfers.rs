@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use edgeward_backup::{Crossing, LooseEnds, Manifest, StrayTransfers};
-use edgeward_client::{Fate, Partition};
+use edgeward_client::{Error, Fate, Partition, Transfer};
 
 const MOST_WARNINGS: usize = 20;
 
@@ -71,20 +71,21 @@ pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
     }
 }
 
-/// Deleting either end of a transfer destroys its item.
+/// Deleting a partition destroys the items in its parcels, and those for which it has tickets.
 pub(super) async fn refuse_if_travelling(partition: &Partition) -> Result<()> {
-    let records = match partition.transfer_records().await {
-        // The deletion has an answer of its own for a finished match, or for a token that may not read.
-        Err(error) if error.fate() == Fate::Refused => Vec::new(),
-        records => records?,
+    let first = async {
+        let ticketed = partition.transfer_records().await?.into_iter().map(|(key, _)| key.id);
+        let parcels = partition.scan(Transfer::parcel_key("")).limit(1).await?.items;
+        Ok::<_, Error>(ticketed.chain(parcels.into_iter().map(|it| it.key)).next())
     };
-    let Some((key, record)) = records.first() else { return Ok(()) };
+    let id = match first.await {
+        // The deletion has an answer of its own for a finished match, or for a token that may not read.
+        Err(error) if error.fate() == Fate::Refused => None,
+        first => first?,
+    };
+    let Some(id) = id.map(|it| it.escape_ascii().to_string()) else { return Ok(()) };
     bail!(
-        "it has {} transfers under way, such as {} with {}/{}, and their items would be lost. Nothing \
-         was changed: finish them first, or add --accept-loss",
-        records.len(),
-        key.id.escape_ascii(),
-        record.keyspace,
-        record.partition.escape_ascii()
+        "it has transfers under way, such as {id}, and their items would be lost. Nothing was \
+         changed: finish them first, or add --accept-loss"
     )
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::text;
 use crate::support::TestCluster;
+use crate::tickets::Ticketed;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_transfer_that_is_copied_with_both_its_ends_delivers_in_the_copy() {
@@ -12,7 +13,7 @@ async fn a_transfer_that_is_copied_with_both_its_ends_delivers_in_the_copy() {
     let players = |keyspace| ["ada", "bob"].map(|it| client.partition(keyspace, it));
     let [ada, bob] = players("local");
     ada.put("sword", "rare").await.unwrap();
-    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    ada.begin_with_ticket(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await;
     cluster.run(&format!("restore {} --into restored", cluster.back_up("local", "")));
     for words in ["keyspace create imported", "export local --to lines", "import imported lines"] {
         cluster.run(words);
@@ -32,7 +33,7 @@ async fn a_parcel_whose_ticket_is_not_loaded_with_it_keeps_its_keyspace_and_is_n
     let client = cluster.client().await;
     let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
     ada.put("sword", "rare").await.unwrap();
-    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    ada.begin_with_ticket(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await;
     let restore = format!("restore {} --into", cluster.back_up("local", ""));
     cluster.run("keyspace create used");
     client.partition("used", "bob").put("gold", "1").await.unwrap();
@@ -63,7 +64,7 @@ async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers_amid_sweeps(
     for [ada, bob] in (0..20).map(|it| players("local", it)) {
         ada.put("sword", "v".repeat(100_000)).await.unwrap();
         let sword = ada.get("sword").await.unwrap().item.unwrap();
-        ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+        ada.begin_with_ticket(sword, &bob, "sword").await;
     }
     cluster.run("export local --to lines");
     let restore = format!("restore {} --into restored", cluster.back_up("local", ""));

@@ -14,6 +14,7 @@ use serde_json::{Value as Json, json};
 use super::issued::{HOUR, issue};
 use super::text;
 use crate::support::{PATIENCE, TestCluster};
+use crate::tickets::Ticketed;
 
 pub(super) const KEYSPACES: [&str; 2] = ["local", "other"];
 pub(super) const SWORDS: usize = 24;
@@ -27,7 +28,13 @@ pub(super) async fn pass_round(
 ) {
     let sword = format!("sword/{number:02}");
     let pass = async |from: &Partition, to: &Partition| {
-        from.transfer(sword.clone(), to, sword.clone()).await.unwrap();
+        let item = from.get(sword.clone()).await.unwrap().item.unwrap();
+        match number % 4 {
+            0 => from.transfer(sword.clone(), to, sword.clone()).await,
+            1 => from.begin_transfer(item, to, sword.clone()).await.unwrap().finish().await,
+            _ => from.begin_with_ticket(item, to, sword.clone()).await.finish().await,
+        }
+        .unwrap();
         tokio::time::sleep(Duration::from_millis(4 * number as u64)).await;
     };
     let [ada, bob] = KEYSPACES.map(|it| client.partition(it, format!("player-{number}")));
@@ -44,9 +51,8 @@ pub(super) async fn pass_round(
     }
 }
 
-/// Finishes every transfer, and then lists the swords.
-pub(super) async fn swords(cluster: &TestCluster) -> Vec<String> {
-    let (client, mut all) = (cluster.client().await, Vec::new());
+async fn live_partitions(cluster: &TestCluster, client: &Client) -> Vec<Partition> {
+    let mut all = Vec::new();
     for keyspace in KEYSPACES {
         let listed = cluster.run(&format!("ls {keyspace}"));
         let names = super::names(&listed["entries"]);
@@ -57,11 +63,24 @@ pub(super) async fn swords(cluster: &TestCluster) -> Vec<String> {
             }
         }
     }
+    all
+}
+
+/// Finishes every transfer, and then lists the swords.
+pub(super) async fn swords(cluster: &TestCluster) -> Vec<String> {
+    let client = cluster.client().await;
+    let all = live_partitions(cluster, &client).await;
     for unfinished in join_all(all.iter().map(Partition::unfinished_transfers)).await {
         for transfer in unfinished.unwrap() {
-            transfer.finish().await.unwrap();
+            match transfer.finish().await {
+                // The backup may lack a match that it has only a parcel for. The item then goes back.
+                Err(TransferError::DestinationFinished) if transfer.source_key.is_some() => {}
+                finished => finished.unwrap(),
+            }
         }
     }
+    // A delivery may have created its destination.
+    let all = live_partitions(cluster, &client).await;
     let pages = join_all(all.iter().map(async |it| it.scan("sword/").await.unwrap().items)).await;
     let mut keys: Vec<_> =
         pages.iter().flatten().map(|it| it.key.escape_ascii().to_string()).collect();
@@ -119,7 +138,7 @@ async fn a_backup_names_the_transfers_that_leave_its_keyspaces() {
         ada.put("sword", "rare").await.unwrap();
         let (item, bob) =
             (ada.get("sword").await.unwrap().item.unwrap(), client.partition(keyspace, "bob"));
-        ids.push(ada.begin_transfer(item, &bob, "sword").await.unwrap().id);
+        ids.push(ada.begin_with_ticket(item, &bob, "sword").await.id);
     }
     ada.put("~transfer/out/scribble", "no record").await.unwrap();
     for keyspace in KEYSPACES {
@@ -165,7 +184,7 @@ async fn send(from: &Partition, sword: &'static str, to: &Partition) -> Transfer
     if from.get(sword).await.unwrap().item.is_none() {
         from.put(sword, "rare").await.unwrap();
     }
-    from.begin_transfer(from.get(sword).await.unwrap().item.unwrap(), to, sword).await.unwrap()
+    from.begin_with_ticket(from.get(sword).await.unwrap().item.unwrap(), to, sword).await
 }
 
 /// Backs up amid transfers at each step to and from `local/ada`, who lives at `site`, and has `take_back` restore her alone.
@@ -240,7 +259,14 @@ async fn a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_a
     let version = ada.put("sword", "rare").await.unwrap().version;
     let record = |is_parcel, other: &'static str| {
         let (keyspace, partition, key) = ("local".into(), other.into(), "sword".into());
-        let record = TransferRecord { keyspace, partition, key, version, value: "rare".into() };
+        let record = TransferRecord {
+            keyspace,
+            partition,
+            key,
+            version,
+            value: "rare".into(),
+            ..Default::default()
+        };
         let item = TransferKey { id: "the-id".into(), is_parcel }.item(&record);
         Transaction::new().put(item.key, item.value)
     };

@@ -1,25 +1,9 @@
-//! Restores and transfers that still lose or double an item, use a version again, or revive a match.
+//! Restores that still lose or double an item, use a version again, or revive a match.
 
 use super::lost_matches::{check_only_live_is_restored, one_finished};
 use super::sides::give;
 use super::text;
 use crate::support::TestCluster;
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the sword is nowhere")]
-async fn a_transfer_that_reports_success_outlasts_the_deletion_of_its_destination() {
-    let cluster = TestCluster::running(1, &[]);
-    let client = cluster.client().await;
-    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
-    ada.put("sword", "rare").await.unwrap();
-    let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
-    bob.delete_partition().await.unwrap();
-    if transfer.finish().await.is_ok() {
-        let sword = text(&ada, "sword").await.or(text(&bob, "sword").await);
-        assert!(sword.is_some(), "the sword is nowhere");
-    }
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "there are two swords")]

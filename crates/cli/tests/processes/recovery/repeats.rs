@@ -14,6 +14,7 @@ use super::backup::make_large;
 use super::issued::{HOUR, issue};
 use super::{printed, sorted, text};
 use crate::support::{TestCluster, until};
+use crate::tickets::Ticketed;
 
 /// Runs a restore slowly, and kills it while `large` is half loaded.
 async fn kill_half_way(cluster: &TestCluster, restore: &str, large: &Partition) {
@@ -103,7 +104,7 @@ async fn a_restore_resumes_whole_if_only_one_run_has_the_rest_of_its_cut() {
     make_large(&world).await;
     ada.put("a-sword", vec![1; 200 << 10]).await.unwrap();
     let sword = ada.get("a-sword").await.unwrap().item.unwrap();
-    ada.begin_transfer(sword, &world, "a-sword").await.unwrap();
+    ada.begin_with_ticket(sword, &world, "a-sword").await;
     let keys = world.count("").await.unwrap().count;
     let output = cluster.operator("backup create local shops --to backups").output().unwrap();
     let printed = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>();
@@ -157,7 +158,7 @@ async fn a_restore_that_an_earlier_release_began_is_finished_whole() {
     let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
     ada.put("sword", "rare").await.unwrap();
     bob.put("map", vec![1; 300 << 10]).await.unwrap();
-    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    ada.begin_with_ticket(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await;
     let backup = cluster.back_up("local", "");
     // What 559070fa sends first. It gives a ticket no part of its own.
     let hash = blake3::hash(format!("{}/", backup.rsplit('/').next().unwrap()).as_bytes());
@@ -188,7 +189,7 @@ async fn a_second_run_revives_no_partition_that_had_a_ticket() {
     for to in [&game, &guest] {
         ada.put("sword", "rare").await.unwrap();
         let sword = ada.get("sword").await.unwrap().item.unwrap();
-        ada.begin_transfer(sword, to, "sword").await.unwrap();
+        ada.begin_with_ticket(sword, to, "sword").await;
     }
     let restore = format!("restore {} --overwrite", cluster.back_up("game", ""));
     assert_eq!(cluster.run(&restore)["loaded"], 3);
