@@ -54,6 +54,7 @@ func newLossStory() *record.Partition {
 	}
 	p.Attempts[3].Reply = written(reborn + 1)
 	delete(p.Last.Items, "r/w2")
+	p.Loss.IsForked = func(key string) bool { return key != "r/w3" }
 	return p
 }
 
@@ -76,6 +77,7 @@ func TestLostZones(t *testing.T) {
 		{"the zone serves old data as it returns", sound, answer(&record.Attempt{Start: 61, End: 62, Call: &pb.Call{}, Reply: got("w2", 3)})},
 		{"a write before the backup is lost", LostZone, lose("r/w0", "r/w1")},
 		{"more is lost than the command said", LostZone, func(p *history) { p.Loss.Kept = 3 }},
+		{"a lost write is in no fork", LostZone, func(p *history) { p.Loss.IsForked = func(string) bool { return false } }},
 		{"a write after the recovery is lost", LostZone, lose("r/w3")},
 		{"a partition that had left the zone is given up", LostZone, func(p *history) { p.Loss.Dark.Start = 19 }},
 		{"one in another zone is given up", LostZone, func(p *history) { p.Loss.Elsewhere = true }},
@@ -182,16 +184,19 @@ func TestTransfers(t *testing.T) {
 	newMarket := func() *market {
 		parcel, _ := proto.Marshal(&pb.TransferRecord{Keyspace: "local", Partition: []byte("bob"), Value: []byte("map")})
 		return &market{map[string]*pb.Item{"item/0": {Value: []byte("sword")}, record.ParcelPrefix + "1": {Value: parcel}},
-			map[string]*pb.Item{record.TicketPrefix + "1": {}}}
+			map[string]*pb.Item{}}
 	}
 	judge := func(v *Verdict, m *market) {
 		Items(v, Transfers, []string{"sword", "map"}, []*record.Partition{{Keyspace: "local", Name: "ada", Last: &record.Snapshot{Items: m.ada}},
 			{Keyspace: "local", Name: "bob", Last: &record.Snapshot{Items: m.bob}}})
 	}
 	plant(t, newMarket, judge, []spoiled[market]{
-		{"an empty wrapper is left", sound, func(m *market) { m.bob = map[string]*pb.Item{"item/0": {Value: []byte("map")}} }},
-		{"a ticket is swept too soon", Transfers, func(m *market) { clear(m.bob) }},
-		{"a ticket outlasts delivery", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("map")} }},
+		{"the map is delivered", sound, func(m *market) {
+			delete(m.ada, record.ParcelPrefix+"1")
+			m.ada[record.DonePrefix+"1"], m.bob["item/0"] = &pb.Item{}, &pb.Item{Value: []byte("map")}
+		}},
+		{"a parcel goes without a delivery", Transfers, func(m *market) { delete(m.ada, record.ParcelPrefix+"1") }},
+		{"a parcel outlasts delivery", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("map")} }},
 		{"an item is doubled", Transfers, func(m *market) { m.bob["item/0"] = m.ada["item/0"] }},
 		{"an item is invented", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("hat")} }},
 	})

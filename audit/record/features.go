@@ -12,8 +12,8 @@ const Author = "by"
 
 // The keys of docs/reference/transfers.md, and those of the items that are traded.
 const (
-	TicketPrefix = "~transfer/in/"
-	ParcelPrefix = "~transfer/out/"
+	ParcelPrefix = "~transfer/held/"
+	DonePrefix   = "~transfer/done/"
 	ItemPrefix   = "item/"
 )
 
@@ -56,6 +56,8 @@ type Loss struct {
 	Kept uint64
 	// Elsewhere means that the partition was pinned in another zone.
 	Elsewhere bool
+	// IsForked tells whether `forks release` saved a key of the old partition.
+	IsForked func(key string) bool
 }
 
 // Lifetime is a partition that was given one key, and a time to live for that key or for itself.
