@@ -125,6 +125,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
 - [Trades](trades.md): a protocol for one transaction across partitions, and its model.
 - [One ID, one change](one-id-one-change.md): what holders remember, and a decider for confined results.
+- [Two kinds of restore](two-kinds-of-restore.md): whole into editions, or in place behind a sum of trades, in place of judging live data from outside.
 - [One consistent cut](backup-cut.md): a backup that keeps the steps of transfers in order, without clocks.
 - [Object stores](object-stores.md): whose retries to use, and how long an upload may take.
 - [Listing partitions](listing-partitions.md): from twelve seconds to one round trip, and backups with it.

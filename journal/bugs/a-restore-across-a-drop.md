@@ -1,5 +1,7 @@
 # A stalled restore overwrote a later keyspace of the same name
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** the model that mended drops, by reading.
 
 **How it showed.** A restore was paused. Its keyspace was dropped, made again and written to. The restore then went on in the new one.

@@ -1,5 +1,7 @@
 # A restore waited for partitions that it had closed, and left some unweighed
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** a model that tested [an earlier fix](restores-that-only-warned.md) from outside.
 
 **How it showed.**

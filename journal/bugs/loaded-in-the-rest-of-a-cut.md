@@ -1,5 +1,7 @@
 # A restore overlooked what was loaded in the rest of its cut
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** a model that tried to break [an earlier fix](restored-once-stays.md) on real nodes.
 
 **How it showed.** A cut of two keyspaces was restored, which revived a guild. Bob gave it his sword, and the cut was restored again with `--overwrite`. Both runs exited with 0, and the sword existed twice.

@@ -1,5 +1,7 @@
 # A name that was in no backup used its versions again
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** a model that tested restores from outside.
 
 **How it showed.** After a restore into a new cluster, or the loss of half a directory, a partition that was born after the backup began at version 0. A stale `If-Match` could succeed.

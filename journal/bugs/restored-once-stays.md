@@ -1,5 +1,7 @@
 # A restore overlooked partitions that stay
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** a model that tested restores from outside.
 
 **How it showed.** With no fault and no `--accept-loss`, each of these doubled a sword and exited with 0.

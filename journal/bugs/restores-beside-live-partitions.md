@@ -1,5 +1,7 @@
 # Restores beside live partitions
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **How it showed.** By reading, and then in two tests that take one player back amid seven transfers, by `restore --partition` and by `lost restore`.
 
 **Cause.** A transfer's safety rests on one ticket that is made once and used up once. A restore of one end unmakes a ticket, makes a used one again, or undoes a parcel that somebody has read.
@@ -12,7 +14,7 @@
 | source | the item | ticket | doubled by a late helper | the ticket is swept |
 | either | nothing of the transfer | finished | lost or doubled | the same, with a warning: [no record is left](../../docs/reference/guarantees.md#what-is-impossible) |
 
-**Fix.** [`rejoin`](../../crates/backup/src/rejoin.rs). These were reasoned through and not built:
+**Fix.** `rejoin`. These were reasoned through and not built:
 
 - Finishing transfers after the load. A client's sweep or login can come between, and so can a crash of the command.
 - Delivering live parcels, in place of making their tickets again. If the source's keyspace is restored next, the item goes back there too.

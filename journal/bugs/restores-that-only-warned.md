@@ -1,5 +1,7 @@
 # Restores and copies risked items, and only warned
 
+**Overturned** by [two kinds of restore](../two-kinds-of-restore.md), which replaced this fix and ended what it left.
+
 **Found by** a review of the documents, which admitted it.
 
 **How it showed.** Ada traded Bob her sword after a backup, and `restore --partition ada` gave her another. So did a whole restore beside newer partitions or other keyspaces, and one during which a restored partition traded with one that had yet to be. A copy of one end of a transfer delivered to the old keyspace, and a sweep during a copy destroyed the item. All exited with 0.

@@ -12,7 +12,6 @@ use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     ExportPartitionRequest, ExportPartitionResponse, GetStatusRequest, IdentifyClusterRequest,
     Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, TrackRestoreRequest,
-    TrackRestoreResponse,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use futures_util::future::join_all;
@@ -29,6 +28,7 @@ const CALL_BYTES: usize = 4 << 10;
 
 /// The pages that a backup or an export holds at once should take about this much together.
 const FETCHED_BYTES: usize = 64 << 20;
+const MAX_NAME_BYTES: usize = 256;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 /// How hard the cluster is worked.
@@ -36,7 +36,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 pub struct Pace {
     /// Of keys and values.
     pub bytes_per_second: u64,
-    /// How many partitions a backup or an export reads at once. Large ones are read fewer at a time.
+    /// How many partitions are read or restored at once. Large ones are taken fewer at a time.
     pub reads: usize,
     /// How many partitions any other work has under way at once.
     pub parallel: usize,
@@ -75,6 +75,8 @@ pub(crate) struct Listing {
     pub(crate) agreed_ms: Option<u64>,
     /// Absent if no name has an entry, not even a deleted one.
     pub(crate) highest_version: Option<u64>,
+    /// In a listing of all keyspaces: the editions that have any entry.
+    pub(crate) used: BTreeSet<String>,
     pub(crate) registries: Vec<Entry>,
     pub(crate) epitaphs: Vec<Record>,
     /// The registries that could not be read.
@@ -133,27 +135,36 @@ impl Admin {
         self.call(ask).await
     }
 
-    /// Below level 3 the catalog knows nothing of restores.
-    pub(crate) async fn track_restore(
-        &self,
-        request: TrackRestoreRequest,
-    ) -> Result<TrackRestoreResponse> {
-        if !self.has_third_level(&request.keyspace).await? {
-            return Ok(TrackRestoreResponse::default());
-        }
-        let tracked = self.call(async |mut it| it.track_restore(request.clone()).await).await;
-        tracked.map_err(|error| anyhow!("cannot keep track of the restore: {error}"))
-    }
-
-    /// Has the names that have no partition begin at `first_version` or above.
+    /// Has the names that have no partition begin at `first_version` or above, from level 3 on.
     pub(crate) async fn raise_first_version(
         &self,
         keyspace: &str,
         first_version: u64,
     ) -> Result<()> {
-        let request =
-            TrackRestoreRequest { keyspace: keyspace.into(), first_version, ..Default::default() };
-        self.track_restore(request).await.map(drop)
+        if self.has_third_level(keyspace).await? {
+            let request = TrackRestoreRequest {
+                keyspace: keyspace.into(),
+                first_version,
+                ..Default::default()
+            };
+            let raised = self.call(async |mut it| it.track_restore(request.clone()).await).await;
+            raised.map_err(|error| anyhow!("cannot raise the versions of new names: {error}"))?;
+        }
+        Ok(())
+    }
+
+    /// The keyspaces whose present editions have ever had a partition. An empty name stands for those that
+    /// the token may not read.
+    pub(crate) async fn used_keyspaces(&self) -> Result<BTreeSet<String>> {
+        // No name is this long, so the pages have no entries.
+        let prefix = vec![0; MAX_NAME_BYTES + 1].into();
+        let request = ListPartitionsRequest { all_keyspaces: true, prefix, ..Default::default() };
+        let listing = self.list_pages(request).await;
+        let used = listing.map_err(|error| anyhow!("cannot list the partitions: {error}"))?.used;
+        let request = ListKeyspacesRequest { all_editions: false, newest: true };
+        let all = self.call(async |mut it| it.list_keyspaces(request).await).await?.keyspaces;
+        let names = all.into_iter().filter(|it| used.contains(&it.edition)).map(|it| it.name);
+        Ok(names.chain(used.get("").cloned()).collect())
     }
 
     /// Asks for the agreed time, once, and judges it by [`check_time`]. Returns it, or else this machine's.
@@ -164,6 +175,11 @@ impl Admin {
             check_time(page.agreed_ms).map(|()| page.agreed_ms.unwrap_or_else(unix_ms))
         };
         self.time_checked.get_or_try_init(check).await.copied()
+    }
+
+    /// [`Self::check_time`], for a command that can do nothing without it.
+    pub(crate) async fn time_to_restore(&self, keyspace: &str) -> Result<u64> {
+        self.check_time(keyspace).await.map_err(|error| anyhow!("cannot restore: {error}"))
     }
 
     pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {
@@ -374,6 +390,7 @@ impl Admin {
             listing.registries.extend(page.registries);
             listing.epitaphs.extend(page.epitaphs);
             listing.highest_version = listing.highest_version.max(page.highest_version);
+            listing.used.extend(page.used_editions);
             listing.settled_fences = page.settled_fences;
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
             (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);

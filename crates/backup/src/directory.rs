@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::export_partition_request::Part;
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::{Keyspace, Member, RebuiltEntry, RefoundDirectoryRequest, registry_of};
 use futures_util::future::join_all;
@@ -18,7 +19,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::clock::unix_ms;
 use crate::evidence::{Cause, Copies, Errand, Evidence, Findings, Inquiry, is_closed, nodes};
-use crate::image::Image;
+use crate::image::{Image, public_name};
 use crate::listed::Listed;
 use crate::loader::Loader;
 use crate::own_copy::Source;
@@ -214,11 +215,7 @@ impl Ruins {
         holdings: &Holdings<'_>,
         empty_if_missing: bool,
     ) -> Result<()> {
-        let mut keyspaces = Vec::new();
-        for keyspace in admin.client.keyspaces().await? {
-            let its = holdings.of(admin, &keyspace.name).await?;
-            keyspaces.push((keyspace, its));
-        }
+        let keyspaces = editions(admin, holdings).await?;
         if !empty_if_missing && !self.numbers().is_empty() {
             return Err(unknown_names(admin, &inquiry.zone, &keyspaces));
         }
@@ -230,7 +227,7 @@ impl Ruins {
                     "only the last copies of the directory know of {}/{}, and rebuilding drops them. \
                      Nothing was changed: save them with `edgeward lost salvage`, and give that backup \
                      too, with another --from",
-                    entry.keyspace,
+                    public_name(&entry.keyspace),
                     entry.partition.escape_ascii()
                 );
             }
@@ -240,7 +237,7 @@ impl Ruins {
         let mut ends = ends::read(admin, SYSTEM_KEYSPACE, left).await?;
         for (keyspace, holdings) in &keyspaces {
             let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
-            let its = ends.remove(&keyspace.name).unwrap_or_default();
+            let its = ends.remove(ends::stored_name(&keyspace.name)).unwrap_or_default();
             ends::hand_on(admin, &inquiry, holdings, its).await?;
         }
         let catalog_version = self.refound(admin, inquiry).await?;
@@ -329,14 +326,32 @@ impl Ruins {
     }
 }
 
+/// Every edition under its own name, even those that no client reaches, each with what the backups hold of it.
+async fn editions<'a>(
+    admin: &Admin,
+    holdings: &Holdings<'a>,
+) -> Result<Vec<(Keyspace, Holdings<'a>)>> {
+    let mut all = Vec::new();
+    for mut keyspace in admin.client.editions().await? {
+        if !keyspace.edition.is_empty() {
+            keyspace.name.clone_from(&keyspace.edition);
+        }
+        let its = holdings.of(admin, &keyspace.name).await?;
+        all.push((keyspace, its));
+    }
+    Ok(all)
+}
+
 /// The refusal to rebuild a directory without leave to forget the names that only it had.
 fn unknown_names(admin: &Admin, zone: &str, keyspaces: &[(Keyspace, Holdings)]) -> anyhow::Error {
     let zones = admin.client.topology().zones.iter().filter(|it| !nodes(it).is_empty()).count();
     let may_be_here = |it: &Keyspace| {
         (it.zones.is_empty() || it.zones.iter().any(|it| it == zone)) && 2 * it.f_z < zones as u32
     };
-    let unsaved = keyspaces.iter().filter(|(it, its)| its.backups.is_empty() && may_be_here(it));
-    let unsaved = Vec::from_iter(unsaved.map(|(it, _)| it.name.as_str())).join(", ");
+    let unsaved = keyspaces.iter().filter(|(it, its)| {
+        its.backups.is_empty() && may_be_here(it) && it.state() == State::Published
+    });
+    let unsaved = Vec::from_iter(unsaved.map(|(it, _)| public_name(&it.name))).join(", ");
     let advice = (!unsaved.is_empty()).then(|| {
         format!(
             " It is rebuilt for all keyspaces at once, and no backup is of {unsaved}: first give one of \

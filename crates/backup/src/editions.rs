@@ -6,6 +6,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use edgeward_client::Reason;
 use edgeward_client::api::advance_editions_request::Step;
 pub use edgeward_client::api::editions::Stage;
 use edgeward_client::api::list_partitions_response::Entry;
@@ -77,8 +78,13 @@ impl Editions {
     }
 
     /// Seals the old editions and publishes these, which must be loaded whole. With `only_unused`, it does so
-    /// only if the old ones have never had a partition.
-    pub async fn publish(&mut self, admin: &Admin, only_unused: bool) -> Result<Publication> {
+    /// only if the old ones have never had a partition. `check` may stop it before the first seal, or after the last.
+    pub async fn publish(
+        &mut self,
+        admin: &Admin,
+        only_unused: bool,
+        check: impl AsyncFn(Stage) -> Result<()>,
+    ) -> Result<Publication> {
         if self.stage == Stage::Published {
             return Ok(Publication::Done);
         }
@@ -91,6 +97,7 @@ impl Editions {
             if highest >= self.first_version && self.request.above_version == 0 {
                 return self.begin_afresh(admin, highest).await;
             }
+            check(self.stage).await?;
             if only_unused && let Some(used) = self.find_used(admin).await? {
                 self.abandon(admin).await?;
                 return Ok(Publication::Used(used));
@@ -103,6 +110,7 @@ impl Editions {
             if highest >= self.first_version {
                 return self.begin_afresh(admin, highest).await;
             }
+            check(self.stage).await?;
             self.advance(admin, Step::Publish, highest).await?;
         }
         Ok(Publication::Done)
@@ -139,7 +147,15 @@ impl Editions {
             true => admin.call(begin).await,
             false => admin.change(begin).await,
         };
-        let it = answer.map_err(|error| anyhow!("cannot begin the restore: {error}"))?;
+        let it = answer.map_err(|error| {
+            let advice = match error.reason() {
+                Reason::CannotPlace => {
+                    "; create the keyspace by hand, with settings that suit this cluster"
+                }
+                _ => "",
+            };
+            anyhow!("cannot begin the restore: {error}{advice}")
+        })?;
         let stage = it.stage();
         let api::Editions { number, first_version, replaced, .. } = it;
         Ok(Self { number, stage, first_version, replaced, request })

@@ -112,6 +112,8 @@ impl Forks {
 
 /// Fails if a node that answers has a forked replica in `keyspace`, which no backup can take once that is gone.
 pub(crate) async fn check_unforked(admin: &Admin, keyspace: &str) -> Result<()> {
+    // Nodes call a published edition by its keyspace's name.
+    let keyspace = &admin.keyspace(keyspace).await?.map_or(keyspace.into(), |it| it.name);
     for (node, stats) in all_stats(admin).await {
         ensure!(
             !stats.forked.contains_key(keyspace),

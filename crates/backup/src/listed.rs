@@ -89,7 +89,7 @@ impl Listed {
         other.0.iter().for_each(|(id, entry)| self.add(*id, entry.clone()));
     }
 
-    /// The names in `keyspace` that have not ended.
+    /// The names in an edition that have not ended.
     pub(crate) fn of(&self, keyspace: &str) -> Vec<Bytes> {
         let its =
             self.0.iter().filter(|(id, it)| !it.has_ended && **id == entry_key(keyspace, &it.name));

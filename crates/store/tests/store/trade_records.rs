@@ -46,7 +46,7 @@ impl Replica {
     fn trade_with(&mut self, name: &str) {
         let (attempt, decider) =
             (self.next_id(), Party { keyspace: "local".into(), name: text(name) });
-        let prepare = TradeStep::Prepare { decider, others: Vec::new() };
+        let prepare = TradeStep::Prepare { decider, others: Vec::new(), request: None };
         self.step(attempt, Some(&part([add("gold", 1)])), prepare).expect("nothing is in its way");
         self.end(attempt, TradeStep::Commit);
         self.end(attempt, TradeStep::Clear);

@@ -15,7 +15,6 @@ use super::Run;
 use super::backup::{open, show};
 use super::output::{Output, printable};
 use super::pacing::Pacing;
-use super::transfers::warn_of_loose_ends;
 use crate::connection::Options;
 
 #[derive(clap::Args)]
@@ -80,8 +79,9 @@ impl Run for Args {
             backups.push(salvage);
         }
         let admin = pacing.connect(options).await?;
-        let holdings = &Holdings::read(&admin, keyspace, &backups).await?;
-        let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+        let edition = &admin.edition(keyspace).await?;
+        let holdings = &Holdings::read(&admin, edition, &backups).await?;
+        let survey = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
         warn_of_directory(&survey);
         let mut is_whole = survey.unread.is_empty();
         match &self.action {
@@ -95,7 +95,7 @@ impl Run for Args {
             }
             Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
                 list(&survey, holdings, output)?;
-                warn_of_loose_ends(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
+                warn_of_risks(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
                 bail!(
                     "this gives up, for good, every write to the lost partitions that the backups \
                      lack. Items that those writes finished trading with other partitions are then lost or \
@@ -106,12 +106,12 @@ impl Run for Args {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { holdings, empty_if_missing, sites };
                 let mut before = Before::of(&survey, holdings);
-                let (replaced, loose_ends, unpinned) =
+                let (replaced, risks, unpinned) =
                     edgeward_backup::replace(&admin, &recovery, survey).await?;
-                warn_of_loose_ends(&loose_ends);
+                warn_of_risks(&risks);
                 // The zone's own registries could not be read until its fence was settled.
                 if before.cause == Cause::Returned && !is_whole {
-                    let now = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+                    let now = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
                     if now.awaiting.is_empty() {
                         (is_whole, before.unread) = (now.unread.is_empty(), names(&now.unread));
                     }
@@ -279,6 +279,10 @@ fn loss(replacement @ Replacement { partition, saved }: &Replacement) -> String 
         None if has_finished(replacement) => "everything: it has finished".into(),
         None => "everything: it starts again empty".into(),
     }
+}
+
+fn warn_of_risks(risks: &[String]) {
+    risks.iter().for_each(|risk| eprintln!("warning: {risk}."));
 }
 
 fn warn_of_directory(survey: &Survey) {

@@ -1,7 +1,9 @@
 //! Warnings of the transfers that a backup or a copy does not hold whole, or that a deletion would cut.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
-use edgeward_backup::{Crossing, LooseEnds, Manifest, StrayTransfers};
+use edgeward_backup::{Crossing, Manifest};
 use edgeward_client::{Error, Fate, Partition, Transfer};
 
 const MOST_WARNINGS: usize = 20;
@@ -25,43 +27,7 @@ pub(super) fn warn_of_cut(Manifest { crossings, unsettled, without_expiry, .. }:
     }
 }
 
-/// Says what a restore beside live partitions could not mend.
-pub(super) fn warn_of_loose_ends(
-    LooseEnds { live, doubts, unchecked, dropped_trades }: &LooseEnds,
-) {
-    for name in dropped_trades.iter().map(|it| it.escape_ascii()) {
-        eprintln!(
-            "warning: {name} had trades under way, which in a copy or below level 3 may be left half applied"
-        );
-    }
-    if *live > 0 {
-        eprintln!(
-            "warning: {live} partitions were not taken back. An item that a trade or a transfer moved \
-             since the backup exists twice if it went to one of them from a restored partition, and \
-             is lost if it went the other way"
-        );
-    }
-    doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
-    for name in unchecked.iter().take(MOST_WARNINGS) {
-        eprintln!("warning: the transfers of {name} could not be checked, and may be cut in two");
-    }
-    if let more @ 1.. = unchecked.len().saturating_sub(MOST_WARNINGS) {
-        eprintln!("warning: nor could those of {more} more partitions");
-    }
-}
-
-pub(super) fn warn_of_others(keyspace: &str, others: &[String]) {
-    if let Some(first) = others.first() {
-        eprintln!(
-            "warning: {} partitions, such as {keyspace}/{first}, are not in the backup and were left \
-             alone. Items that have moved to them since now exist twice. --overwrite --delete-others \
-             deletes them, and --json names them all",
-            others.len()
-        );
-    }
-}
-
-pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
+pub(super) fn warn_of_transfers(strays: &BTreeMap<String, u64>) {
     for (keyspace, count) in strays {
         eprintln!(
             "warning: {count} tickets and parcels under ~transfer/ have their other ends in {keyspace:?}, so \

@@ -52,7 +52,7 @@ async fn advance(client: &Client, editions: &Editions, step: Step) -> Result<(),
 }
 
 async fn publish(client: &Client, editions: &mut Editions, only_unused: bool) -> Publication {
-    editions.publish(&admin(client), only_unused).await.unwrap()
+    editions.publish(&admin(client), only_unused, async |_| Ok(())).await.unwrap()
 }
 
 /// What `keyspace list` says of each edition.
@@ -218,7 +218,7 @@ async fn once_sealing_has_begun_only_a_restore_of_all_the_same_keyspaces_takes_o
     let mut second = begin(&client, 2, &["game", "local"]).await.unwrap();
     load(&client, part(&second.name("game"), "ada", "second")).await;
     assert_eq!(publish(&client, &mut second, false).await, Publication::Done);
-    assert!(first.publish(&admin(&client), false).await.is_err());
+    assert!(first.publish(&admin(&client), false, async |_| Ok(())).await.is_err());
     assert_eq!(text(&client.partition("game", "ada"), "gold").await.unwrap(), "second");
 }
 

@@ -146,7 +146,7 @@ async fn a_backup_brings_back_a_match_that_has_finished_unless_its_lifetime_is_o
     until_forgotten(&cluster, &over).await;
     cluster.until_metric(cluster.nodes()[0], "tombstones", |count| count == 1.0);
 
-    let restored = cluster.run(&format!("restore {backup} --overwrite"));
+    let restored = cluster.run(&format!("restore {backup} --overwrite --delete-others"));
     assert_eq!(restored["loaded"], 2);
     assert!(deleted.get("gold").await.unwrap().item.is_some_and(|it| it.version > last));
     assert_eq!(text(&live, "gold").await.unwrap(), "1");

@@ -69,8 +69,8 @@ async fn a_restore_that_is_killed_has_named_the_pins_that_it_dropped() {
     restoring.kill().unwrap();
     restoring.wait().unwrap();
     assert!(is_named);
-    let read = ada.client().partition("copy", "ada").get("absent").timeout(TIMEOUT / 6).await;
-    assert!(read.is_err(), "it was named only once it was open");
+    let copy = ada.client().partition("copy", "ada");
+    assert_eq!(copy.count("").await.unwrap().count, 0, "it was named only once it was published");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -206,16 +206,20 @@ fn a_snapshot_from_just_before_the_upgrade_is_found_old_after_it() {
 #[test]
 fn backups_restore_whole() {
     let cluster = TestCluster::running(2, &[]);
-    for release in ["d9b77cb", "0579043e", "22d05d7f", "559070fa"] {
+    for release in ["d9b77cb", "0579043e", "22d05d7f", "559070fa", "871cc16f"] {
         let folder = unpack(&format!("{release}-backup"));
         let (backup, keyspace) = (folder.path().join("backups/*"), format!("from-{release}"));
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
         run(&cluster, 0, &format!("edgeward restore {} --into {keyspace}", backup.display()));
         let expected = std::fs::read_to_string(folder.path().join("local.jsonl")).unwrap();
-        // The two records of the transfer under way name the copy.
-        let field = |name: &str| format!(r"\n\u{:04x}{name}", name.len());
-        let expected = expected.replace(&field("local"), &field(&keyspace));
-        assert_eq!(export(&cluster, &keyspace), lasting(&expected));
+        let mut expected = lasting(&expected);
+        // The transfer under way is delivered.
+        let records = expected
+            .extract_if(.., |it| it[1].as_str().is_some_and(|it| it.starts_with("~transfer/")));
+        assert_eq!(records.count(), 2);
+        let (mut restored, delivered) = (export(&cluster, &keyspace), ["taker", "saved", "sharp"]);
+        assert_eq!(restored.extract_if(.., |it| it[..3] == delivered).count(), 1);
+        assert_eq!(restored, expected);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_api::{self as api, Access, Error, Reason};
-use edgeward_node::edition::{marker, public_name};
+use edgeward_node::edition::{full_name, marker, public_name};
 use edgeward_node::{Address, Descriptor, IssuedName, Level, Listing, is_registry};
 use edgeward_store::{Finding, Item, Read};
 use futures_util::future::join_all;
@@ -28,7 +28,7 @@ impl Recovery {
         let keyspaces = self.keyspaces_to_list(&request).await?;
         let api::ListPartitionsRequest { ref prefix, ref registry, with_ended, .. } = request;
         let keyspace = self.catalog.resolve(&request.keyspace);
-        if keyspaces.is_empty() {
+        if keyspaces.is_empty() && !self.may_read_any_edition() {
             return Ok(api::ListPartitionsResponse::default());
         }
         // A registry is read like a directory that has one partition.
@@ -41,7 +41,7 @@ impl Recovery {
         let mut cursor = tokens.open(&request.page_token, count).await?;
         let pages = self.read_page(&request, &keyspace, registry, &mut cursor).await?;
         let (mut entries, mut registries, mut epitaphs) = (Vec::new(), Vec::new(), Vec::new());
-        let mut highest_version = None;
+        let (mut highest_version, mut used) = (None, BTreeSet::new());
         let agreed_ms = self.caller.handle.has_agreed_time().then(|| self.caller.handle.unix_ms());
         for (index, start, page) in pages {
             let Ok((items, next)) = page else {
@@ -55,6 +55,9 @@ impl Recovery {
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let listing = decode(item)?;
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
+                if request.all_keyspaces && !used.contains(&**its_keyspace) {
+                    used.insert(its_keyspace.to_string());
+                }
                 if **its_keyspace == *keyspace {
                     // Clients see no version of a registry.
                     let version = if is_registry(name) { 0 } else { listing.first_version.0 };
@@ -88,9 +91,27 @@ impl Recovery {
         let rest = api::ListPartitionsResponse {
             agreed_ms,
             highest_version,
+            used_editions: self.name_used(&used),
             ..self.fences_listed(&keyspace)
         };
         Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
+    }
+
+    fn may_read_any_edition(&self) -> bool {
+        self.catalog
+            .keyspaces
+            .keys()
+            .any(|it| self.caller.check_keyspace(Access::Read, Some(it)).is_ok())
+    }
+
+    fn name_used(&self, editions: &BTreeSet<String>) -> Vec<String> {
+        let name = |it: &String| match self.caller.check_keyspace(Access::Read, Some(it)) {
+            Ok(()) => Some(full_name(it)),
+            Err(_) => {
+                (self.catalog.is_published(it) && self.caller.player().is_none()).then(String::new)
+            }
+        };
+        Vec::from_iter(BTreeSet::from_iter(editions.iter().filter_map(name)))
     }
 
     async fn read_page(

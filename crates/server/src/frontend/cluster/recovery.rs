@@ -109,7 +109,7 @@ impl Recovery {
             Basis::Sound | Basis::Damaged(_) => (None, None),
         };
         Ok(api::ExportPartitionResponse {
-            ends: items().filter_map(|it| end(it, &self.catalog)).collect(),
+            ends: items().filter_map(end).collect(),
             listed,
             listed_generations,
             summary: Some(api::PartitionSummary {
@@ -577,12 +577,12 @@ fn check_keep(keep_ms: u32) -> Result<u32, Error> {
     Ok(keep_ms)
 }
 
-fn end(item: &Item, catalog: &Catalog) -> Option<api::End> {
+fn end(item: &Item) -> Option<api::End> {
     let is_about_name = Listing::is_entry(item) || Listing::epitaph(item).is_some();
     let floor = is_about_name.then(|| Listing::end(&item.value))??;
     let descriptor = Descriptor::of(&floor);
     Some(api::End {
-        keyspace: catalog.label(descriptor.keyspace),
+        keyspace: descriptor.keyspace.into(),
         partition: descriptor.address().name().clone(),
         generation: floor.ballot.generation,
         version: descriptor.version.0,

@@ -56,6 +56,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase_detail,
         disk_stalled: status.disk_stalled,
         disk_low: handle.metrics().disk_low.get() != 0,
+        disk_free_bytes: handle.metrics().disk_free_bytes.get() as u64,
         refused_jump: status.outliers.refused_jump.map(|(by_ms, to_ms)| Jump { by_ms, to_ms }),
         awaits_host: catalog.bars_for_its_host(handle.me()),
         slow_zones: status.outliers.slow_zones.clone(),
