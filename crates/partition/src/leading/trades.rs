@@ -33,6 +33,8 @@ struct Open {
     suspects: BTreeSet<RequestId>,
     /// Those that were so at the one before, too. Refusing new holds would not help what waits for these.
     stuck: BTreeSet<RequestId>,
+    /// Whether a seal has come. It will come again until it applies, so no new hold may put it off.
+    awaits_seal: bool,
 }
 
 impl Open {
@@ -80,9 +82,12 @@ impl Trades {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
+        open.awaits_seal |= matches!(operation, Operation::Write { body, .. } if body.is_seal());
         if let Operation::Write { id, body } = operation
             && body.prepares_trade()
-            && (state.would_put_expiry_off(*id, body) || open.would_starve(*id, body, state, env))
+            && (open.awaits_seal
+                || state.would_put_expiry_off(*id, body)
+                || open.would_starve(*id, body, state, env))
         {
             return Err(Failure::Rejected(Rejection::Abandoned));
         }
@@ -136,6 +141,7 @@ impl Trades {
                 review_at,
                 suspects: BTreeSet::new(),
                 stuck: BTreeSet::new(),
+                awaits_seal: false,
             })
         });
         let (shard, view) = (env.shard(), env.view());
