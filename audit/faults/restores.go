@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -112,16 +111,8 @@ func (d *Director) rollback() {
 	}
 	calls = append(calls, e.write(p))
 	before := e.contents(node)
-	restore := []string{"restore", backup, "--partition", p.Name, "--overwrite"}
-	d.insist(check.Restores, func() error {
-		// The others have changed too, so it must ask first, and name only this one as going back.
-		_, err := d.Cluster.Operate(2*load.Patience, restore...)
-		if err == nil || !strings.Contains(err.Error(), "--accept-loss\n  these have changed since the backup, and would go back: "+p.Keyspace+"/"+p.Name+"\n") {
-			return fmt.Errorf("the restore of one partition beside others that have changed gave: %v", err)
-		}
-		return nil
-	})
-	d.operate(check.Restores, append(restore, "--accept-loss")...)
+	// The others have changed too, but none has traded, so it must not ask.
+	d.operate(check.Restores, "restore", backup, "--partition", p.Name, "--overwrite")
 	for _, crashes := range []bool{false, true} {
 		if crashes {
 			d.kill(d.Cluster.Zones[chosen]...)
@@ -267,7 +258,8 @@ func (d *Director) restoreAhead() {
 		})
 	})
 	request := &pb.RestorePartitionRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Site: exported.Site, Mark: d.RNG.Uint64(), Last: true,
-		Replaces: pb.RestorePartitionRequest_REPLACES_ANYTHING, Source: exported.Summary, Items: exported.Items}
+		Replaces: pb.RestorePartitionRequest_REPLACES_ANYTHING, Guard: pb.RestorePartitionRequest_GUARD_SAME_TRADES,
+		Source: exported.Summary, Items: exported.Items}
 	restored := d.insist(check.Restores, func() error {
 		return node.Ask(client.Cluster+"RestorePartition", request, &pb.RestorePartitionResponse{})
 	})

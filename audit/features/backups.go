@@ -1,12 +1,14 @@
 package features
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,13 +55,38 @@ func (r *Run) outlast(try func() error) bool {
 	return err == nil
 }
 
+// earlierCopyTraded matches a refusal whose first doubt is of the kind that is named last, or a restore that left such partitions alone.
+var earlierCopyTraded = regexp.MustCompile(`--accept-loss\n  (the keyspace \S+ does not go back|\S+ (differs from|may not have made the same trades as) its backup)|exit status [34]`)
+
 // restoreCopy goes on past one doubt only: that the earlier copy, which it replaces, may have traded.
 func (r *Run) restoreCopy(limit time.Duration, restore []string) error {
-	_, err := r.Layout.Operate(limit, restore...)
-	if err != nil && strings.Contains(err.Error(), "--accept-loss\n  these have changed since the backup") {
-		_, err = r.Layout.Operate(limit, append(restore, "--accept-loss")...)
+	restore = append(slices.Clip(restore), "--json")
+	said, err := r.Layout.Operate(limit, restore...)
+	if err != nil && earlierCopyTraded.MatchString(err.Error()) {
+		said, err = r.Layout.Operate(limit, append(restore, "--accept-loss")...)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	var restored struct{ Replaced []string }
+	cluster.Must(json.Unmarshal([]byte(said), &restored))
+	// A drop takes minutes, and needs every node. One that fails is tried again after the next restore.
+	for _, edition := range restored.Replaced {
+		r.Go(func(*rand.Rand) { r.dropUntilStopping(edition) })
+	}
+	return nil
+}
+
+func (r *Run) dropUntilStopping(edition string) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		for !r.Stopping() && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	defer stop()
+	_, _ = r.Layout.OperateUntil(ctx, "keyspace", "drop", edition, "--confirm", edition)
 }
 
 func (r *Run) backUp(keyspace string, rng *rand.Rand) {
@@ -82,8 +109,8 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 	defer stopPeeking()
 	restore := []string{"restore", backup, "--into", into, "--overwrite"}
 	if slices.Contains(readyMade, keyspace) {
-		// Transfers cross between these keyspaces, so the copy of one has loose ends.
-		restore = append(restore, "--accept-loss")
+		// These have matches, which no restore in place creates.
+		restore = append(restore, "--delete-others")
 	}
 	if r.outlast(func() error {
 		err := r.restoreCopy(limit, restore)
