@@ -89,8 +89,8 @@ async fn an_edition_is_hidden_until_it_is_published_and_the_old_one_is_kept_unti
     assert_eq!(text(&ada, "gold").await.unwrap(), "old");
     until("it to be listed", || states(&cluster).contains(&format!("{new} hidden")));
     let server = cluster.client().await;
-    let token = cluster.operator("token create server --access write --keyspace game").output();
-    server.set_token(str::from_utf8(&token.unwrap().stdout).unwrap().trim()).unwrap();
+    let token = cluster.run("token create server --access write --keyspace game");
+    server.set_token(token["secret"].as_str().unwrap()).unwrap();
     let peek = server.partition(&*new, "ada").get("gold").await;
     assert_eq!(peek.unwrap_err().reason(), Reason::Forbidden);
 
