@@ -18,6 +18,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A disk that cannot heal is replaced](disks-that-cannot-heal.md): an old disk beside any earlier loss was a failure that nothing repaired.
 - [An old disk heals before its debts are paid](healing.md): what still lost partitions in `chaos` on one core.
 - [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
+- [Editions](editions.md): replacing whole keyspaces at one moment, so that a thawed node serves nothing of the old ones.
 - [A creation counts once it is confirmed](confirmed-creations.md): how a name died before its first write, and what closing that gap costs.
 - [Names that the cluster issues](issued-names.md): a match that begins in one zone and leaves nothing, built from parts that existed.
 
