@@ -37,13 +37,10 @@ const KEEP_CHANGES: &str = "keep-changes/";
 const DROPPING: &str = "dropping/";
 /// With a keyspace's name after it, the extra which has the version that created it.
 const BORN: &str = "born/";
-/// With a keyspace's name after it, the extra which has the marks of the restores that have deleted its other partitions.
-const CLEARED: &str = "cleared/";
-/// With a keyspace's name after it, the extra which has the mark and the plan of a restore that is deleting them.
-const CLEARING: &str = "clearing/";
+/// With a keyspace's name after them, the extras that restores wrote at level 3. Nothing reads them.
+const OF_RESTORES: [&str; 2] = ["cleared/", "clearing/"];
 /// With a keyspace's name after it, the extra which has the version at which its unused names begin.
 const FIRST_VERSION: &str = "first-version/";
-const REMEMBERED_CLEARINGS: usize = 16;
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq)]
@@ -239,37 +236,6 @@ impl Catalog {
         bytes.and_then(|it| it.first_chunk().copied()).map_or(0, u64::from_be_bytes)
     }
 
-    /// Whether the restore with this mark has deleted the partitions that its backup lacks.
-    pub fn is_cleared_by(&self, keyspace: &str, mark: u64) -> bool {
-        let marks = self.extras.get(&format!("{CLEARED}{keyspace}"));
-        marks.is_some_and(|it| it.as_chunks().0.contains(&mark.to_be_bytes()))
-    }
-
-    /// Makes [`Self::is_cleared_by`] hold.
-    pub fn note_clearing(&mut self, keyspace: &str, mark: u64) {
-        if self.clearing_plan(keyspace, mark).is_some() {
-            self.extras.remove(&format!("{CLEARING}{keyspace}"));
-        }
-        if !self.is_cleared_by(keyspace, mark) {
-            let marks = self.extras.entry(format!("{CLEARED}{keyspace}")).or_default();
-            *marks = [&mark.to_be_bytes(), &marks[..]].concat().into();
-            marks.truncate(REMEMBERED_CLEARINGS * size_of::<u64>());
-        }
-    }
-
-    /// What the restore with this mark has set out to delete, until it has done so.
-    pub fn clearing_plan(&self, keyspace: &str, mark: u64) -> Option<&[u8]> {
-        self.extras.get(&format!("{CLEARING}{keyspace}"))?.strip_prefix(&mark.to_be_bytes())
-    }
-
-    /// A restore's first plan stands.
-    pub fn plan_clearing(&mut self, keyspace: &str, mark: u64, plan: &[u8]) {
-        if self.clearing_plan(keyspace, mark).is_none() && !self.is_cleared_by(keyspace, mark) {
-            let extra = [&mark.to_be_bytes(), plan].concat();
-            self.extras.insert(format!("{CLEARING}{keyspace}"), extra.into());
-        }
-    }
-
     /// The least version of a chosen name that has no partition. It is above zero if clients may have seen versions
     /// of which the directory knows nothing.
     pub fn first_version(&self, keyspace: &str) -> u64 {
@@ -309,7 +275,7 @@ impl Catalog {
         if self.is_gone(keyspace) {
             self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
         }
-        for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED, CLEARING] {
+        for kind in [DROPPING, KEEP_CHANGES, BORN].into_iter().chain(OF_RESTORES) {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }
     }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
 use super::keyspaces;
+use super::restores::VERSION_LIMIT;
 use crate::NodeHandle;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, requests};
@@ -28,8 +29,6 @@ use crate::frontend::{answers, requests};
 const MAX_SEALED: usize = 1000;
 const MAX_SOURCE_BYTES: usize = 256;
 const MARKED_AT_ONCE: usize = 256;
-/// JSON numbers are exact below this.
-const VERSION_LIMIT: u64 = 1 << 53;
 
 pub(super) async fn begin(
     caller: &Caller,

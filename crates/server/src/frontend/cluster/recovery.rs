@@ -192,7 +192,6 @@ impl Recovery {
         {
             return Err(self.deny(error).await);
         }
-        super::restores::check_birth(&self.catalog, &request)?;
         // The live names that it lacked afterwards would count as finished, or as free.
         if (is_registry(address.name()) || request.keyspace == SYSTEM_KEYSPACE)
             && (replaces != Allowed::Unfinished || !request.items.is_empty())

@@ -1,4 +1,4 @@
-//! What the catalog keeps of restores, since it must outlast every partition that they load, and which trades they may bring back.
+//! What the recovery from a loss may bring back: versions that no entry shows any more, and trades.
 
 use std::time::Duration;
 
@@ -10,63 +10,34 @@ use super::catalog::change_catalog;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, requests};
 
-const MAX_PLAN_BYTES: usize = 64 << 10;
 /// JSON numbers are exact below this.
-const VERSION_LIMIT: u64 = 1 << 53;
+pub(super) const VERSION_LIMIT: u64 = 1 << 53;
 
 pub(super) async fn track(
     caller: &Caller,
     timeout: Duration,
     request: &api::TrackRestoreRequest,
 ) -> Result<api::TrackRestoreResponse, Error> {
-    let (name, mark) = (&*request.keyspace, request.mark);
-    caller.admin(Some(name), &format!("restore into keyspace {name:.64}"))?;
-    requests::check_edition_name(name)?;
-    let name = &caller.handle.catalog().resolve(name);
-    if request.plan.len() > MAX_PLAN_BYTES || request.first_version >= VERSION_LIMIT {
-        return Err(Error::new(Reason::Malformed, "the plan or the first version is too large"));
+    let given = &*request.keyspace;
+    caller.admin(Some(given), &format!("restore into keyspace {given:.64}"))?;
+    requests::check_edition_name(given)?;
+    if request.first_version >= VERSION_LIMIT {
+        return Err(Error::new(Reason::Malformed, "the first version is too large"));
     }
-    // These are never dropped, so their restores can do without the root partition.
-    let built_in = Catalog::founding(caller.handle.catalog().topology.clone()).keyspaces;
-    if mark.is_none() && request.first_version == 0 && built_in.contains_key(name) {
-        return Ok(api::TrackRestoreResponse::default());
+    if request.first_version == 0 && request.mark != Some(0) {
+        let message = "this command is too old to restore: use that of the nodes' release";
+        return Err(Error::new(Reason::Malformed, message));
     }
-    let note = |catalog: &mut Catalog| {
+    let raise = |catalog: &mut Catalog| {
         check_level(catalog)?;
-        if !catalog.keyspaces.contains_key(name) {
-            return Err(answers::failure(&Failure::NoSuchKeyspace(name.into())));
+        let edition = catalog.resolve(given);
+        if !catalog.keyspaces.contains_key(&edition) {
+            return Err(answers::failure(&Failure::NoSuchKeyspace(given.into())));
         }
-        catalog.raise_first_version(name, request.first_version);
-        match mark {
-            Some(mark) if request.others_deleted => catalog.note_clearing(name, mark),
-            Some(mark) if !request.plan.is_empty() => {
-                catalog.plan_clearing(name, mark, &request.plan);
-            }
-            _ => {}
-        }
+        catalog.raise_first_version(&edition, request.first_version);
         Ok(())
     };
-    let catalog = change_catalog(caller, timeout, note).await?;
-    let plan = mark.and_then(|mark| catalog.clearing_plan(name, mark));
-    Ok(api::TrackRestoreResponse {
-        plan: plan.unwrap_or_default().to_vec().into(),
-        keyspace_birth: catalog.birth(name),
-        others_deleted: mark.is_some_and(|mark| catalog.is_cleared_by(name, mark)),
-    })
-}
-
-/// A restore that has stalled must not go on in a later keyspace of the same name.
-pub(super) fn check_birth(
-    catalog: &Catalog,
-    part: &api::RestorePartitionRequest,
-) -> Result<(), Error> {
-    match part.keyspace_birth.is_some_and(|it| it < catalog.birth(&part.keyspace)) {
-        true => Err(Error::new(
-            Reason::NoSuchKeyspace,
-            "its keyspace has been dropped since this restore began",
-        )),
-        false => Ok(()),
-    }
+    change_catalog(caller, timeout, raise).await.map(|_| api::TrackRestoreResponse {})
 }
 
 /// Leaders will settle these with their other partitions, so the caller must be one who could have made them.
