@@ -28,8 +28,8 @@ use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, Rejection, RequestId, Sender, Stage, State,
-    Test, Transaction, Version, Write, Written,
+    Action, Body, Compare, Condition, Finding, Found, Level, Rejection, RequestId, Sender, Stage,
+    State, Test, Transaction, Version, Write, Written,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -335,11 +335,14 @@ impl Update {
         self
     }
 
-    /// The same creation, at the version `least` or above.
-    pub fn not_below(mut self, least: Version) -> Self {
-        let descriptor = Descriptor::of(&self.entry.floor);
-        if descriptor.version < least {
-            self.entry.floor.descriptor = Descriptor { version: least, ..descriptor }.encode();
+    /// The same creation, in an edition whose directory knows nothing of the versions up to `least`. It begins above
+    /// those, and from level 4 on with a [sum that allows for their trades](Descriptor::trade_sum_after).
+    pub fn not_below(mut self, least: Version, level: Level) -> Self {
+        let before = Descriptor::of(&self.entry.floor);
+        if least > Version(0) {
+            let sum = (level >= Level::FOURTH).then(|| before.trade_sum_after(least));
+            let (version, trade_sum) = (before.version.max(least), sum.or(before.trade_sum));
+            self.entry.floor.descriptor = Descriptor { version, trade_sum, ..before }.encode();
         }
         self
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Blob, Configuration, Floor};
-use edgeward_store::{RequestId, RestoreTime, Retention, State, Version};
+use edgeward_store::{RequestId, RestoreTime, Retention, State, Version, uncounted_sum};
 use edgeward_topology::NodeId;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
@@ -64,6 +64,12 @@ impl<'a> Descriptor<'a> {
     /// Of a tombstone: whether it awaits a restore that will bring holds or decisions back.
     pub fn expects_trades(&self) -> bool {
         self.is_tentative && self.lost_with.is_some() && !self.is_abandoned
+    }
+
+    /// The name's sum, in an edition that began at the version `first`. If that is not zero, the name may have traded
+    /// and ended in an earlier edition, and a backup that has made no trade must not pass for up to date.
+    pub fn trade_sum_after(&self, first: Version) -> u64 {
+        self.trade_sum.unwrap_or_else(|| uncounted_sum(first))
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.

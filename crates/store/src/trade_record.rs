@@ -42,7 +42,7 @@ impl Restore {
 }
 
 /// The sum of a state whose trades up to `version` were not counted.
-pub(crate) fn uncounted_sum(version: Version) -> u64 {
+pub fn uncounted_sum(version: Version) -> u64 {
     if version == Version(0) { 0 } else { xxh3_64(&version.0.to_le_bytes()) }
 }
 

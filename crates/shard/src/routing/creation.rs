@@ -114,7 +114,10 @@ fn plan_partition(
     } else {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
         let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms)
-            .not_below(Version(view.catalog().first_version(address.keyspace())));
+            .not_below(
+                Version(view.catalog().first_version(address.keyspace())),
+                view.catalog().level,
+            );
         if is_tentative { update.tentative() } else { update }
     };
     Ok(Creation::Here(Box::new(match player {

@@ -218,7 +218,7 @@ pub(super) fn answer(
         _ if drops::is_step(request) => return Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
             let ended = descriptor.unwrap_or_else(|| Descriptor::new(address));
-            return obstacle(&part, &ended, now_ms).map(|it| Err(not_restored(it)));
+            return obstacle(&part, &ended, least, now_ms).map(|it| Err(not_restored(it)));
         }
         _ if let Some(zone) =
             descriptor.filter(|it| !it.is_abandoned).and_then(|it| it.lost_with) =>
@@ -294,14 +294,14 @@ fn not_restored(obstacle: Obstacle) -> Failure {
 }
 
 /// What keeps a restore from a name that has no partition, and of which `ended` is all that is left.
-fn obstacle(part: &Restore, ended: &Descriptor, now_ms: u64) -> Option<Obstacle> {
+fn obstacle(part: &Restore, ended: &Descriptor, least: Version, now_ms: u64) -> Option<Obstacle> {
     let (marks, is_lost) = (&ended.restore_marks, ended.lost_with.is_some() && !ended.is_abandoned);
     let occupied = match part.replaces {
         Replaces::Unfinished => !marks.is_empty(),
         Replaces::Empty => part.has_passed_over(marks),
         Replaces::Anything => false,
     };
-    let trades = TradeRecord::of_sum(ended.trade_sum.unwrap_or(0), now_ms);
+    let trades = TradeRecord::of_sum(ended.trade_sum_after(least), now_ms);
     let objection = part.objection(trades, ended.issued_name().is_some());
     match part.number {
         _ if marks.contains(&part.mark) => Some(Obstacle::Done),

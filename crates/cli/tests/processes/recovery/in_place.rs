@@ -121,6 +121,23 @@ async fn a_giver_that_has_retired_does_not_return_unasked() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_giver_that_a_whole_restore_has_left_out_does_not_return_unasked() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
+    ada.put("sword", "rare").await.unwrap();
+    let restore = format!("restore {} --overwrite", cluster.back_up("local", ""));
+    give(&ada, &bob).await;
+    ada.delete_partition().await.unwrap();
+    cluster.run(&format!("restore {} --overwrite --delete-others", cluster.back_up("local", "")));
+
+    assert_eq!(cluster.risks(&restore).len(), 1);
+    ada.put("gold", "1").await.unwrap();
+    assert_eq!(cluster.risks(&restore).len(), 1, "nor does she once her name is used again");
+    assert_eq!(armed(&[&ada, &bob]).await, ["bob"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_finished_match_stays_finished_whatever_the_flags() {
     let cluster = TestCluster::running(1, &[]);
     cluster.run("keyspace create game --result-ttl 5s");
