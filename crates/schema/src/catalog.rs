@@ -8,9 +8,12 @@ use bytes::Bytes;
 use edgeward_paxos::Floor;
 use edgeward_store::Level;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile, Zone, ZoneId};
-use serde::de::Error as _;
+use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::edition::{
+    Binding, Legacy, Refusal, Restore, Stage, full_name, number, public_name, stored_name,
+};
 use crate::stored::catalog::StoredCatalog;
 use crate::stored::{decode, encode};
 
@@ -41,6 +44,14 @@ const BORN: &str = "born/";
 const OF_RESTORES: [&str; 2] = ["cleared/", "clearing/"];
 /// With a keyspace's name after it, the extra which has the version at which its unused names begin.
 const FIRST_VERSION: &str = "first-version/";
+/// With a public name after it, the extra which has its [`Binding`]. Without one, edition 0 is published.
+const PUBLISHED: &str = "published/";
+/// With an edition's name after it, the extra which has the [`Restore`] that added it.
+const RESTORED: &str = "restored/";
+/// With an edition's name after it, the extra which names the backup that it was filled from.
+const SOURCE: &str = "source/";
+/// With a public name after it, the extra which has the [`Legacy`] of its dropped editions.
+const DROPPED: &str = "dropped/";
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq)]
@@ -221,7 +232,7 @@ impl Catalog {
     }
 
     /// Adds an edition, as part of the next version.
-    pub(crate) fn insert_keyspace(&mut self, name: &str, keyspace: Keyspace, first_version: u64) {
+    fn insert_keyspace(&mut self, name: &str, keyspace: Keyspace, first_version: u64) {
         self.keyspaces.insert(name.to_owned(), keyspace);
         self.raise_first_version(name, first_version);
         if self.level >= Level::THIRD {
@@ -270,12 +281,13 @@ impl Catalog {
     /// Removes a keyspace whose partitions have all retired. From level 4 on, it must have been
     /// [bequeathed](Self::bequeath). Below that, its tombstones keep it apart from any later keyspace of that name.
     pub fn finish_drop(&mut self, keyspace: &str) {
-        self.forget_edition(keyspace);
+        // Its name stays bound to it, or edition 0 would seem to be published again.
         self.keyspaces.remove(keyspace);
         if self.is_gone(keyspace) {
             self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
         }
-        for kind in [DROPPING, KEEP_CHANGES, BORN].into_iter().chain(OF_RESTORES) {
+        for kind in [DROPPING, KEEP_CHANGES, BORN, RESTORED, SOURCE].into_iter().chain(OF_RESTORES)
+        {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }
     }
@@ -428,6 +440,232 @@ impl Catalog {
             fences: stored.fences.into_iter().map(fence).collect(),
             refounded: stored.refounded,
         })
+    }
+}
+
+/// The [editions](crate::edition) of keyspaces.
+impl Catalog {
+    /// The stored name of the edition that a caller means: by a [`full_name`], or else by a public one.
+    pub fn resolve(&self, given: &str) -> String {
+        let name = public_name(given);
+        stored_name(name, if name == given { self.binding(name).number } else { number(given) })
+    }
+
+    /// Whether clients reach this edition by its public name.
+    pub fn is_published(&self, edition: &str) -> bool {
+        self.keyspaces.contains_key(edition)
+            && self.binding(public_name(edition)).number == number(edition)
+    }
+
+    /// What people are to call an edition. It [resolves](Self::resolve) to that again.
+    pub fn label(&self, edition: &str) -> String {
+        match self.binding(public_name(edition)).number == number(edition) {
+            true => public_name(edition).to_owned(),
+            false => full_name(edition),
+        }
+    }
+
+    /// Whether the edition has been dropped, and its name will never be used again.
+    pub fn is_gone(&self, edition: &str) -> bool {
+        !self.keyspaces.contains_key(edition)
+            && number(edition) <= self.version
+            && self.legacy(public_name(edition)).is_some()
+    }
+
+    /// The edition refuses the request IDs from before this time, since an earlier one may have applied them.
+    pub fn published_ms(&self, edition: &str) -> u64 {
+        let binding = self.binding(public_name(edition));
+        if binding.number == number(edition) { binding.since_ms } else { 0 }
+    }
+
+    /// The restore that added an edition, if one did.
+    pub fn restore_of(&self, edition: &str) -> Option<Restore> {
+        self.extra(RESTORED, edition)
+    }
+
+    /// The backup that an edition was filled from. Nodes make no use of it.
+    pub fn source(&self, edition: &str) -> String {
+        self.extra(SOURCE, edition).unwrap_or_default()
+    }
+
+    pub fn set_source(&mut self, edition: &str, source: &str) {
+        self.set_extra(SOURCE, edition, &source);
+    }
+
+    /// The editions that restores have added, each with its restore.
+    pub fn restored(&self) -> impl Iterator<Item = (&str, Restore)> {
+        let extras = self.extras.range::<str, _>((Bound::Included(RESTORED), Bound::Unbounded));
+        extras.map_while(|(key, value)| Some((key.strip_prefix(RESTORED)?, decode(value).ok()?)))
+    }
+
+    /// The editions of one restore, which all have the same number.
+    pub fn editions_numbered(&self, wanted: u64) -> Vec<String> {
+        self.restored().filter(|(it, _)| number(it) == wanted).map(|(it, _)| it.into()).collect()
+    }
+
+    /// The hidden edition that is to be published under this name. There is at most one.
+    pub fn successor(&self, name: &str) -> Option<(&str, Restore)> {
+        self.restored().find(|(it, restore)| public_name(it) == name && restore.is_under_way())
+    }
+
+    /// Whether the edition will never serve again, because a restore has begun to seal it.
+    pub fn is_sealed(&self, edition: &str) -> bool {
+        match self.is_published(edition) {
+            true => {
+                self.successor(public_name(edition)).is_some_and(|it| it.1.stage == Stage::Sealing)
+            }
+            false => {
+                self.keyspaces.contains_key(edition)
+                    && self.restore_of(edition).is_none_or(|it| it.stage == Stage::Published)
+            }
+        }
+    }
+
+    /// The number of the latest restore of just these keyspaces with this mark, unless that was abandoned.
+    pub fn find_restore(&self, mark: u64, names: &[&str]) -> Option<u64> {
+        let has_all = |number: &u64| {
+            let editions = self.editions_numbered(*number);
+            editions.len() == names.len()
+                && editions.iter().all(|it| names.contains(&public_name(it)) && !self.is_closed(it))
+        };
+        let own = self.restored().filter(|(_, it)| it.mark == mark && it.stage != Stage::Abandoned);
+        own.map(|(edition, _)| number(edition)).filter(has_all).max()
+    }
+
+    /// Adds hidden editions as part of the next version, which is their number. Their versions begin at
+    /// `first_version` or above. It abandons any other restore of these names, and takes over its sealing.
+    pub fn begin_restore(
+        &mut self,
+        mark: u64,
+        keyspaces: &[(&str, Keyspace)],
+        mut first_version: u64,
+    ) -> Result<u64, Refusal> {
+        let (next, mut stage) = (self.version + 1, Stage::Loading);
+        for (name, _) in keyspaces {
+            let old = self.resolve(name);
+            if self.is_closed(&old) {
+                return Err(Refusal::Dropping((*name).into()));
+            }
+            let legacy = self.legacy(name).unwrap_or_default();
+            first_version =
+                first_version.max(self.first_version(&old) + 1).max(legacy.next_version);
+            let Some((rival, restore)) = self.successor(name) else { continue };
+            let rival = number(rival);
+            if restore.stage == Stage::Sealing {
+                let is_left_out = |it: &&str| keyspaces.iter().all(|(name, _)| name != it);
+                let editions = self.editions_numbered(rival);
+                if let Some(left) = editions.iter().map(|it| public_name(it)).find(is_left_out) {
+                    return Err(Refusal::Sealing(left.into()));
+                }
+                stage = Stage::Sealing;
+            }
+            self.set_stage(rival, Stage::Abandoned);
+        }
+        for (name, settings) in keyspaces {
+            let edition = stored_name(name, next);
+            self.insert_keyspace(&edition, settings.clone(), first_version);
+            self.set_extra(RESTORED, &edition, &Restore { mark, stage });
+        }
+        Ok(next)
+    }
+
+    /// How far the restore with this number has come.
+    pub fn stage(&self, number: u64) -> Stage {
+        let first = self.editions_numbered(number).pop().and_then(|it| self.restore_of(&it));
+        first.map_or(Stage::Abandoned, |it| it.stage)
+    }
+
+    /// From now on the editions that the restore replaces may be sealed.
+    pub fn begin_sealing(&mut self, number: u64) -> Result<(), Refusal> {
+        match self.stage(number) {
+            Stage::Loading => self.set_stage(number, Stage::Sealing),
+            Stage::Sealing | Stage::Published => {}
+            Stage::Abandoned => return Err(Refusal::Abandoned),
+        }
+        Ok(())
+    }
+
+    /// Binds the names to the restore's editions. The old ones must be sealed, with no version above `highest_version`.
+    pub fn publish(
+        &mut self,
+        number: u64,
+        highest_version: u64,
+        now_ms: u64,
+    ) -> Result<(), Refusal> {
+        let editions = self.editions_numbered(number);
+        match self.stage(number) {
+            Stage::Loading => return Err(Refusal::Unsealed),
+            Stage::Abandoned => return Err(Refusal::Abandoned),
+            Stage::Published => return Ok(()),
+            Stage::Sealing
+                if editions.iter().any(|it| self.first_version(it) <= highest_version) =>
+            {
+                return Err(Refusal::Outgrown);
+            }
+            Stage::Sealing => self.set_stage(number, Stage::Published),
+        }
+        for name in editions.iter().map(|it| public_name(it)) {
+            let since_ms = match self.keyspaces.contains_key(&self.resolve(name)) {
+                true => now_ms,
+                false => self.legacy(name).unwrap_or_default().until_ms,
+            };
+            self.set_extra(PUBLISHED, name, &Binding { number, since_ms });
+        }
+        Ok(())
+    }
+
+    /// Leaves the restore's editions hidden for good. Its markers may be lifted after this.
+    pub fn abandon(&mut self, number: u64) -> Result<(), Refusal> {
+        match self.stage(number) {
+            Stage::Loading => self.set_stage(number, Stage::Abandoned),
+            Stage::Abandoned | Stage::Published => {}
+            Stage::Sealing => {
+                let editions = self.editions_numbered(number);
+                return Err(Refusal::Sealing(public_name(&editions[0]).into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a keyspace, as part of the next version. If its name has had an edition, this is a later one.
+    pub fn add_keyspace(&mut self, name: &str, keyspace: Keyspace) {
+        let Some(Legacy { next_version, until_ms }) = self.legacy(name) else {
+            return self.insert_keyspace(name, keyspace, 0);
+        };
+        let binding = Binding { number: self.version + 1, since_ms: until_ms };
+        self.insert_keyspace(&stored_name(name, binding.number), keyspace, next_version);
+        self.set_extra(PUBLISHED, name, &binding);
+    }
+
+    /// Has later editions of this one's name begin above `version`, and refuse the request IDs from before now.
+    /// That lets its tombstones go.
+    pub fn bequeath(&mut self, edition: &str, version: u64, now_ms: u64) {
+        let (name, last) = (public_name(edition), version.max(self.first_version(edition)));
+        let next_version = self.legacy(name).unwrap_or_default().next_version.max(last + 1);
+        self.set_extra(DROPPED, name, &Legacy { next_version, until_ms: now_ms });
+    }
+
+    fn set_stage(&mut self, number: u64, stage: Stage) {
+        for edition in self.editions_numbered(number) {
+            let restore = self.restore_of(&edition).expect("it was found by its restore");
+            self.set_extra(RESTORED, &edition, &Restore { stage, ..restore });
+        }
+    }
+
+    fn binding(&self, name: &str) -> Binding {
+        self.extra(PUBLISHED, name).unwrap_or_default()
+    }
+
+    fn legacy(&self, name: &str) -> Option<Legacy> {
+        self.extra(DROPPED, name)
+    }
+
+    fn extra<T: DeserializeOwned>(&self, kind: &str, name: &str) -> Option<T> {
+        decode(self.extras.get(&format!("{kind}{name}"))?).ok()
+    }
+
+    fn set_extra(&mut self, kind: &str, name: &str, value: &impl Serialize) {
+        self.extras.insert(format!("{kind}{name}"), encode(value));
     }
 }
 

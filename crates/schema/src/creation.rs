@@ -35,11 +35,12 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::birth_record;
-use crate::edition::marker;
 use crate::issued::{IssuedName, is_registry};
 use crate::name_index::{self, EPITAPHS};
 use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage, shortage};
-use crate::{Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
+use crate::{
+    Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_directory_tombstone, marker,
+};
 
 /// An entry starts with its rank in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;

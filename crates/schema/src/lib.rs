@@ -15,6 +15,7 @@ mod descriptor;
 pub mod edition;
 mod frame;
 pub mod issued;
+pub mod marker;
 mod marks;
 pub mod name_index;
 mod player;

@@ -5,9 +5,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_node::edition::{marker, stored_name};
+use edgeward_node::edition::stored_name;
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, Fate, Listing, Operation, is_registry, version_after_loss,
+    Address, Answer, Catalog, Failure, Fate, Listing, Operation, is_registry, marker,
+    version_after_loss,
 };
 use edgeward_store::{Body, Finding, Found, Read, RequestId, Version, Write};
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::StoredCatalog;
 use crate::creation::Entry;
+use crate::edition::{Binding, Legacy, Restore};
 use crate::issued::Forgotten;
 use crate::{Descriptor, Facts, Frame, LogRecord, Note, PeerMessage, Row};
 
@@ -26,15 +27,18 @@ const PATIENCE: u32 = 400_000;
 type Reader = fn(&[u8]) -> Option<(Vec<u8>, String, usize)>;
 
 const FORMS: &[(&str, Reader)] = &[
+    ("binding", |it| read::<Binding>(it)),
     ("catalog", |it| read::<StoredCatalog>(it)),
     ("descriptor", |it| read::<Descriptor>(it)),
     ("entry", |it| read::<Entry>(it)),
     ("facts", |it| read::<Facts>(it)),
     ("forgotten", |it| read::<Forgotten>(it)),
     ("frame", |it| read::<Frame>(it).filter(|it| it.1.ends_with(r#""messages":[]}"#))),
+    ("legacy", |it| read::<Legacy>(it)),
     ("message", |it| read::<PeerMessage>(it)),
     ("note", |it| read::<Note>(it)),
     ("record", |it| read::<LogRecord>(it)),
+    ("restore", |it| read::<Restore>(it)),
     ("result", |it| read::<Result<Written, Rejection>>(it)),
     ("row", |it| read::<Row>(it)),
     ("write", |it| read::<Write>(it)),

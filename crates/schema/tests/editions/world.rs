@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use edgeward_paxos::{Configuration, Member};
 use edgeward_schema::creation::{Entry, Update};
-use edgeward_schema::edition::{Stage, marker, stored_name};
-use edgeward_schema::{Address, Catalog, Level};
+use edgeward_schema::edition::{Stage, stored_name};
+use edgeward_schema::{Address, Catalog, Level, marker};
 use edgeward_store::{
     Action, Body, Clock, Command, Finding, MemoryPages, Read, RequestId, Retention, State,
     Transaction, Version, Write,

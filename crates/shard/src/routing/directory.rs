@@ -9,9 +9,8 @@ use edgeward_cluster::{View, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
-use edgeward_schema::edition::marker;
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Address, Level, Operation, Request, SYSTEM_KEYSPACE};
+use edgeward_schema::{Address, Level, Operation, Request, SYSTEM_KEYSPACE, marker};
 use edgeward_store::{Body, Read, RequestId};
 use edgeward_topology::{NodeId, Topology, Zone};
 

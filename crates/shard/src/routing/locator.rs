@@ -7,12 +7,11 @@ use edgeward_cluster::{Instant, View, founding_floors, ms, registrars, timeouts}
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
 use edgeward_schema::creation::{Entry, Update, is_birth, took_effect};
-use edgeward_schema::edition::marker;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::shares::{Player, Shortage};
 use edgeward_schema::{
     Address, Answer, Failure, Hint, Level, Operation, PeerMessage, Request, Response,
-    SYSTEM_KEYSPACE, is_directory_tombstone,
+    SYSTEM_KEYSPACE, is_directory_tombstone, marker,
 };
 use edgeward_store::{Finding, Rejection, Version};
 use edgeward_topology::NodeId;

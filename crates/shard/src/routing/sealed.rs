@@ -1,4 +1,4 @@
-//! What a name without a partition answers once its edition has a [marker](edgeward_schema::edition::marker).
+//! What a name without a partition answers once its edition has a [marker](edgeward_schema::marker).
 //!
 //! The node may not have heard of the edition that has taken its place, so it tells no client that the name is free.
 
@@ -42,6 +42,7 @@ pub(super) fn answer(request: &Request, tombstone: Option<&Floor>, usual: Verdic
             let finding = Finding::Items { items, next: None };
             Some(Ok(Answer::Found(Found { version, finding })))
         }
+        Operation::Write { body, .. } if is_registry && body.only_reads() => usual,
         Operation::Read(_) if is_registry => usual,
         _ => Some(Err(replaced())),
     }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::edition::{Restore, number, public_name};
-use edgeward_node::{Address, Answer, Catalog, Failure, Level, Operation, Request};
+use edgeward_node::{
+    Address, Answer, Catalog, Failure, Level, Operation, Request, is_registry, version_after_loss,
+};
 use edgeward_store::{Body, RequestId, Write};
 use edgeward_topology::NodeId;
 use futures_util::future::try_join_all;
@@ -117,7 +119,7 @@ fn remove(catalog: &mut Catalog, given: &str, seen: u64, now_ms: u64) -> Result<
     if catalog.keyspaces.contains_key(edition) {
         check_closed(catalog, edition, seen)?;
         if catalog.level >= Level::FOURTH {
-            catalog.bequeath(edition, 0, now_ms);
+            catalog.bequeath(edition, version_after_loss(now_ms).0, now_ms);
         }
         catalog.finish_drop(edition);
     }
@@ -169,6 +171,8 @@ async fn delete(
         Ok(Answer::Exported(it)) if it.page.deleted && it.page.summary.expires_at_ms.is_none() => {
             return Ok(());
         }
+        // No registry is sealed, and it must be listed until it has retired.
+        Ok(_) if is_registry(name) => write(Write::DeletePartition).await,
         Ok(_) | Err(Failure::Unavailable(_)) if level >= Level::FOURTH => write(Write::Drop).await,
         Ok(_) => write(Write::DeletePartition).await,
         // It may be half restored, which only a restore can end. The caller's next round deletes it.

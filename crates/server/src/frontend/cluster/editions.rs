@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::advance_editions_request::Step;
 use edgeward_api::{self as api, Error, Reason};
-use edgeward_node::edition::{self, Refusal, Stage, full_name, marker, public_name};
+use edgeward_node::edition::{self, Refusal, Stage, full_name, public_name};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, Keyspace, Level, Operation, Request, is_registry,
+    Address, Answer, Catalog, Failure, Keyspace, Level, Operation, Request, is_registry, marker,
     version_after_loss,
 };
 use edgeward_store::{Body, Rejection, RequestId, Write};

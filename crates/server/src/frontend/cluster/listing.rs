@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_api::{self as api, Access, Error, Reason};
-use edgeward_node::edition::{full_name, marker, public_name};
-use edgeward_node::{Address, Descriptor, IssuedName, Level, Listing, is_registry};
+use edgeward_node::edition::{full_name, public_name};
+use edgeward_node::{Address, Descriptor, IssuedName, Level, Listing, is_registry, marker};
 use edgeward_store::{Finding, Item, Read};
 use futures_util::future::join_all;
 use tokio::time::Instant;

@@ -13,11 +13,10 @@ use edgeward_api::inspect_partitions_response::Health as Shown;
 use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
-use edgeward_node::edition::marker;
 use edgeward_node::{
     Address, Answer, Basis, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
     Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff,
-    is_registry,
+    is_registry, marker,
 };
 use edgeward_store::{
     Body, Finding, Item, Level, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary,

@@ -13,7 +13,6 @@ use edgeward_store::{
 };
 
 use crate::Address;
-use crate::creation::Entry;
 use crate::name_index::SEALS;
 
 /// Above the number of any restore.
@@ -46,7 +45,7 @@ pub fn rebuilt(edition: &str) -> [Item; 2] {
 
 /// Reads a name's entry, and its edition's marker. It needs level 4.
 pub fn look_up(address: &Address) -> Read {
-    Read::GetBoth { key: Entry::key(address.id()), other: key(address.keyspace()) }
+    Read::GetBoth { key: address.id().to_bytes().to_vec().into(), other: key(address.keyspace()) }
 }
 
 /// Splits the answer to that into the answer of a plain lookup, and whether the marker is there.
