@@ -4491,12 +4491,8 @@ func (x *Gap) GetEnd() []byte {
 type TrackRestoreRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	// The mark of the restore, if it deletes the partitions that its backup lacks.
+	// Zero asks only whether the cluster has level 3. No other value is taken.
 	Mark *uint64 `protobuf:"fixed64,2,opt,name=mark,proto3,oneof" json:"mark,omitempty"`
-	// Records that it has done so.
-	OthersDeleted bool `protobuf:"varint,3,opt,name=others_deleted,json=othersDeleted,proto3" json:"others_deleted,omitempty"`
-	// Records which those are, unless an earlier run has. Nodes do not read it. At most 64 KiB.
-	Plan []byte `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Has the keyspace's unused names begin at this version at least. Below 2^53.
 	FirstVersion  uint64 `protobuf:"varint,5,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4547,20 +4543,6 @@ func (x *TrackRestoreRequest) GetMark() uint64 {
 	return 0
 }
 
-func (x *TrackRestoreRequest) GetOthersDeleted() bool {
-	if x != nil {
-		return x.OthersDeleted
-	}
-	return false
-}
-
-func (x *TrackRestoreRequest) GetPlan() []byte {
-	if x != nil {
-		return x.Plan
-	}
-	return nil
-}
-
 func (x *TrackRestoreRequest) GetFirstVersion() uint64 {
 	if x != nil {
 		return x.FirstVersion
@@ -4568,15 +4550,9 @@ func (x *TrackRestoreRequest) GetFirstVersion() uint64 {
 	return 0
 }
 
-// What the catalog knows of a restore.
+// The change is saved, and spreading.
 type TrackRestoreResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Tells the keyspace from earlier ones of its name.
-	KeyspaceBirth uint64 `protobuf:"varint,1,opt,name=keyspace_birth,json=keyspaceBirth,proto3" json:"keyspace_birth,omitempty"`
-	// Whether that has been recorded. The last 16 marks of a keyspace are kept.
-	OthersDeleted bool `protobuf:"varint,2,opt,name=others_deleted,json=othersDeleted,proto3" json:"others_deleted,omitempty"`
-	// Until then its plan, if no other restore into the keyspace has recorded one since.
-	Plan          []byte `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4609,27 +4585,6 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *TrackRestoreResponse) GetKeyspaceBirth() uint64 {
-	if x != nil {
-		return x.KeyspaceBirth
-	}
-	return 0
-}
-
-func (x *TrackRestoreResponse) GetOthersDeleted() bool {
-	if x != nil {
-		return x.OthersDeleted
-	}
-	return false
-}
-
-func (x *TrackRestoreResponse) GetPlan() []byte {
-	if x != nil {
-		return x.Plan
-	}
-	return nil
 }
 
 // Begins a whole restore. It abandons any other that is under way in one of these keyspaces.
@@ -4968,9 +4923,7 @@ type RestorePartitionRequest struct {
 	Entries []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// In the last part, as `ExportPartitionResponse` gave it. It needs level 3, and write access to the trades' keyspaces.
 	// Give it in the first part too, or the partition denies those trades until the last has come.
-	Unsettled []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	// As `TrackRestoreResponse` gave it. A later keyspace of that name refuses the part.
-	KeyspaceBirth *uint64                       `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
+	Unsettled     []byte                        `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Guard         RestorePartitionRequest_Guard `protobuf:"varint,14,opt,name=guard,proto3,enum=edgeward.v1.RestorePartitionRequest_Guard" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5088,13 +5041,6 @@ func (x *RestorePartitionRequest) GetUnsettled() []byte {
 		return x.Unsettled
 	}
 	return nil
-}
-
-func (x *RestorePartitionRequest) GetKeyspaceBirth() uint64 {
-	if x != nil && x.KeyspaceBirth != nil {
-		return *x.KeyspaceBirth
-	}
-	return 0
 }
 
 func (x *RestorePartitionRequest) GetGuard() RestorePartitionRequest_Guard {
@@ -7555,18 +7501,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01B\x06\n" +
-	"\x04_end\"\xb3\x01\n" +
+	"\x04_end\"\x84\x01\n" +
 	"\x13TrackRestoreRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x17\n" +
-	"\x04mark\x18\x02 \x01(\x06H\x00R\x04mark\x88\x01\x01\x12%\n" +
-	"\x0eothers_deleted\x18\x03 \x01(\bR\rothersDeleted\x12\x12\n" +
-	"\x04plan\x18\x04 \x01(\fR\x04plan\x12#\n" +
+	"\x04mark\x18\x02 \x01(\x06H\x00R\x04mark\x88\x01\x01\x12#\n" +
 	"\rfirst_version\x18\x05 \x01(\x04R\ffirstVersionB\a\n" +
-	"\x05_mark\"x\n" +
-	"\x14TrackRestoreResponse\x12%\n" +
-	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
-	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\x12\x12\n" +
-	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xa1\x01\n" +
+	"\x05_markJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x1c\n" +
+	"\x14TrackRestoreResponseJ\x04\b\x01\x10\x04\"\xa1\x01\n" +
 	"\x14BeginEditionsRequest\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x123\n" +
 	"\tkeyspaces\x18\x02 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\x12\x1b\n" +
@@ -7599,7 +7540,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\bR\x05probe\"A\n" +
 	"\x16SealPartitionsResponse\x12'\n" +
-	"\x0fhighest_version\x18\x01 \x01(\x04R\x0ehighestVersion\"\x87\a\n" +
+	"\x0fhighest_version\x18\x01 \x01(\x04R\x0ehighestVersion\"\xce\x06\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -7613,8 +7554,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x13provisional_ttls_ms\x18\n" +
 	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
 	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x12\x1c\n" +
-	"\tunsettled\x18\f \x01(\fR\tunsettled\x12*\n" +
-	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x12@\n" +
+	"\tunsettled\x18\f \x01(\fR\tunsettled\x12@\n" +
 	"\x05guard\x18\x0e \x01(\x0e2*.edgeward.v1.RestorePartitionRequest.GuardR\x05guard\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -7628,8 +7568,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"GUARD_NONE\x10\x01\x12\x15\n" +
 	"\x11GUARD_SAME_TRADES\x10\x02\x12\x15\n" +
-	"\x11GUARD_ACCEPT_LOSS\x10\x03B\x11\n" +
-	"\x0f_keyspace_birth\"\xef\x01\n" +
+	"\x11GUARD_ACCEPT_LOSS\x10\x03J\x04\b\r\x10\x0e\"\xef\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rencoded_floor\x18\x02 \x01(\fR\fencodedFloor\x12\x1b\n" +
@@ -8076,7 +8015,6 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[45].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[59].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[63].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[79].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[86].OneofWrappers = []any{}

@@ -117,7 +117,7 @@ type ClusterClient interface {
 	ExportChanges(ctx context.Context, in *ExportChangesRequest, opts ...grpc.CallOption) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(ctx context.Context, in *KeepChangesRequest, opts ...grpc.CallOption) (*KeepChangesResponse, error)
-	// What every run of a restore must agree on. It needs level 3.
+	// Has a keyspace's unused names begin above the versions that a lost directory knew. It needs level 3.
 	TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error)
 	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
 	BeginEditions(ctx context.Context, in *BeginEditionsRequest, opts ...grpc.CallOption) (*Editions, error)
@@ -539,7 +539,7 @@ type ClusterServer interface {
 	ExportChanges(context.Context, *ExportChangesRequest) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error)
-	// What every run of a restore must agree on. It needs level 3.
+	// Has a keyspace's unused names begin above the versions that a lost directory knew. It needs level 3.
 	TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error)
 	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
 	BeginEditions(context.Context, *BeginEditionsRequest) (*Editions, error)
