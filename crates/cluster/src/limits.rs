@@ -3,9 +3,6 @@
 use edgeward_paxos::LogLimits;
 use edgeward_schema::Level;
 
-/// The bytes a second that a node may send as snapshots however busy it is, unless its operator allows less.
-pub const ASSURED_SNAPSHOT_RATE: u64 = 24 << 20;
-
 /// No operator chooses these. The simulator shrinks them, so that it reaches each with little data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -24,7 +21,7 @@ pub struct Limits {
     pub unsealed_bytes: usize,
     /// Requests for partitions that are not in memory are refused while this many page reads wait.
     pub page_reads: usize,
-    /// Requests wait in the admission queue while this much waits for the log's next sync.
+    /// Requests wait in the admission queue while this much waits for the log's next sync, snapshots aside.
     pub log_batch_bytes: usize,
     /// Frames are cut at about this size.
     pub frame_bytes: usize,

@@ -16,10 +16,6 @@ impl Pacer {
         Self { burst, busy_until: Instant(0) }
     }
 
-    pub(crate) fn set_burst(&mut self, burst: Duration) {
-        self.burst = burst;
-    }
-
     /// Whether it still owes time for the turns that it has given.
     pub(crate) fn is_busy(&self, now: Instant) -> bool {
         now < self.busy_until

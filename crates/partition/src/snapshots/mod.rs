@@ -18,7 +18,7 @@ use edgeward_topology::NodeId;
 
 use receive::Incoming;
 use send::Sender;
-use timing::{CHECK_EVERY, OVERHEAD_BYTES};
+use timing::CHECK_EVERY;
 
 use crate::content::Content;
 use crate::effect::Effect;
@@ -105,7 +105,6 @@ impl Snapshots {
         replica: &Replica,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
-        let size = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match step {
             // Paxos refuses or acknowledges this one without looking at its pages.
             SnapshotStep::Offer { snapshot, .. }
@@ -114,12 +113,10 @@ impl Snapshots {
                 return Some((from, snapshot));
             }
             SnapshotStep::Offer { snapshot, pages } => {
-                env.push(Effect::SnapshotArrived(OVERHEAD_BYTES + size(&pages)));
                 self.begin_receiving(from, snapshot, env)?;
                 self.take_offered_pages(pages, content, replica, env);
             }
             SnapshotStep::Pages(pages) => {
-                env.push(Effect::SnapshotArrived(size(&pages)));
                 let Active { incoming, spare, .. } = self.0.as_deref_mut()?;
                 spare.extend(incoming.as_mut()?.take_pages(pages, content, env));
             }

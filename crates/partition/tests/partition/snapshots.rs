@@ -51,7 +51,8 @@ fn take_step(host: &mut Host) -> SnapshotStep {
 }
 
 fn charged(host: &Host) -> usize {
-    let charge = |it: &Effect| if let Effect::SnapshotCharge(_, bytes) = it { *bytes } else { 0 };
+    let charge =
+        |it: &Effect| if let Effect::SnapshotCharge { bytes, .. } = it { *bytes } else { 0 };
     host.effects.iter().map(charge).sum()
 }
 
