@@ -14,6 +14,8 @@ pub struct Limits {
     pub piece_bytes: usize,
     /// How many pages its receiver asks for at once.
     pub window_pages: usize,
+    /// The pages of a larger state go to its receiver's engine alone, even if a handoff waits for them.
+    pub unlogged_bytes: usize,
     /// A state of this size keeps its recent slots through a save, for members that are a little behind.
     pub costly_snapshot_bytes: usize,
     /// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn once
@@ -36,6 +38,7 @@ impl Limits {
         inline_pages: 16,
         piece_bytes: 256 << 10,
         window_pages: 64,
+        unlogged_bytes: 16 << 20,
         costly_snapshot_bytes: 1 << 20,
         unsealed_bytes: 8 << 20,
         page_reads: 4096,
