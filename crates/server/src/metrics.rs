@@ -367,6 +367,11 @@ fn register_status(registry: &mut Registry, status: &Status) {
             stats.at_risk.short_or_behind(),
         ),
         (
+            "partitions_in_dark_zones",
+            "Led here, a group in a dark zone",
+            stats.at_risk.in_dark_zones,
+        ),
+        (
             "partitions_exposed",
             "Held here, a member missing; pauses scrubbing",
             stats.at_risk.exposed,
