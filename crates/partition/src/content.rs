@@ -269,11 +269,11 @@ impl Content {
         let Entry { ballot, value, .. } = acceptor.log().get(slot).expect("it was just taken");
         let view = env.view();
         env.trace(|| {
-            // A replay may meet a later generation's floor before it has applied this slot. At any
+            // A replay or a fork may meet a later generation's floor before it has applied this slot. At any
             // other time, a slot of an earlier generation must be judged as one of the present.
-            let is_replaying = *view.phase() == Phase::Checking;
+            let is_behind = *view.phase() == Phase::Checking || acceptor.is_forked();
             let Ballot { generation, .. } =
-                if is_replaying { *ballot } else { acceptor.intents().floor().ballot };
+                if is_behind { *ballot } else { acceptor.intents().floor().ballot };
             let (value, digest) = (Bytes::copy_from_slice(value), acceptor.log().digest());
             Trace::Committed { partition, generation, slot, value, digest }
         });

@@ -57,7 +57,7 @@ fn seeds_with_little_memory_keep_every_promise() {
 fn seeds_that_issue_names_keep_every_promise() {
     let seeds = Plan::FIRST_SEED_WITH_MATCHES..Plan::FIRST_SEED_WITH_MATCHES + 300;
     let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
-    assert!(summary.violations.keys().all(|it| *it == known_issues::LATE_QUESTION), "{summary}");
+    assert!(summary.violations.is_empty(), "{summary}");
 }
 
 #[test]
@@ -106,36 +106,5 @@ fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
 fn reports_of_forgotten_matches_do_not_keep_a_seal_from_counting() {
     for seed in [41_001_530, 41_001_714, 41_001_924] {
         assert_eq!(run(Plan::draw(seed), None).violation, None, "seed {seed}");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// One of the seeds that issue names.
-    pub(super) const LATE_QUESTION: u64 = 1_000_131;
-
-    #[test]
-    #[should_panic(expected = "the cluster is stuck: p227c4c2a is led by []")]
-    fn a_late_question_from_before_a_reboot_spoils_no_seal() {
-        if let Some(violation) = run(Plan::draw(LATE_QUESTION), None).violation {
-            panic!("{violation}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "the cluster is stuck: p40de3571 is led by []")]
-    fn a_node_that_restarts_twice_beside_a_dead_mate_serves() {
-        if let Some(violation) = run(Plan::draw(300_013_272), None).violation {
-            panic!("{violation}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "p7dedc59c has left pages on the disk of n9")]
-    fn the_balancer_leaves_a_resting_cluster_alone() {
-        if let Some(violation) = run(Plan::draw(300_012_004), None).violation {
-            panic!("{violation}");
-        }
     }
 }

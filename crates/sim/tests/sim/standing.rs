@@ -81,16 +81,21 @@ fn a_zone_that_goes_back_under_its_seals_refuses_however_soon_it_restarts() -> R
         cluster.isolate(home);
         cluster.wait(1000)?;
         let backups = Vec::from_iter(home.iter().map(|node| cluster.take_backup(node)));
+        let before = Vec::from_iter(home.iter().map(|node| (node, cluster.disk(node).last)));
         assert!(cluster.try_put(A, LOCAL)?.is_ok());
         cluster.inflict(Harm::Kill.on(home));
         cluster.wait(200)?;
+        // The write needs only two disks, and a third that has not taken it loses nothing.
+        let losers = before.into_iter().filter(|(node, last)| cluster.disk(*node).last > *last);
+        let losers: Nodes = losers.map(|(node, _)| node).collect();
+        assert!(losers.len() >= 2);
         backups.into_iter().for_each(|it| cluster.put_back_under_seal(it));
         cluster.heal();
         cluster.wait(first_run_ms)?;
         cluster.inflict_for(Harm::Kill.on(home), 100);
         cluster.wait(5000)?;
         assert!(refuses_everywhere(&mut cluster, LOCAL)?);
-        assert_eq!(cluster.old_nodes(), home);
+        assert_eq!(cluster.old_nodes(), losers);
     }
     Ok(())
 }
