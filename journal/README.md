@@ -158,6 +158,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Planted bugs that the tests missed](planted-bugs.md): which test now protects each guard, and why none did before.
 - [Tests with real nodes that raced](tests-that-raced.md): ten tests, the three bugs behind them, and no common cause.
+- [A faster CI](faster-ci.md): where its CPU goes, folders in memory, and the idle class in place of stages.
 - [A simulator that can collapse](simulating-overload.md): work that takes time, three collapses planted again, and a slowdown that was taken for a spike.
 - [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
 - [Seeds that trade](seeds-with-trades.md): how a trade is judged, and which bugs that catches.
