@@ -74,13 +74,14 @@ impl Cluster {
         let mut outputs = Outputs::default();
         let catalog = first_catalog(&past, me, topology, settings.limits.level, &mut outputs);
         let incarnations = past.incarnations().to_vec();
-        let reached_ms = past.reached_ms();
+        let (reached_ms, runs) = (past.reached_ms(), past.runs().to_vec());
         let marks = Marks::new((me, run_id), past.marks(), past.judgement(), past.doubts_solos());
         let watermarks = past.into_watermarks();
         let mut known =
             Knowledge::new(settings, (me, run_id), found, catalog, (watermarks, marks), now);
         known.time_mut().on_restart(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
+        runs.iter().for_each(|it| known.runs_mut().restore(it));
         Self {
             known,
             clock: now,
@@ -151,8 +152,8 @@ impl Cluster {
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///
     /// Returns whether the frame's messages may be read. They may not if it is from a disk that its
-    /// node no longer has, or from a node that is not in the cluster, or if it brings a report that must
-    /// wait for its sender's watermark.
+    /// node no longer has, from a run that is superseded, or from a node that is not in the cluster, or if it
+    /// brings a report that must wait for its sender's watermark.
     pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> bool {
         let (from, clock) = (header.from.node, self.clock);
         if is_shut_out(from, self.view()) {
@@ -160,6 +161,14 @@ impl Cluster {
             if header.catalog_version < self.view().catalog().version {
                 self.outputs.push(Output::TellRemoved(from));
             }
+            return false;
+        }
+        if self.view().runs().has_ended(header) || self.known.watermarks_mut().is_overtaken(header)
+        {
+            see_position(header, &mut self.known, clock.instant, &mut self.outputs);
+            let watermark = self.known.watermarks_mut().answer(header);
+            let dismissal = self.known.runs_mut().dismissal(header, watermark, clock.instant);
+            dismissal.into_iter().for_each(|it| self.outputs.send(from, it));
             return false;
         }
         let (news, must_tell) =
@@ -177,12 +186,7 @@ impl Cluster {
                 self.known.runs_mut().on_far_report();
             }
         }
-        if from != self.view().me().node
-            && self.view().is_near(from)
-            && self.known.watermarks_mut().see(header)
-        {
-            self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
-        }
+        see_position(header, &mut self.known, clock.instant, &mut self.outputs);
         if header.level > self.view().catalog().level && header.catalog_version == 0 {
             let own = Catalog::clone(self.view().catalog());
             self.adopt_catalog(Catalog { version: 0, level: header.level, ..own });
@@ -235,12 +239,12 @@ impl Cluster {
                 let runs = others.map(|run| (run, is_near(run.0))).collect();
                 self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
             }
-            PeerMessage::ReportWanted(..) => {
-                self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
+            PeerMessage::Superseded { peers, own } => {
+                let ended = peers.into_iter().chain(own.into_iter().map(|run| (from.node, run)));
+                ended.for_each(|run| self.on_superseded(from.node, run));
             }
-            PeerMessage::AliveWanted(moment) => {
-                self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
-                self.outputs.send(from.node, PeerMessage::Alive { run_id: header.run_id, moment });
+            PeerMessage::ReportWanted(..) | PeerMessage::AliveWanted(_) => {
+                self.known.runs_mut().on_question(header, message, &mut self.outputs);
             }
             PeerMessage::RunWanted { run_id, question } => {
                 self.outputs.send(from.node, PeerMessage::Run { run_id, question });
@@ -283,6 +287,12 @@ impl Cluster {
             // The rest are for an earlier run of this node, or were taken in with the header.
             _ => {}
         }
+    }
+
+    /// The questions for a report or a sign of life that may be answered now. The log ends at `last`, with all
+    /// that the cluster has asked for, and is synced up to `synced`.
+    pub fn take_due_questions(&mut self, last: Lsn, synced: Lsn) -> Vec<(Header, PeerMessage)> {
+        self.known.runs_mut().take_due_questions((last, synced), &mut self.outputs)
     }
 
     /// For telling it what else is known of the disk's standing.
@@ -621,6 +631,16 @@ impl Cluster {
         }
     }
 
+    fn on_superseded(&mut self, by: NodeId, (node, run): (NodeId, u32)) {
+        if node != self.view().me().node {
+            self.known.runs_mut().on_ended((node, run), by, &mut self.outputs);
+        } else if run == self.run_id {
+            self.outputs.push(Output::Superseded(by));
+        } else if self.view().is_neighbour(by) {
+            self.known.runs_mut().on_predecessor(by, run);
+        }
+    }
+
     /// A node on an empty disk knows only its topology file, whose other nodes may all have been removed.
     /// The sender has a certificate of this cluster, and a newer catalog that lists it.
     fn on_stranger(&mut self, header: &Header, messages: &[PeerMessage]) {
@@ -679,6 +699,13 @@ fn output_for(signal: Signal, known: &Knowledge, now: Instant, outputs: &mut Out
             }
             Output::Probe(to, gateways.usual_relay(to, view.peers(), view.now()).map(Relay::Usual))
         }
+    }
+}
+
+fn see_position(header: &Header, known: &mut Knowledge, now: Instant, outputs: &mut Outputs) {
+    let (from, view) = (header.from.node, known.view(now));
+    if from != view.me().node && view.is_near(from) && known.watermarks_mut().see(header) {
+        outputs.log(LogRecord::Watermarks(known.watermarks_mut().take_unsaved()));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::Member;
-use edgeward_schema::{Catalog, Facts, IncarnationRecord, Judgement, LogRecord, Mark};
+use edgeward_schema::{Catalog, Facts, IncarnationRecord, Judgement, LogRecord, Mark, PeerRuns};
 use edgeward_storage::Error;
 
 use crate::watermarks::Watermarks;
@@ -19,6 +19,7 @@ pub struct Past {
     judgement: Judgement,
     doubts_solos: bool,
     marks: Vec<(Member, Mark)>,
+    runs: Vec<PeerRuns>,
 }
 
 impl Past {
@@ -33,6 +34,7 @@ impl Past {
             marks,
             judgement,
             doubts_solos,
+            runs,
         } = facts;
         let mut past = Self {
             boot,
@@ -42,6 +44,7 @@ impl Past {
             marks,
             judgement,
             doubts_solos,
+            runs,
             ..Self::default()
         };
         watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
@@ -68,6 +71,7 @@ impl Past {
             LogRecord::Judged(judgement) => self.judgement = judgement,
             LogRecord::DoubtsSolos(doubts) => self.doubts_solos = doubts,
             LogRecord::Mark(disk, mark) => self.marks.push((disk, mark)),
+            LogRecord::Runs(news) => self.runs.extend(news),
             LogRecord::Catalog(bytes) => self.catalog = bytes,
             // The last and not the greatest, so that a spell of fast clocks is not kept for good.
             LogRecord::TimeReached(unix_ms) => self.reached_ms = Some(unix_ms),
@@ -114,6 +118,10 @@ impl Past {
 
     pub(crate) fn marks(&self) -> &[(Member, Mark)] {
         &self.marks
+    }
+
+    pub(crate) fn runs(&self) -> &[PeerRuns] {
+        &self.runs
     }
 
     pub(crate) fn incarnations(&self) -> &[IncarnationRecord] {

@@ -3,14 +3,15 @@
 //! The keepers' marks lag by a second or so, and by any time while the zone is cut off. But every frame carries
 //! the position of its sender's log, and each neighbour remembers the furthest as a [*watermark*](crate::watermarks).
 //! One that is ahead of the disk makes the run's standing `Old`, whenever it comes. No answer shows the
-//! opposite, so nothing waits for one but that neighbour's report.
+//! opposite, so nothing waits for one but that neighbour's report. A neighbour that has answered, and then shows a
+//! later boot, has met a copy of the disk since, and that ends the run.
 
 use std::collections::BTreeSet;
 
 use edgeward_schema::{LogRecord, PeerMessage, Position};
 use edgeward_topology::NodeId;
 
-use crate::output::Outputs;
+use crate::output::{Output, Outputs};
 use crate::time::Instant;
 use crate::timeouts;
 use crate::view::View;
@@ -78,6 +79,9 @@ impl RollbackCheck {
         seen: Position,
         outputs: &mut Outputs,
     ) -> Option<String> {
+        if self.answered.contains(&peer) && seen.boot > self.boot {
+            outputs.push(Output::Superseded(peer));
+        }
         // A whole run has passed since an earlier boot, in which the disk may have caught up.
         if !self.answered.insert(peer)
             || seen.boot < self.found.boot

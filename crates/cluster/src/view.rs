@@ -347,6 +347,7 @@ pub fn facts(boot: u32, view: View) -> Facts {
         marks: view.marks().all(),
         judgement: view.marks().judgement(),
         doubts_solos: view.marks().doubts_solos(),
+        runs: view.runs().all(),
     }
 }
 

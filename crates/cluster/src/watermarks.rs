@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use edgeward_paxos::Member;
-use edgeward_schema::{Header, PeerMessage, PeerWatermark};
+use edgeward_schema::{Header, Health, PeerMessage, PeerWatermark};
 
 /// For each member, the watermarks of its two furthest runs, furthest first. Two, because a node
 /// asks about its past while its present run is already being seen.
@@ -50,6 +50,18 @@ impl Watermarks {
         let earlier = watermarks.filter(|(it, _)| it.run_id != asker.run_id);
         let position = earlier.map(|(it, _)| it.position).max().unwrap_or_default();
         PeerMessage::Watermark { run_id: asker.run_id, position }
+    }
+
+    /// Whether the sender may be voting, although its disk has been seen at a later boot. Any run that has had this
+    /// node's answer is past those that it told of, so this one has yet to hear it, or a copy of its disk has run since.
+    #[inline]
+    pub(crate) fn is_overtaken(&self, header: &Header) -> bool {
+        let furthest = self.members.get(&header.from).and_then(|runs| runs[0]);
+        furthest.is_some_and(|(it, _)| {
+            it.position.boot > header.position.boot
+                && it.run_id != header.run_id
+                && header.health != Health::Unwell
+        })
     }
 
     pub(crate) fn all(&self) -> Vec<PeerWatermark> {

@@ -30,6 +30,8 @@ pub struct Testimony {
     pub era: Era,
     /// Where its seal shows that it has forgotten nothing.
     pub sealed: Sealed,
+    /// The asker's other runs that it takes to be superseded.
+    pub predecessors: BTreeSet<u32>,
 }
 
 /// The claim of a reporter's sealed run. It is true in any group that has at most f_d failed disks.

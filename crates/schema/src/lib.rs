@@ -36,7 +36,7 @@ pub use frame::{
     TransferReason, WIRE_VERSION,
 };
 pub use marks::{Keeping, Mark};
-pub use record::{Facts, Judgement, LogRecord, Note, PeerWatermark, Row};
+pub use record::{Facts, Judgement, LogRecord, Note, PeerRuns, PeerWatermark, Row};
 pub use request::{
     Address, Answer, Basis, Client, Exported, ExportedChanges, Failure, Fate, Fragment,
     HashedEntry, Inspection, IntentView, Location, MoveRecord, Operation, Reason, Remnant, Request,

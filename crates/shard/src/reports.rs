@@ -312,7 +312,8 @@ impl Reports {
             .on_sightings(from.node, &page.sightings);
         let sealed = progress.sealed.take().filter(|(by, _)| *by == (from, header.run_id));
         let sealed = sealed.map(|(_, it)| it).unwrap_or_default();
-        let testimony = Testimony { sealed, ..progress.finish(earliest) };
+        let predecessors = predecessors(from.node, &page.sightings, view);
+        let testimony = Testimony { sealed, predecessors, ..progress.finish(earliest) };
         partitions.outbox_mut().neighbours_mut().on_reported(from, testimony);
         self.reporters_catalog = self.reporters_catalog.max(header.catalog_version);
         self.has_news = true;
@@ -430,7 +431,7 @@ impl Progress {
         let is_behind = groups.values().any(|is_proven| !is_proven);
         let proven = groups.into_iter().filter(|(_, it)| *it).map(|(it, _)| it).collect();
         let current = std::mem::take(&mut self.said.current);
-        Testimony { proven, is_behind, gaps, current, era, sealed: Sealed::default() }
+        Testimony { proven, is_behind, gaps, current, era, ..Testimony::default() }
     }
 
     /// The last page has come. A disk that may say more later is asked again in about `wait`.
@@ -547,6 +548,14 @@ pub(crate) fn send_page(
         sightings,
     };
     send_with_seal(to, page, neighbours, traffic, view);
+}
+
+/// The runs that `reporter` takes this one to have superseded. Below level 4 only its sightings show one.
+fn predecessors(reporter: NodeId, sightings: &[Sighting], view: View) -> BTreeSet<u32> {
+    let mut others = sightings.iter().map(|it| it.run()).filter(|it| *it != view.runs().own());
+    view.runs()
+        .predecessors_by(reporter)
+        .unwrap_or_else(|| others.next_back().into_iter().collect())
 }
 
 /// A sound node's seal would add nothing.

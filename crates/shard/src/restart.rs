@@ -28,14 +28,17 @@ impl<'a> Restart<'a> {
         Self { reports, background, partitions, traffic }
     }
 
-    /// A neighbour that has started wants to know what this node holds of its groups.
-    pub fn on_report_wanted(mut self, header: &Header, question: ReportQuestion, view: View) {
+    /// A node that has started wants to know what this one holds of its groups. It may never hear an answer.
+    pub fn on_report_wanted(mut self, header: &Header, view: View) {
+        if view.is_neighbour(header.from.node) {
+            self.neighbours().succession_mut().on_asked(header.from.node, header.run_id);
+        }
+    }
+
+    /// Answers that question, now that the asker's other runs are superseded.
+    pub fn report(mut self, header: &Header, question: ReportQuestion, view: View) {
         if self.reports.admit_question(header, question, view) {
-            let (asker, succession) = (header.from.node, self.neighbours().succession_mut());
-            if view.is_neighbour(asker) {
-                succession.on_asked(asker, header.run_id);
-            }
-            let sightings = succession.sightings_of(asker);
+            let sightings = self.neighbours().succession_mut().sightings_of(header.from.node);
             reports::send_page(header, question, sightings, self.partitions, self.traffic, view);
         }
     }

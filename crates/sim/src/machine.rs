@@ -56,6 +56,9 @@ pub(crate) struct Process {
     has_served: bool,
     /// Whether its agreed time has been right.
     pub(crate) was_on_time: bool,
+    /// Whether it may answer requests that their clients gave up while it was frozen.
+    has_thawed: bool,
+    last_appended: Lsn,
     flush_at: Micros,
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
@@ -110,6 +113,12 @@ impl Input {
             Self::Saved(number) => node.handle_saved(now, number),
             Self::PageReadResult(finished) => node.handle_page_read(now, finished),
         }
+    }
+}
+
+impl Process {
+    pub(crate) fn last_appended(&self) -> Lsn {
+        self.last_appended
     }
 }
 
@@ -209,6 +218,19 @@ impl Cluster {
         self.flush_within(id, 0);
     }
 
+    /// Lets a process go on that was taken off its machine, with the work that its disk had yet to do.
+    pub(crate) fn take_up_process(&mut self, member: Member, process: Process) {
+        let (id, machine) = (member.node, &mut self.machines[member.node.index()]);
+        (machine.member, machine.runs, machine.interrupted) = (member, machine.runs + 1, None);
+        let (run_id, reads) = (machine.runs, process.reading.len() + process.finished.len());
+        let append = process.appending.as_ref().map(|_| Event::Append(id, run_id));
+        let save = process.saving.as_ref().map(|_| Event::Save(id, run_id));
+        machine.process = Some(Process { has_thawed: true, flush_at: Micros::MAX, ..process });
+        let reads = (0..reads).map(|_| Event::PageRead(id, run_id));
+        append.into_iter().chain(save).chain(reads).for_each(|it| self.use_disk(id, it));
+        self.resume(id);
+    }
+
     pub(crate) fn flush_within(&mut self, id: NodeId, delay: Micros) {
         let at = self.agenda.now() + delay;
         if let Some(process) = self.process(id).filter(|process| at < process.flush_at) {
@@ -239,6 +261,7 @@ impl Cluster {
         let batch = process.appending.take().expect("an append is under way");
         match process.log.append(batch) {
             Ok(last) => {
+                process.last_appended = last;
                 self.checks.durability.synced(self.machines[id.index()].member, last)?;
                 self.input(id, Input::Synced(last))
             }
@@ -308,6 +331,7 @@ impl Cluster {
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
         let (seed, now) = (self.dice.any(), self.clocks(id, started));
+        let last_appended = recovered.last;
         let (reader, save) = (recovered.reader.clone(), |save| saver.save(save).map(drop));
         let node = match Node::start(settings, self.topology.clone(), recovered, save, seed, now) {
             Ok(node) => node,
@@ -323,6 +347,8 @@ impl Cluster {
             started,
             has_served: false,
             was_on_time: false,
+            has_thawed: false,
+            last_appended,
             flush_at: Micros::MAX,
             flushes: (started, 0),
             check_invariants_at: started,
@@ -404,7 +430,9 @@ impl Cluster {
             return self.handle_disk_error(id, &error);
         }
         while let Some((ticket, response, _)) = self.running(id).node.poll_response() {
-            self.handle_response(id, ticket, response)?;
+            if !self.running(id).has_thawed || self.checks.answers.is_owed(ticket) {
+                self.handle_response(id, ticket, response)?;
+            }
         }
         while let Some((to, lane, frame)) = self.running(id).node.poll_frame() {
             self.send(id, to, lane, frame)?;
@@ -543,6 +571,9 @@ impl Cluster {
         say!(self, "{id} dies: {error}");
         if *error == Error::Full {
             self.tally.note(Rare::DiskFilled);
+        } else if let Error::Superseded(_) = error {
+            self.checks.disks.superseded(self.machines[id.index()].member)?;
+            self.tally.note(Rare::Superseded);
         }
         let loses_power = self.dice.percent(50);
         // The end of a process brings its own start. Two would double with every death.

@@ -54,6 +54,8 @@ rare! {
     RollbackCaught: "a rolled-back disk was found to be old",
     RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
     RefusedJump: "a node refused a jump of most clocks",
+    Thawed: "a frozen process thawed after a copy of its volume had started",
+    Superseded: "a process exited because a later one had run",
     Vouched: "an operator vouched for a disk",
     RestartedBesideDeadMate: "processes restarted beside a node that stayed dead",
     ZoneRolledBack: "most disks of a zone were rolled back while another zone was silent",

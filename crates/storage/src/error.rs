@@ -55,6 +55,12 @@ pub enum Error {
          `edgeward disk adopt`. If it is another's, start the node on its own volume or a new one"
     )]
     Untied,
+    /// A peer has met a later run of this node, while this one was frozen or cut off.
+    #[error(
+        "{0} has met a later process of this node, so this one may never vote again. If the node runs \
+         elsewhere, leave it stopped here. Otherwise start it again, and it will catch up"
+    )]
+    Superseded(String),
     /// A founding disk was asked for where there is or was a disk already.
     #[error(
         "{0} holds or once held a disk, so it cannot found or join a cluster; start its node on it as it is"

@@ -10,7 +10,7 @@ use edgeward_cluster::Standing;
 /// A set of members, or of one member's runs.
 type Set = u16;
 
-const RUNS: usize = 6;
+const RUNS: usize = 7;
 /// Only configurations of up to this many members have seals.
 const SEALED: usize = 5;
 
@@ -73,6 +73,9 @@ pub(crate) enum Mistake {
     IgnoringOtherGroups,
     IgnoringSeal,
     OnlyLoggingMismatch,
+    TakingBackSupersededRun,
+    NotLoggingSupersededRun,
+    IgnoringPredecessors,
 }
 
 #[derive(Clone, Copy)]
@@ -147,6 +150,8 @@ struct Run {
     is_vouched: bool,
     has_denied: bool,
     reported: Set,
+    /// The same, if runs can freeze. It is kept exact when the others are not.
+    reporters: Set,
     caught_up: Set,
     good: Set,
     /// By the last reports of the disks that are left.
@@ -162,6 +167,18 @@ struct Run {
     /// The runs of each mate that it has reported to, and those that its seal names.
     met: [Set; SEALED],
     met_earlier: [Set; SEALED],
+    /// The reporters that have named a run which overlaps this one, or have been told of it.
+    aware: Set,
+}
+
+/// A run that is frozen or has thawed, and the copies that overlap it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Rivalry {
+    /// The members that have logged the frozen run, and those that have logged a copy.
+    knows_frozen: Set,
+    knows_copy: Set,
+    /// Those for which a copy has superseded it.
+    shuns_frozen: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -179,6 +196,7 @@ struct Member {
     frozen: Option<(u8, Run)>,
     /// The number under which that has gone on.
     thawed: Set,
+    rivalry: Rivalry,
     is_lost: bool,
     is_harmed: bool,
     vote: Vote,
@@ -382,6 +400,29 @@ impl Member {
         (runs | if knows_thawed { self.thawed } else { 0 }) & !self.run.line
     }
 
+    fn has_thawed(&self) -> bool {
+        self.thawed == one(self.number)
+    }
+
+    /// The members that read nothing from its present run.
+    fn shunned_by(&self, rules: &Rules) -> Set {
+        let is_shunned = self.has_thawed() && !rules.makes(Mistake::TakingBackSupersededRun);
+        if is_shunned { self.rivalry.shuns_frozen } else { 0 }
+    }
+
+    /// `from` answers a question, which `tells` it of the run that other reporters have named.
+    fn meet(&mut self, from: usize, tells: bool) {
+        let (has_thawed, rivalry) = (self.has_thawed(), &mut self.rivalry);
+        if has_thawed {
+            self.run.aware |= rivalry.knows_copy & one(from) | one_if(from, tells);
+        } else if self.frozen.is_some() && self.thawed == 0 {
+            let knows = rivalry.knows_frozen & one(from) | one_if(from, tells);
+            self.run.aware |= knows;
+            rivalry.shuns_frozen |= knows;
+            rivalry.knows_copy |= one(from);
+        }
+    }
+
     fn met(&self) -> [Set; SEALED] {
         std::array::from_fn(|mate| self.run.met[mate] | self.run.met_earlier[mate])
     }
@@ -415,7 +456,7 @@ impl World {
     }
 
     fn reports(&self, to: usize, rules: &Rules, steps: &mut Vec<Step>) {
-        let others = self.live() & !one(to);
+        let others = self.live() & !one(to) & !self.estranged(to, rules);
         if self.members[to].number == 0 {
         } else if !rules.is_large() {
             steps.extend(each(others).map(|from| Step::Report { from, to }));
@@ -443,8 +484,6 @@ impl World {
                     Fault::Freeze | Fault::FreezeEarly if member.frozen.is_some() => {}
                     Fault::FreezeEarly if member.run.reported != 0 || member.run.is_vouched => {}
                     Fault::Thaw if member.frozen.is_none() || member.thawed != 0 => {}
-                    // It would then be a resumed machine, which votes on its old disk whatever the seals say.
-                    Fault::Thaw if self.is_proposed => {}
                     _ => steps.push(Step::Suffer(me, fault)),
                 }
             }
@@ -457,7 +496,10 @@ impl World {
             Step::Propose => {
                 next.is_proposed = true;
                 for me in rules.voters() {
-                    self.may_vote(me, rules).then(|| next.members[me].run.is_asked = true)?;
+                    let is_heard =
+                        rules.voters().all(|it| self.estranged(me, rules) & one(it) == 0);
+                    (is_heard && self.may_vote(me, rules))
+                        .then(|| next.members[me].run.is_asked = true)?;
                     if rules.is_large() {
                         next.members[me].cast_vote();
                     }
@@ -471,6 +513,10 @@ impl World {
             Step::Report { from, to } => next.report(from, to, rules),
             Step::Gather { from, to } => {
                 each(from).for_each(|from| next.report(from, to, rules));
+                // They all answer again.
+                let (member, mates) = (&mut next.members[to], from & rules.mates(to));
+                let tells = member.run.aware != 0 && !rules.makes(Mistake::IgnoringPredecessors);
+                each(mates).for_each(|from| member.meet(from, tells));
                 next.may_vote(to, rules).then(|| next.forget_reporters(to, rules))?;
             }
             Step::Suffer(me, fault) => next.suffer(me, fault, self.members[me].disk(), rules),
@@ -487,10 +533,30 @@ impl World {
         let run = &mut self.members[me].run;
         let current = if rules.mates(me) & !run.current == 0 { Set::MAX } else { 0 };
         let (good, attesters) = (Set::MAX, Set::MAX);
-        *run = Run { reported, current, good, attesters, caught_up: 0, firsthand: 0, ..*run };
+        *run = Run {
+            reported,
+            current,
+            good,
+            attesters,
+            caught_up: 0,
+            firsthand: 0,
+            aware: 0,
+            ..*run
+        };
+    }
+
+    /// The members with which `me` cannot exchange anything, since one of the two is superseded for the other.
+    fn estranged(&self, me: usize, rules: &Rules) -> Set {
+        self.members[me].shunned_by(rules) | self.those(|it| it.shunned_by(rules) & one(me) != 0)
     }
 
     fn suffer(&mut self, me: usize, fault: Fault, disk: Disk, rules: &Rules) {
+        if rules.makes(Mistake::NotLoggingSupersededRun) {
+            for Member { rivalry, .. } in &mut self.members {
+                rivalry.knows_frozen &= !one(me);
+                rivalry.shuns_frozen &= !one(me);
+            }
+        }
         let member = &mut self.members[me];
         match fault {
             Fault::Crash | Fault::PutBack => {}
@@ -498,6 +564,8 @@ impl World {
             Fault::ChangeHost => member.seals.reverse(),
             Fault::Freeze | Fault::FreezeEarly => {
                 member.frozen = Some((member.number, Run { is_asked: false, ..member.run }));
+                let knowing = if member.number == 0 { Set::MAX } else { member.run.reporters };
+                member.rivalry.knows_frozen = knowing & rules.mates(me);
                 member.seals.reverse();
             }
             Fault::Thaw => {
@@ -542,7 +610,10 @@ impl World {
             (true, Decision::Move) => member.hold(),
             (true, Decision::Write) => member.run.creditors |= one_if(from, !asker.disk().holds()),
         }
+        // The first question may have left before any other report came.
+        member.meet(from, asker.run.aware != 0 && asker.run.reported & one(from) != 0);
         let run = &mut member.run;
+        run.reporters |= one_if(from, rules.faults.contains(&Fault::Thaw));
         run.has_hearsay |= reporter.disk().carries_debt()
             && !asker.disk().holds()
             && !rules.makes(Mistake::TrustingCarriers);
@@ -571,8 +642,12 @@ impl World {
 
     fn has_heard_mates(&self, me: usize, rules: &Rules) -> bool {
         let run = &self.members[me].run;
+        let are_agreed = run.aware & rules.mates(me) == 0
+            || rules.mates(me) & self.live() & !run.aware == 0
+            || rules.is_large()
+            || rules.makes(Mistake::IgnoringPredecessors);
         run.is_vouched
-            || rules.mates(me) & self.live() & !run.reported == 0
+            || rules.mates(me) & self.live() & !run.reported == 0 && are_agreed
             || rules.is_majority(run.caught_up & rules.mates(me))
             || run.standing == Standing::Current && rules.makes(Mistake::RecordReplacingReports)
     }
@@ -642,7 +717,11 @@ impl World {
                 member.seals[0] = Some(Seal { disk, hosted, line, met: member.met() });
             }
         }
-        self.is_denied |= rules.majorities(self.those(|it| it.run.has_denied)) > rules.f_z;
+        let deniers = self.those(|it| it.run.has_denied);
+        let shunned = self.those(|it| it.shunned_by(rules) != 0);
+        let shunning = self.members.iter().fold(0, |all, it| all | it.shunned_by(rules));
+        self.is_denied |=
+            [shunned, shunning].iter().any(|apart| rules.majorities(deniers & !apart) > rules.f_z);
         self
     }
 
@@ -681,12 +760,16 @@ impl World {
     /// Those that vote once they have all heard each other, and their keepers too if `has_keepers`.
     fn voting_among(&self, up: Set, has_keepers: bool, rules: &Rules) -> Set {
         let mut world = self.clone();
+        for me in each(up & self.those(|it| it.shunned_by(rules) != 0)) {
+            world.suffer(me, Fault::Crash, world.members[me].disk(), rules);
+        }
         let voting = |it: &Self| each(up).map(|me| one_if(me, it.may_vote(me, rules))).sum::<Set>();
-        for me in each(up & self.those(|it| has_keepers && it.run.standing == Standing::Unknown)) {
+        for me in each(up & world.those(|it| has_keepers && it.run.standing == Standing::Unknown)) {
             world.members[me].claim(rules);
         }
         for to in each(up & !voting(&world)) {
-            each(up & !one(to)).for_each(|from| world.report(from, to, rules));
+            let others = || each(up & !one(to));
+            others().chain(others()).for_each(|from| world.report(from, to, rules));
         }
         voting(&world)
     }
@@ -702,6 +785,7 @@ impl World {
     pub(crate) fn restarts_alone(&self, rules: &Rules) -> bool {
         let has_caught_up = |it: usize| self.may_vote(it, rules) && !self.members[it].owes(rules);
         self.members[0].is_lost
+            || each(rules.mates(0)).any(|it| self.members[it].shunned_by(rules) != 0)
             || !each(rules.mates(0)).all(has_caught_up)
             || self.voting_among(rules.group_of(0), false, rules) == rules.group_of(0)
     }

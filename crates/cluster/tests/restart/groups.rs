@@ -67,6 +67,15 @@ const THAWED: Rules = Rules {
     ..THERE_AND_BACK
 };
 
+const FROZEN: Rules = Rules {
+    faults: &[Fault::PowerCut, Fault::Freeze, Fault::Thaw],
+    victims: &[0, 2],
+    has_seals: true,
+    ..LOCAL
+};
+const FROZEN_OF_FIVE: Rules =
+    Rules { f_d: 2, faults: &[Fault::Crash, Fault::Freeze, Fault::Thaw], victims: &[0], ..MOVE };
+
 fn check(rules: Rules) {
     explore(Rules { most_faults: rules.most_faults + extra(), ..rules });
 }
@@ -130,15 +139,19 @@ fn a_run_that_thaws_and_must_ask_spoils_the_seal_unless_its_question_is_excused(
     catch(Rules { excuses_own_runs: true, ..THAWED }, "Excusing it", KEEPS_ALL);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_run_that_thaws_and_need_not_ask_writes_nothing_behind_the_seal_of_its_copy() {
+    let faults = &[Fault::PowerCut, Fault::Freeze, Fault::Thaw, Fault::ChangeHost];
+    explore(Rules { faults, ..THAWED });
+    let mistake = Mistake::TakingBackSupersededRun;
+    catch(Rules { faults, mistake: Some(mistake), ..THAWED }, mistake, KEEPS_ALL);
+}
 
-    #[test]
-    #[should_panic(expected = "no decision is forgotten while at most f_d disks of a group fail")]
-    fn a_run_that_thaws_and_need_not_ask_spoils_the_seal_of_its_copy() {
-        let faults = &[Fault::PowerCut, Fault::Freeze, Fault::Thaw, Fault::ChangeHost];
-        explore(Rules { faults, excuses_own_runs: false, ..THAWED });
-    }
+#[test]
+fn a_run_may_thaw_at_any_time() {
+    check(FROZEN);
+    check(FROZEN_OF_FIVE);
+    check(Rules { faults: FROZEN_OF_FIVE.faults, victims: &[0], ..REGIONAL });
 }
 
 #[test]
@@ -172,6 +185,10 @@ fn each_planted_mistake_breaks_a_property() {
         (Mistake::IgnoringOtherGroups, REGIONAL, RECOVERS),
         (Mistake::IgnoringSeal, CRASHES, BESIDE_DEAD),
         (Mistake::OnlyLoggingMismatch, UNDER_SEALS, KEEPS_SEALED),
+        (Mistake::TakingBackSupersededRun, FROZEN, KEEPS_ALL),
+        (Mistake::NotLoggingSupersededRun, FROZEN, KEEPS_ALL),
+        (Mistake::IgnoringPredecessors, FROZEN, KEEPS_ALL),
+        (Mistake::IgnoringPredecessors, FROZEN_OF_FIVE, KEEPS_ALL),
     ];
     for (mistake, rules, property) in cases {
         catch(Rules { mistake: Some(mistake), ..rules }, mistake, property);

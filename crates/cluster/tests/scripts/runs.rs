@@ -54,10 +54,11 @@ fn an_answer_settles_nothing_if_another_run_was_heard_of_after_the_question() {
 #[test]
 fn a_neighbours_restart_goes_with_every_vote_until_the_receiver_has_it() {
     let mut script = Script::serving();
-    let news = |script: &Script| match script.cluster.view().runs().news_for(NodeId(4)) {
-        Some(PeerMessage::Runs { version, runs }) => Some((version, runs)),
-        _ => None,
-    };
+    let news =
+        |script: &Script| match script.cluster.view().runs().news_for(NodeId(4), &[vote()]).pop() {
+            Some(PeerMessage::Runs { version, runs }) => Some((version, runs)),
+            _ => None,
+        };
     script.headers[4].runs_taken = news(&script).expect("it has been told nothing").0;
     script.hear(4, []);
     assert_eq!(news(&script), None);
@@ -70,10 +71,11 @@ fn a_neighbours_restart_goes_with_every_vote_until_the_receiver_has_it() {
 
 /// What node 0 would say with a vote for node 5, which has acknowledged all that it said before `change`.
 fn news_after(script: &mut Script, change: impl FnOnce(&mut Script)) -> Vec<(NodeId, u32)> {
-    let news = |script: &Script| match script.cluster.view().runs().news_for(NodeId(5)) {
-        Some(PeerMessage::Runs { version, runs }) => (version, runs),
-        _ => Default::default(),
-    };
+    let news =
+        |script: &Script| match script.cluster.view().runs().news_for(NodeId(5), &[vote()]).pop() {
+            Some(PeerMessage::Runs { version, runs }) => (version, runs),
+            _ => Default::default(),
+        };
     script.headers[5].runs_taken = news(script).0;
     script.hear(5, []);
     change(script);
@@ -122,4 +124,8 @@ fn a_node_that_has_a_report_from_another_zone_passes_on_its_run_and_those_that_i
     });
     assert!(news.contains(&(NodeId(4), 2)) && news.contains(&(NodeId(6), 3)));
     assert!(news_after(&mut script, |script| restart(script, 7)).contains(&(NodeId(7), 2)));
+}
+
+fn vote() -> PeerMessage {
+    PeerMessage::Alive { run_id: 1, moment: Default::default() }
 }

@@ -53,6 +53,7 @@ pub(crate) struct Script {
     /// Each peer that was reported as changed, and whether as up.
     pub(crate) changes: Vec<(u16, bool)>,
     pub(crate) is_busy_with_outage: bool,
+    pub(crate) superseded_by: Option<NodeId>,
     now: Now,
 }
 
@@ -84,6 +85,7 @@ impl Script {
             logged,
             changes,
             is_busy_with_outage,
+            superseded_by: None,
             now,
         };
         script.turn();
@@ -183,6 +185,7 @@ impl Script {
                 Output::AskStranger(to) => self.sent.push((to.0, PeerMessage::CatalogWanted)),
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
                 Output::Restarted(_) | Output::Run(..) => {}
+                Output::Superseded(by) => self.superseded_by = Some(by),
             }
         }
         cluster.check_invariants();

@@ -7,6 +7,7 @@
 //! they say of one partition. The other half of the rule is that nobody goes on counting the votes
 //! of a run that may have ended, since the next run may have forgotten them.
 
+mod predecessors;
 mod seal;
 mod stale;
 mod standing;
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use self::predecessors::Predecessors;
 pub use self::seal::{Sighting, Succession};
 use self::stale::Freshness;
 pub use self::standing::{Clearance, Standing};
@@ -48,6 +50,8 @@ pub struct Neighbours {
     asks_everybody: bool,
     /// What each disk that has reported said of itself, in each of its runs. The latest is last.
     reporters: BTreeMap<Member, Vec<Statement>>,
+    /// Whether those of its zone agree on the runs before this one.
+    predecessors: Predecessors,
     /// When the last of those began.
     moment: Moment,
     /// When it heard of each peer's present run, and of each disk that is gone.
@@ -110,6 +114,7 @@ impl Neighbours {
             near,
             asks_everybody: false,
             reporters,
+            predecessors: Predecessors::default(),
             moment,
             eras: Eras::default(),
             asked_again: BTreeSet::new(),
@@ -216,6 +221,7 @@ impl Neighbours {
         let is_silent = |node| {
             self.near.contains(&node)
                 && (!self.has_reported(node)
+                    || self.predecessors.unaware().any(|it| it.node == node && !self.is_lost(it))
                     || self.zone().is_large() && unconfirmed.contains(&node))
         };
         self.asks_everybody
@@ -232,7 +238,8 @@ impl Neighbours {
     /// Every [`crate::Report`] that `from` had for this run has been taken. It began them after it had
     /// heard of this run, and no later run of it is known.
     pub fn on_reported(&mut self, from: Member, testimony: Testimony) {
-        let Testimony { mut proven, is_behind, gaps, current, era, sealed } = testimony;
+        let Testimony { mut proven, is_behind, gaps, current, era, sealed, predecessors } =
+            testimony;
         let run = self.runs.get(&from.node).copied();
         if let Some(run) = run.filter(|_| self.near.contains(&from.node)) {
             self.succession.on_alive(from.node, run);
@@ -254,6 +261,9 @@ impl Neighbours {
         statement.testimony.is_behind = is_behind && !was_sound;
         statement.testimony.sealed = sealed;
         statement.testimony.era = statement.testimony.era.max(era);
+        if self.near.contains(&from.node) {
+            self.predecessors.on_reported(from, predecessors, self.moment);
+        }
         self.asked.insert(from.node, Heard::Enough);
         self.asked_again.remove(&from.node);
     }
@@ -285,6 +295,7 @@ impl Neighbours {
         let latest = self.reporters.get_mut(&from).and_then(|it| it.last_mut());
         if let Some(statement) = latest.filter(|it| it.run == run && moment <= self.moment) {
             statement.alive_at = statement.alive_at.max(moment);
+            self.predecessors.on_alive(from, moment);
         }
     }
 
@@ -638,15 +649,20 @@ impl Neighbours {
     fn has_heard_mates(&self, group: &[Member], of: &Configuration) -> bool {
         // A mate that restarts must hear from this node, unless the group is larger.
         self.others(group).all(|it| self.has_reported(it.node))
-            && (group.len() <= 3 || self.is_trusted)
+            && (self.is_trusted || self.is_small_and_agreed(group))
             || self.moments(group).any(|at| self.had_heard_mates(group, of, at))
     }
 
-    /// The same, at a moment in this run.
+    fn is_small_and_agreed(&self, group: &[Member]) -> bool {
+        let is_unaware = |mate| self.predecessors.is_unaware(mate, |it| group.contains(it));
+        group.len() <= 3 && !self.others(group).any(is_unaware)
+    }
+
+    /// Whether it [had heard its mates](Self::has_heard_mates) at a moment in this run.
     fn had_heard_mates(&self, group: &[Member], of: &Configuration, at: Moment) -> bool {
         let counts = |mate: Member| match self.statements(mate).first() {
             Some(first) if first.heard_at > at => self.freshness().may_be_late(mate, group, of, at),
-            Some(_) => group.len() <= 3 || self.report_at(mate, at).is_some(),
+            Some(_) => self.is_small_and_agreed(group) || self.report_at(mate, at).is_some(),
             None => self.has_reported(mate.node),
         };
         self.clearance().is_sealed(group, of, at)

@@ -25,6 +25,13 @@ pub struct Sighting {
     seen: Seen,
 }
 
+impl Sighting {
+    /// The ID of that run.
+    pub fn run(self) -> u32 {
+        self.run
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Seen {
     /// By a question, which may have outlived it.

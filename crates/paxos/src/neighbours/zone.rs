@@ -54,7 +54,8 @@ impl Zone<'_> {
                 && !claim(&it.testimony).contains(heard.me.node)
         };
         for (disk, statements) in mates {
-            match statements.iter().rfind(vouches) {
+            let is_aware = !heard.predecessors.is_unaware(*disk, |_| true);
+            match statements.iter().rfind(vouches).filter(|_| is_aware) {
                 Some(statement) => gaps.add(claim(&statement.testimony)),
                 None => gaps.add(&Gaps::of([disk.node])),
             }

@@ -112,6 +112,11 @@ pub enum PeerMessage {
     Announce(Box<Announcement>),
     /// What the sender's seal shows. From level 3 it comes before the last page of a report to another zone.
     Sealed(Box<Sealed>),
+    /// Runs that must never count again: of the sender's `peers`, and its `own`. It needs level 4.
+    Superseded {
+        peers: Vec<(NodeId, u32)>,
+        own: Vec<u32>,
+    },
 }
 
 /// A point in the snapshots that one node sends to another.
@@ -153,6 +158,7 @@ impl PeerMessage {
                 | Self::AliveWanted(_)
                 | Self::Alive { .. }
                 | Self::Runs { .. }
+                | Self::Superseded { .. }
                 | Self::RunWanted { .. }
                 | Self::Run { .. }
                 | Self::Relay(_)

@@ -87,6 +87,7 @@ impl WalBuffer {
             record,
             LogRecord::Watermarks(_)
                 | LogRecord::Mark(..)
+                | LogRecord::Runs(_)
                 | LogRecord::TimeReached(_)
                 | LogRecord::Judged(Judgement { is_old: false, .. })
         ) {

@@ -138,11 +138,7 @@ fn has_only_a_report_of_a_regional_name(is_new: bool) {
     // Its gaps are then none.
     script.shard.restart().trust_disk(is_new);
     for (asker, is_sound) in [(2, is_new), (4, true)] {
-        script.shard.restart().on_report_wanted(
-            &header(asker),
-            Default::default(),
-            script.cluster.view(),
-        );
+        script.shard.restart().report(&header(asker), Default::default(), script.cluster.view());
         script.turn();
         let says = script.sent().into_iter().find_map(|(_, it)| match it {
             PeerMessage::Reports(page) => Some(page.gaps.is_empty()),
@@ -189,11 +185,7 @@ fn a_node_that_waits_for_the_registry_has_not_caught_up_in_that_group_of_five() 
         [2, 4].into_iter().for_each(|node| script.hear_report(node, Forgotten::default()));
         // Nothing but the registry then keeps it from voting.
         script.shard.restart().trust_disk(false);
-        script.shard.restart().on_report_wanted(
-            &header(2),
-            Default::default(),
-            script.cluster.view(),
-        );
+        script.shard.restart().report(&header(2), Default::default(), script.cluster.view());
         script.turn();
         let says = script.sent().into_iter().find_map(|(_, it)| match it {
             PeerMessage::Reports(page) => Some(page.groups),
@@ -248,11 +240,7 @@ fn a_node_that_has_heard_all_it_knows_of_still_waits_for_a_mate_that_it_did_not_
 fn a_late_node_sends_a_page_again_only_once_its_margin_has_passed() {
     let mut script = Script::new();
     let count_pages = |script: &mut Script| {
-        script.shard.restart().on_report_wanted(
-            &header(1),
-            Default::default(),
-            script.cluster.view(),
-        );
+        script.shard.restart().report(&header(1), Default::default(), script.cluster.view());
         script.turn();
         script.sent().iter().filter(|(_, it)| matches!(it, PeerMessage::Reports(_))).count()
     };
@@ -269,7 +257,7 @@ fn a_repeated_report_has_only_what_has_changed_in_this_run_and_catalog() {
     let ask = |script: &mut Script, since| {
         script.run(ms(3000));
         let question = ReportQuestion { since, ..ReportQuestion::default() };
-        script.shard.restart().on_report_wanted(&header(2), question, script.cluster.view());
+        script.shard.restart().report(&header(2), question, script.cluster.view());
         script.turn();
         let page = script.sent().into_iter().find_map(|(_, it)| match it {
             PeerMessage::Reports(page) => Some((page.reports.len(), page.made_at)),

@@ -69,6 +69,10 @@ impl Answers {
         Ok(())
     }
 
+    pub(crate) fn is_owed(&self, ticket: Ticket) -> bool {
+        self.owed.contains_key(&ticket)
+    }
+
     /// A paused node cannot take up a request, let alone answer it, before `until`.
     pub(crate) fn excuse(&mut self, node: NodeId, until: Micros) {
         self.excused.insert(node, until);

@@ -93,6 +93,14 @@ impl Disks {
         }
     }
 
+    /// A node exits because a later run of it has been met.
+    pub(crate) fn superseded(&self, member: Member) -> Result<(), Violation> {
+        match [&self.old, &self.unseen, &self.found].iter().any(|it| it.contains(&member)) {
+            true => Ok(()),
+            false => Err(Violation::DiskMisjudged(format!("{member} was good, yet superseded"))),
+        }
+    }
+
     /// A node takes its disk for old because its keepers have changed.
     pub(crate) fn found_unproven(&mut self, member: Member, is_so: bool) -> Result<(), Violation> {
         self.found.extend(is_so.then_some(member));

@@ -26,6 +26,7 @@ use edgeward_topology::Topology;
 
 pub(crate) use self::commits::{Excuse, USUAL_BANDWIDTH};
 pub(crate) use self::disks::heads_touched_by;
+pub(crate) use self::durability::Unsynced;
 use crate::agenda::Micros;
 use crate::{Plan, Rare, Tally};
 

@@ -4,12 +4,14 @@ mod ambush;
 mod amnesia;
 mod creation;
 mod nemesis;
+mod thaw;
 
 use edgeward_topology::NodeId;
 
 pub use ambush::{Ambush, Blow, End, Step};
 pub use amnesia::Backup;
 pub(crate) use nemesis::Nemesis;
+pub use thaw::Frozen;
 
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;

@@ -7,6 +7,7 @@ use edgeward_node::Node;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 use super::amnesia::{Backup, Suspect};
+use super::thaw::Thaw;
 use crate::agenda::{Event, MS, Micros, Packet};
 use crate::dice::Dice;
 use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Rare, Step, Violation, Way};
@@ -71,6 +72,7 @@ pub(crate) struct Nemesis {
     plot: Option<(NodeId, u32)>,
     /// Copies of the disks of one zone, which are about to go back together.
     zone_backups: Vec<(NodeId, Backup)>,
+    thaw: Option<Thaw>,
 }
 
 impl Nemesis {
@@ -93,11 +95,12 @@ impl Nemesis {
             suspect: None,
             plot: None,
             zone_backups: Vec::new(),
+            thaw: None,
         }
     }
 
     pub(super) fn stop(&mut self) {
-        (self.is_active, self.plot) = (false, None);
+        (self.is_active, self.plot, self.thaw) = (false, None, None);
         self.ambushes.clear();
         self.zone_backups.clear();
     }
@@ -121,6 +124,11 @@ impl Cluster {
         if !self.nemesis.zone_backups.is_empty() {
             return self.roll_back_zone();
         }
+        self.nemesis.thaw = match self.nemesis.thaw.take() {
+            Some(thaw) => self.advance_thaw(thaw),
+            None if self.plan.has_thaws && self.suspect().is_none() => self.begin_thaw(),
+            None => None,
+        };
         let (node, milliseconds) = (self.draw_victim(), self.draw_length());
         if self.plan.has_worn_disks {
             self.wear_disks(node, milliseconds);
@@ -224,7 +232,7 @@ impl Cluster {
     }
 
     /// Whether at most f_z zones would have more than f_d hosts with disks that are lost or old, with these too.
-    fn leaves_enough_zones(&self, more: Nodes) -> bool {
+    pub(super) fn leaves_enough_zones(&self, more: Nodes) -> bool {
         let Tolerance { f_d, f_z } = self.plan.tolerance();
         let losses = |zone| self.losses(zone) | more & self.zone(zone);
         let failed =

@@ -3,7 +3,7 @@
 use edgeward_node::{Failure, Operation, Phase};
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
-use edgeward_store::Read;
+use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const A: NodeId = NodeId(0);
@@ -87,13 +87,16 @@ fn a_second_restart_does_not_hide_an_old_volume() -> Result<(), Violation> {
 /// No watermark shows the last second, so the disk is not found to be old. It serves, and must not be believed.
 #[test]
 fn a_volume_that_lost_its_last_write_in_a_power_cut_does_not_outvote_it() -> Result<(), Violation> {
-    assert!(lose_the_last_write(Some(Mistake::IgnoringDebts)).is_err());
-    lose_the_last_write(None)
+    for level in [Level::THIRD, Level::FOURTH] {
+        assert!(lose_the_last_write(level, Some(Mistake::IgnoringDebts)).is_err());
+        lose_the_last_write(level, None)?;
+    }
+    Ok(())
 }
 
-fn lose_the_last_write(mistake: Option<Mistake>) -> Result<(), Violation> {
+fn lose_the_last_write(level: Level, mistake: Option<Mistake>) -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    plan.mistake = mistake;
+    (plan.mistake, plan.settings.limits.level) = (mistake, level);
     let mut cluster = led_by_a(plan)?;
     cluster.isolate(cluster.zone(ZoneId(0)));
     cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(C));
@@ -102,11 +105,15 @@ fn lose_the_last_write(mistake: Option<Mistake>) -> Result<(), Violation> {
     cluster.inflict(Harm::PowerCut.on(cluster.all()));
     cluster.put_back();
     cluster.heal();
+    let both_serve =
+        |it: &Cluster| [B, C].iter().all(|node| it.node(*node).is_some() && is_serving(it, *node));
+    // From level 4 it needs a sync to report.
+    if level >= Level::FOURTH {
+        cluster.wait_until(both_serve)?;
+    }
     // The only node that has the write says so, but cannot pass it on.
     cluster.inflict(Harm::StalledLog.on(A));
-    cluster.wait_until(|it| {
-        [B, C].iter().all(|node| it.node(*node).is_some() && is_serving(it, *node))
-    })?;
+    cluster.wait_until(both_serve)?;
     cluster.wait(5000)?;
     assert_eq!(cluster.tally().get(Rare::RollbackUnseen), 1);
     read_and_write(&mut cluster, C, 0)?;

@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Failure, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_store::Read;
+use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, Tolerance};
 
 #[test]
@@ -83,7 +83,13 @@ fn a_flood_of_large_scans_is_refused_and_other_partitions_are_read() -> Result<(
 
 /// Three nodes, and one of them that does not lead.
 fn with_a_follower() -> Result<(Cluster, NodeId), Violation> {
-    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    with_a_follower_at(Level::NEWEST)
+}
+
+fn with_a_follower_at(level: Level) -> Result<(Cluster, NodeId), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.limits.level = level;
+    let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.settle()?;
     cluster.wait(2000)?;
@@ -157,7 +163,13 @@ fn a_copy_of_a_leader_does_not_vote_without_its_last_write() -> Result<(), Viola
 
 #[test]
 fn a_stopped_nodes_copy_loses_no_write_if_its_next_boot_was_forgotten() -> Result<(), Violation> {
-    let (mut cluster, follower) = with_a_follower()?;
+    forget_a_boot(Level::THIRD, &Phase::Serving)?;
+    // A mate then reports only once it has synced that the node has restarted.
+    forget_a_boot(Level::FOURTH, &Phase::Checking)
+}
+
+fn forget_a_boot(level: Level, phase: &Phase) -> Result<(), Violation> {
+    let (mut cluster, follower) = with_a_follower_at(level)?;
     cluster.inflict_for(Harm::Leave.on(follower), 1000);
     cluster.wait(990)?;
     cluster.back_up(follower);
@@ -170,7 +182,7 @@ fn a_stopped_nodes_copy_loses_no_write_if_its_next_boot_was_forgotten() -> Resul
     let site = Some(format!("z0-s{}", leader.0));
     cluster.start_asking(leader, 0, Operation::Pin { site, id: None });
     cluster.wait(300)?;
-    assert_eq!(*cluster.node(follower).expect("it runs").phase(), Phase::Serving);
+    assert_eq!(cluster.node(follower).expect("it runs").phase(), phase);
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
     cluster.put_back();
     cluster.wait(5000)?;

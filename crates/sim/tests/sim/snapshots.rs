@@ -163,10 +163,12 @@ fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
         cluster.wait(cut_ms)?;
         cluster.inflict(Harm::PowerCut.on(NODES[0]));
         cluster.start_asking(source, 0, Operation::Locate);
+        let campaigns = |it: &Cluster| it.replica(absent, 0).is_some_and(|it| it.is_candidate());
+        cluster.wait_until(|it| campaigns(it) || it.leader(0).is_some())?;
         let before = snapshot_bytes(&cluster);
         let leader = cluster.await_leader(0, cluster.all())?;
         let cost = snapshot_bytes(&cluster) - before;
-        assert!(cost < 3 * SIZE / 2, "{cost} bytes were copied before {leader} could lead");
+        assert!(cost < 5 * SIZE / 4, "{cost} bytes were copied before {leader} could lead");
         has_fetched |= leader == absent;
         cluster.heal();
         cluster.finish()?;

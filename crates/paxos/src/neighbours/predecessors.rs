@@ -1,0 +1,55 @@
+//! Whether two mates agree on which runs this one has superseded.
+//!
+//! Two runs of one node can overlap, if one is frozen. Each mate keeps to the last that it has reported to, but the two may
+//! have met them in opposite orders, or one may not have met the other run at all. **So if one mate names a predecessor
+//! that another did not, their reports count together only once that other has answered again.** The question tells it
+//! of the predecessor, and it answers no run that is superseded itself. A larger group always answers again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Moment;
+use crate::Member;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Predecessors {
+    /// With each mate's first report.
+    named: BTreeMap<Member, BTreeSet<u32>>,
+    /// For each mate, the others that have named more, and when the later of the two reports came.
+    unaware: BTreeMap<Member, BTreeMap<Member, Moment>>,
+}
+
+impl Predecessors {
+    pub(super) fn on_reported(&mut self, from: Member, named: BTreeSet<u32>, at: Moment) {
+        if self.named.contains_key(&from) {
+            return;
+        }
+        for (other, theirs) in &self.named {
+            if !named.is_subset(theirs) {
+                self.unaware.entry(*other).or_default().insert(from, at);
+            }
+            if !theirs.is_subset(&named) {
+                self.unaware.entry(from).or_default().insert(*other, at);
+            }
+        }
+        self.named.insert(from, named);
+    }
+
+    /// `from` has answered a question that was put at `moment`.
+    pub(super) fn on_alive(&mut self, from: Member, moment: Moment) {
+        if let Some(others) = self.unaware.get_mut(&from) {
+            others.retain(|_, at| *at > moment);
+            self.unaware.retain(|_, others| !others.is_empty());
+        }
+    }
+
+    /// The mates that have yet to hear what some other has named.
+    pub(super) fn unaware(&self) -> impl Iterator<Item = Member> {
+        self.unaware.keys().copied()
+    }
+
+    /// Whether `mate` has yet to hear what some other has named that `is_concerned`.
+    #[inline]
+    pub(super) fn is_unaware(&self, mate: Member, is_concerned: impl Fn(&Member) -> bool) -> bool {
+        self.unaware.get(&mate).is_some_and(|others| others.keys().any(is_concerned))
+    }
+}
