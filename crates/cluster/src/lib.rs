@@ -53,7 +53,7 @@ pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
 pub use lifecycle::Room;
 pub use limits::Limits;
-pub use losses::{losses, unusual_disks};
+pub use losses::{has_unjudged_loss, losses, unusual_disks};
 pub use marks::{Marks, keepers};
 pub use memory::MemoryBudget;
 pub use output::Output;

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use edgeward_paxos::Member;
+use edgeward_topology::NodeId;
 
 use crate::view::View;
 
@@ -17,6 +18,24 @@ pub fn losses(view: View) -> u64 {
     let losses = disks.renewed().map(|it| (it, disks.latest(it).number)).chain(removed);
     let near = losses.filter(|(node, _)| *node != view.me().node && view.is_neighbour(*node));
     near.fold(0, |sum: u64, (_, loss)| sum.wrapping_add(loss))
+}
+
+/// Whether a neighbour has lost a disk or been removed since this disk was last current.
+///
+/// An added node has no founding disk, so its first one replaces none, although it changes [`losses`].
+pub fn has_unjudged_loss(view: View) -> bool {
+    let (disks, judged) = (view.peers().incarnations(), view.marks().judgement().losses);
+    let is_first = |node: &NodeId| {
+        (*node != view.me().node && view.is_neighbour(*node))
+            && view.topology().node(*node).is_some_and(|it| it.added)
+            && disks.previous(*node) == Some(Member::founding(*node))
+    };
+    let mut firsts =
+        Vec::from_iter(disks.renewed().filter(is_first).map(|it| disks.latest(it).number));
+    // The numbers are the times at which those disks were made, so the newest are left out first.
+    firsts.sort_unstable();
+    let without_newest = |sum: &u64| Some(sum.wrapping_sub(firsts.pop()?));
+    std::iter::successors(Some(losses(view)), without_newest).all(|sum| sum != judged)
 }
 
 /// The latest disks of this node, and of all that are down, failing or not active, or have had another.

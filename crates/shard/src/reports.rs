@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, losses, puts_repairs_first, timeouts};
+use edgeward_cluster::{Instant, View, has_unjudged_loss, puts_repairs_first, timeouts};
 use edgeward_paxos::{
     Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sealed, Sighting, Standing, Testimony,
 };
@@ -383,7 +383,7 @@ impl Reports {
             return false;
         }
         let neighbours = partitions.outbox_mut().neighbours_mut();
-        if losses(view) != view.marks().judgement().losses {
+        if has_unjudged_loss(view) {
             neighbours.on_unjudged_loss();
         }
         let topology = view.topology();

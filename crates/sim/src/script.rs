@@ -289,6 +289,14 @@ impl Cluster {
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }
 
+    /// Gives these nodes a state in one step, and does not wait for what follows.
+    pub fn set_state(&mut self, nodes: Nodes, state: NodeState) -> Result<(), Violation> {
+        let topology = self.catalog.topology.with_state(&Vec::from_iter(nodes.iter()), state);
+        let topology = topology.expect("only states have changed");
+        let layout_version = self.catalog.version + 1;
+        self.publish(Catalog { topology, layout_version, ..self.catalog.clone() })
+    }
+
     /// Tells the cluster which nodes share a machine, and does not wait for its groups to be mended.
     pub fn name_hosts(&mut self) -> Result<(), Violation> {
         let mut file = self.catalog.topology.file().clone();

@@ -10,7 +10,8 @@
 //! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
 //!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
-//! the rest and at least a third. So no change of keepers lets a disk pass.
+//! the rest and at least a third. So no change of keepers lets a disk pass. If a change was only called off, a sealed run may
+//! go by the marks that lapsed meanwhile, once all its keepers have answered.
 //!
 //! A run is old if its disk lacks a listed mark, or too few keepers can tell. It lists a void mark, so that neither
 //! this disk nor the history that it has left can pass at a later start. No timeout decides anything.
@@ -96,6 +97,10 @@ struct Run {
     is_sealed: bool,
     /// Whether the cluster's level lets keepers say that they are firsthand.
     hears_firsthand: bool,
+    /// The version of the catalog that the disk had.
+    found_catalog: Option<u64>,
+    /// Whether the cluster has had at most one other layout between that and the present one.
+    is_layout_recent: bool,
     solos: Doubt,
 }
 
@@ -237,6 +242,8 @@ impl Marks {
                 lists_unanswered: false,
                 is_sealed: false,
                 hears_firsthand: false,
+                found_catalog: None,
+                is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
             },
             standing: Standing::Unknown,
@@ -334,6 +341,8 @@ impl Marks {
     pub(crate) fn on_catalog(&mut self, catalog: &Catalog) {
         let nodes = keepers(catalog, self.me.node);
         self.run.hears_firsthand = catalog.level >= Level::THIRD;
+        let found = *self.run.found_catalog.get_or_insert(catalog.version);
+        self.run.is_layout_recent = catalog.layout_version <= found + 2;
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
         for node in nodes {
@@ -478,10 +487,14 @@ impl Marks {
     fn word(&self, keeper: &Keeper) -> Option<Word> {
         let Answer { from: (disk, _), mark, .. } = keeper.answer?;
         let is_contained = mark.is_some_and(|it| self.history.contains(it));
+        let is_known = self.judgement.keepers.contains(&Some(disk));
+        // The sealed run has lost nothing, whoever it listed with. A later one could have passed other keepers
+        // only by swapping a mark with one of these, unless the keepers changed twice before they changed back.
+        let is_reinstated = is_known && self.run.is_sealed && self.run.is_layout_recent;
         Some(match mark {
             Some(mark) if !is_contained && mark.era >= self.judgement.era => Word::Against,
-            Some(mark) if mark.has_lapsed => Word::Blank,
-            _ if is_contained || self.judgement.keepers.contains(&Some(disk)) => Word::For,
+            Some(mark) if mark.has_lapsed && !(is_contained && is_reinstated) => Word::Blank,
+            _ if is_contained || is_known => Word::For,
             // A run that met only new keepers cannot have known the era.
             Some(_) => Word::Against,
             None => Word::Blank,
@@ -506,7 +519,12 @@ impl Marks {
         let has_witness = self.run.is_sealed
             || self.run.claim != Claim::Unlogged
             || agreeing.count() >= claiming_quorum(self.keepers.len());
-        !self.run.hears_firsthand || has_witness && self.judgement.era > 0
+        let has_lapsed =
+            |it: &&Keeper| it.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed);
+        let mut lapsed = self.keepers.iter().filter(has_lapsed);
+        (!self.run.hears_firsthand || has_witness && self.judgement.era > 0)
+            && (self.run.claim != Claim::Unlogged
+                || !lapsed.any(|it| self.word(it) == Some(Word::For)))
     }
 
     fn judge(&mut self) {

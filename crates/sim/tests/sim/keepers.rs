@@ -3,7 +3,7 @@
 use edgeward_node::{Operation, Phase, Standing, keepers};
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Backup, Cluster, Harm, Nodes, Plan, Violation, Way};
-use edgeward_topology::{NodeId, Tolerance, ZoneId};
+use edgeward_topology::{NodeId, NodeState, Tolerance, ZoneId};
 
 const A: NodeId = NodeId(0);
 const HOME: ZoneId = ZoneId(0);
@@ -342,6 +342,47 @@ fn a_node_whose_keepers_all_left_while_it_was_down_is_cleared_by_its_zone() -> R
     cluster.heal();
     cluster.wait_until(|it| that_are(Standing::Current, it).contains(A))?;
     cluster.finish()
+}
+
+/// `A` has the partition alone, and is down while the zone of all its keepers is drained and undrained so many `times`.
+fn return_after_drains_are_called_off(times: usize, goes_back: bool) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance { f_d: 0, f_z: 0 }]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    let backup = cluster.take_backup(A);
+    cluster.put(0)?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(A));
+    for state in [NodeState::Draining, NodeState::Active].repeat(times) {
+        cluster.set_state(cluster.zone(ZoneId(1)), state)?;
+        cluster.wait(2000)?;
+    }
+    if goes_back {
+        cluster.put_back_from(backup);
+    }
+    cluster.heal();
+    cluster.wait(10_000)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_drain_that_is_called_off_makes_no_sealed_disk_old() -> Result<(), Violation> {
+    let mut cluster = return_after_drains_are_called_off(1, false)?;
+    assert_eq!(cluster.old_disks_found(), 0);
+    assert!(cluster.try_put(A, 0)?.is_ok());
+    cluster.finish()
+}
+
+#[test]
+fn lapsed_marks_pass_no_disk_that_went_back_nor_any_after_further_changes() -> Result<(), Violation>
+{
+    for (times, goes_back) in [(1, true), (2, false)] {
+        assert!(return_after_drains_are_called_off(times, goes_back)?.try_put(A, 0)?.is_err());
+    }
+    Ok(())
 }
 
 /// `A` has so many `runs` that it then forgets, and its keeper goes back to the first of them.
