@@ -512,7 +512,7 @@ impl Cluster {
             && !self.makes(Mistake::SteppingAsideTogether);
         let is_spared =
             self.scarcity.is_spared(self.known.lifecycle().room(), self.known.view(now));
-        self.known.lifecycle_mut().set_spared(is_spared);
+        self.known.lifecycle_mut().set_spared(is_spared || self.failing_disk.stands_aside());
         let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
         if has_changed {
@@ -540,8 +540,13 @@ impl Cluster {
         self.known.lifecycle_mut().set_room(room);
     }
 
-    /// Gives up a disk that is condemned for this reason, if none of its `replicas`' groups needs it.
-    pub fn review_disk<'a>(&mut self, why: &str, replicas: impl Iterator<Item = &'a Replica>) {
+    /// Gives up a disk that is condemned for some reason, if none of its `replicas`' groups needs it.
+    pub fn review_disk<'a>(
+        &mut self,
+        why: Option<&str>,
+        replicas: impl Iterator<Item = &'a Replica>,
+    ) {
+        let Some(why) = why else { return self.failing_disk.reprieve() };
         let view = self.known.view(self.clock.instant);
         if self.failing_disk.review(why, replicas, view, &mut self.outputs) {
             self.distrust(format!("{why}. The others do not need it"));

@@ -7,6 +7,9 @@
 //! Nor does a leader count on a member that lacks its floor or committed slots: it may be the only one to have them.
 //! A follower cannot tell how many lag, so it stays for as long as any member names it as a source.
 //!
+//! A member may begin to lag at any moment. So it stops voting first, and goes only if no leader names it in a census
+//! that began after that. Otherwise it votes again.
+//!
 //! A bare majority has no slack, and one of it may have died a moment ago. So in a zone with a node to
 //! spare, leaders first replace the disk as if it were lost, while it still votes.
 
@@ -24,6 +27,10 @@ use crate::view::View;
 /// By then every neighbour has either heard of it, or is known to be down.
 const NOTICE: Duration = ms(5000);
 const REVIEW_EVERY: Duration = ms(1000);
+/// By then every leader has seen that it no longer votes, and names it until it has counted again.
+const LAST_NOTICE: Duration = ms(2000);
+/// If it is still named by then, a member does lag, and may need its vote.
+const LONGEST_ASIDE: Duration = ms(30_000);
 /// If no replica has been taken off the disk for this long, the rest have nowhere to go.
 const EMPTYING_STALLS: Duration = ms(45_000);
 
@@ -35,9 +42,29 @@ pub(crate) struct FailingDisk {
     fewest: Option<(usize, Instant)>,
     /// Whether the disk was old at the last review. Its neighbours need notice of that too.
     was_old: bool,
+    /// When it stopped voting, if it has.
+    aside_since: Option<Instant>,
+}
+
+/// What a group needs of the disk, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Nothing,
+    Slots,
+    Vote,
 }
 
 impl FailingDisk {
+    /// Whether the node is to cast no votes.
+    pub(crate) fn stands_aside(&self) -> bool {
+        self.aside_since.is_some()
+    }
+
+    /// The disk is not condemned, or no longer.
+    pub(crate) fn reprieve(&mut self) {
+        self.aside_since = None;
+    }
+
     /// Whether the disk, which is condemned for this reason, may be given up now.
     pub(crate) fn review<'a>(
         &mut self,
@@ -55,27 +82,39 @@ impl FailingDisk {
         let is_news = std::mem::replace(&mut self.was_old, is_old) != is_old;
         // What a node knows of its peers is old after it has stood still.
         if is_news || !is_serving || !view.peers().own_pauses().may_judge(now) {
-            *review_at = now + NOTICE;
+            (*review_at, self.aside_since) = (now + NOTICE, None);
         }
         if now < *review_at {
             return false;
         }
         *review_at = now + REVIEW_EVERY;
         // Only reports tell an old disk which groups it is in.
-        let mut is_needed = is_old && !view.load(view.me().node).awaited.is_empty();
-        let mut left = 0;
+        let is_ignorant = is_old && !view.load(view.me().node).awaited.is_empty();
+        let (mut need, mut left) = (if is_ignorant { Need::Vote } else { Need::Nothing }, 0);
         for replica in replicas {
             let intents = replica.acceptor().intents();
             left += usize::from(intents.live().any(|live| may_replace_me(live, view)));
-            is_needed |= replica.acceptor().is_forked()
-                || intents.live().any(|live| needs_me(live, replica, view));
+            let of_fork = replica.acceptor().is_forked().then_some(Need::Vote);
+            let needs = intents.live().map(|live| need_of(live, replica, view));
+            need = needs.chain(of_fork).fold(need, Need::max);
         }
         self.fewest.take_if(|(fewest, _)| left < *fewest);
         let (_, since) = *self.fewest.get_or_insert((left, now));
         let is_emptying =
             is_being_emptied(view.me().node, view) && left > 0 && now - since < EMPTYING_STALLS;
-        !is_needed && !is_emptying
+        match (need, self.aside_since) {
+            (Need::Nothing, None) if !is_emptying => self.aside_since = Some(now),
+            (Need::Nothing, Some(since)) => return now - since >= LAST_NOTICE,
+            (Need::Slots, Some(since)) if now - since < LONGEST_ASIDE => {}
+            _ => self.aside_since = None,
+        }
+        false
     }
+}
+
+/// Whether a peer's disk is failing and casts no votes, so that it may be about to go.
+pub fn is_about_to_go(node: NodeId, view: View) -> bool {
+    view.load(node).has_failing_disk && node != view.me().node && !view.peers().is_node_up(node)
 }
 
 /// Whether the node's disk is failing, and a node that is up with a sound disk could take its place in a group of three.
@@ -105,7 +144,7 @@ fn may_replace_me(configuration: &Configuration, view: View) -> bool {
     })
 }
 
-fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> bool {
+fn need_of(configuration: &Configuration, replica: &Replica, view: View) -> Need {
     let me = view.me();
     let lags = |leader: &Leader, member: Member| {
         leader.untold(replica.acceptor()).any(|it| it == member)
@@ -115,9 +154,11 @@ fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> boo
     let stays = |member: Member| {
         let load = view.load(member.node);
         (member != me && view.peers().is_confirmed(member))
-            && !load.may_need_slots_of(me.node)
-            && !replica.leader().is_some_and(|leader| lags(leader, member))
             && !(load.has_damaged_replicas || load.has_failing_disk && goes_first(member.node))
+    };
+    let has_all = |member: Member| {
+        !view.load(member.node).may_need_slots_of(me.node)
+            && !replica.leader().is_some_and(|leader| lags(leader, member))
     };
     // An old disk names every node, which says nothing of laggards.
     let names_me = |member: &Member| {
@@ -126,8 +167,17 @@ fn needs_me(configuration: &Configuration, replica: &Replica, view: View) -> boo
             && named != NodeMask::ALL
             && named.may_include(me.node)
     };
-    let mut mine = configuration.groups().filter(|group| group.contains(&me));
-    mine.any(|group| !is_majority(group, |it| stays(it) && view.votes_in(it, group)))
-        || (view.standing() != Standing::Old && configuration.holds_data(me))
-            && configuration.data_members().iter().any(names_me)
+    let lacks_majority = |test: &dyn Fn(Member) -> bool| {
+        let mut mine = configuration.groups().filter(|group| group.contains(&me));
+        mine.any(|group| {
+            !is_majority(group, |it| stays(it) && view.votes_in(it, group) && test(it))
+        })
+    };
+    let is_named = (view.standing() != Standing::Old && configuration.holds_data(me))
+        && configuration.data_members().iter().any(names_me);
+    match () {
+        () if lacks_majority(&|_| true) => Need::Vote,
+        () if is_named || lacks_majority(&has_all) => Need::Slots,
+        () => Need::Nothing,
+    }
 }

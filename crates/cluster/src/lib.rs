@@ -51,6 +51,7 @@ mod watermarks;
 pub use agreed_time::{AgreedTime, LONGEST_TIME_STEP_MS};
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
+pub use failing_disk::is_about_to_go;
 pub use lifecycle::Room;
 pub use limits::Limits;
 pub use losses::{has_unjudged_loss, losses, unusual_disks};

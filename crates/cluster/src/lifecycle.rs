@@ -31,7 +31,7 @@ pub(crate) struct Lifecycle {
     phase: Phase,
     health: Health,
     room: Room,
-    /// Whether its room is scarce, and the zone can do without it.
+    /// Whether its room is scarce or its disk is failing, and the zone can do without it.
     is_spared: bool,
     disk_is_stalled: bool,
     /// When the disks of its neighbours were last seen to stall together with its own.

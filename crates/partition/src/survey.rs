@@ -1,6 +1,6 @@
 //! What a shard sees of a partition when it counts it, and whether one partition can stand for many.
 
-use edgeward_cluster::View;
+use edgeward_cluster::{View, is_about_to_go};
 use edgeward_paxos::{Configuration, Member};
 use edgeward_schema::issued::is_registry;
 use edgeward_topology::NodeId;
@@ -128,6 +128,13 @@ impl<'a> Survey<'a> {
                     |it| is_able(it, live, view) && !lags(it) && (is_sound_here || it != view.me());
                 last_members(live, carries, &mut add);
                 last_members(live, view.voters(live), &mut add);
+                let is_going = |node| is_about_to_go(node, view);
+                let carried = |it: Member| is_going(it.node) || carries(it);
+                last_members(live, carried, |node| {
+                    if is_going(node) {
+                        add(node);
+                    }
+                });
             }
         }
     }

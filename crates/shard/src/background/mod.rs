@@ -95,8 +95,8 @@ impl Background {
     }
 
     /// The nodes that must keep their disks until a laggard has caught up.
-    pub(crate) fn sources(&self) -> impl Iterator<Item = NodeId> {
-        self.census.sources()
+    pub(crate) fn sources<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = NodeId> {
+        self.census.sources(view)
     }
 
     pub(crate) fn are_stats_current(&self) -> bool {

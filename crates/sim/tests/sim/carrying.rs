@@ -157,33 +157,34 @@ fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(
     cluster.finish()
 }
 
-mod known_issues {
-    use super::*;
+fn with_a_failing_disk() -> Result<Cluster, Violation> {
+    let mut cluster = with_a_large_partition(100_000)?;
+    cluster.wait(6000)?;
+    cluster.condemn(NODES[1]);
+    Ok(cluster)
+}
 
-    fn with_a_failing_disk() -> Result<Cluster, Violation> {
-        let mut cluster = with_a_large_partition(100_000)?;
-        cluster.wait(6000)?;
-        cluster.condemn(NODES[1]);
-        Ok(cluster)
-    }
+fn is_kept(cluster: &Cluster) -> bool {
+    cluster.node(NODES[1]).is_some_and(|it| it.status().member == Member::founding(NODES[1]))
+}
 
-    fn is_kept(cluster: &Cluster) -> bool {
-        cluster.node(NODES[1]).is_some_and(|it| it.status().member == Member::founding(NODES[1]))
-    }
-
-    /// A first run shows when the disk is given up. In the others, the third node misses a write just before that.
-    #[test]
-    #[should_panic(expected = "the leader was left with the only copy")]
-    fn a_failing_disk_is_kept_if_a_mate_has_only_just_begun_to_lag() {
-        let mut first = with_a_failing_disk().unwrap();
-        first.wait_until(|it| !is_kept(it)).unwrap();
+/// First runs show when the disk stops voting, and when it is given up. In the others, the third node misses a write just before.
+#[test]
+fn a_failing_disk_is_kept_if_a_mate_has_only_just_begun_to_lag() -> Result<(), Violation> {
+    let mut first = with_a_failing_disk()?;
+    first.wait_until(|it| it.node(NODES[1]).is_none_or(|it| !it.takes_requests()))?;
+    let stops_ms = first.now_ms();
+    first.wait_until(|it| !is_kept(it))?;
+    for end_ms in [stops_ms, first.now_ms()] {
         for before_ms in [20, 50, 200] {
-            let mut cluster = with_a_failing_disk().unwrap();
-            cluster.wait(first.now_ms() - before_ms - cluster.now_ms()).unwrap();
+            let mut cluster = with_a_failing_disk()?;
+            cluster.wait(end_ms - before_ms - cluster.now_ms())?;
             cluster.isolate(NODES[2]);
-            let has_write = cluster.try_put(NODES[0], 0).unwrap().is_ok() && is_kept(&cluster);
-            cluster.wait(5000).unwrap();
+            let has_write = cluster.try_put(NODES[0], 0)?.is_ok() && is_kept(&cluster);
+            cluster.wait(5000)?;
             assert!(!has_write || is_kept(&cluster), "the leader was left with the only copy");
+            assert!(end_ms > stops_ms || has_write && cluster.try_put(NODES[0], 0)?.is_ok());
         }
     }
+    Ok(())
 }
