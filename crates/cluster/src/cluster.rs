@@ -143,11 +143,6 @@ impl Cluster {
         self.known.peers_mut().on_part_of_frame(from, self.clock.instant);
     }
 
-    /// Takes from a frame's header only that its sender lives, and how it is reached.
-    pub fn on_sign_of_life(&mut self, header: &Header, route: Route) {
-        self.known.peers_mut().on_header(header, route, self.clock.instant);
-    }
-
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///

@@ -29,14 +29,10 @@ pub struct Recovered {
     pub is_new: bool,
     /// Whether it is known to be the latest: an operator says so, or the caller has just founded it.
     pub is_adopted: bool,
-    /// Set if nothing on it shows that it is of this founding of its cluster.
-    pub untied: Option<Untied>,
     /// Whether no tie of it names a founding, so that an earlier release may have founded its cluster.
     pub lacks_founding: bool,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
-    /// For an untied disk, the legacy of the last run that any copy of it had on this host.
-    pub host_legacy: Option<Vec<u8>>,
     /// How much room it has, if the caller has measured that.
     pub free_bytes: Option<u64>,
     /// The saved state.
@@ -47,28 +43,6 @@ pub struct Recovered {
     pub last: Lsn,
     /// What was wrong or unreadable, and has been made good from a copy or from parity.
     pub mended: Vec<String>,
-}
-
-/// An open disk of which it is not known that it is this cluster's. It keeps the disk locked.
-#[derive(Clone)]
-pub struct Untied(pub(crate) Arc<dyn Fn(Verdict) -> Result<(), Error> + Send + Sync>);
-
-/// What a run has found out about an untied disk.
-pub(crate) enum Verdict {
-    Ours,
-    Refused,
-}
-
-impl Untied {
-    /// Records that it is.
-    pub fn tie(self) -> Result<(), Error> {
-        (self.0)(Verdict::Ours)
-    }
-
-    /// Keeps it from opening for this cluster until it is adopted, even if it has been tied.
-    pub fn refuse(self) -> Result<(), Error> {
-        (self.0)(Verdict::Refused)
-    }
 }
 
 /// Fills an empty directory and an empty engine. The caller makes this atomic.
@@ -170,10 +144,8 @@ impl Verified {
             label,
             is_new: false,
             is_adopted: false,
-            untied: None,
             lacks_founding: false,
             last_seal: LastSeal::Missing,
-            host_legacy: None,
             free_bytes: None,
             reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),

@@ -50,9 +50,9 @@ pub enum Error {
     Foreign(String),
     /// Nothing shows that the disk is this cluster's.
     #[error(
-        "an older release wrote the disk, perhaps for an earlier cluster of this topology; keep it, \
-         since it may have the only copy of some writes. If you know that it is this cluster's, run \
-         `edgeward disk adopt`. If it is another's, start the node on its own volume or a new one"
+        "an older release wrote the disk, which does not say whether it is this cluster's or an earlier \
+         one's of this topology. If it is this cluster's, run `edgeward disk tie` on it. If it is \
+         another's, start the node on its own volume or a new one"
     )]
     Untied,
     /// A peer has met a later run of this node, while this one was frozen or cut off.

@@ -21,7 +21,7 @@ pub mod simulated;
 mod state;
 mod summary;
 
-pub use disk::{Disk, Recovered, Untied};
+pub use disk::{Disk, Recovered};
 pub use error::Error;
 pub use label::{FORMAT_VERSION, Label};
 pub use log::{Batch, Log, Records};

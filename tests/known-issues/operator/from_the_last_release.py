@@ -1,10 +1,9 @@
-"""Starts that go wrong beside $RELEASED. The argument names the case. CONTROL=1 leaves its trigger out."""
+"""A start that goes wrong beside $RELEASED. CONTROL=1 leaves its trigger out."""
 
 import os
-import sys
 import time
 
-from rig import BINARY, CONTROL, Rig, main
+from rig import CONTROL, Rig, main
 
 RELEASED = os.environ.get("RELEASED", "edgeward-559070fa")
 
@@ -26,21 +25,4 @@ def late_founder() -> tuple[bool, str]:
         rig.__exit__()
 
 
-def dead_keeper() -> tuple[bool, str]:
-    """Two nodes of three are upgraded together while the third is dead. The control only restarts them."""
-    with Rig([[3]], binary=RELEASED) as rig:
-        rig.put_surely(0, "local/ada")
-        time.sleep(2)
-        rig.kill(2)
-        rig.stop(0, 1)
-        rig.binaries = dict.fromkeys(rig.site, RELEASED if CONTROL else BINARY)
-        rig.start(0, 1)
-        end = time.time() + 15
-        while "error" in (reply := rig.put(0, "local/ada")) and time.time() < end:
-            time.sleep(0.2)
-        rig.start(2)
-        rig.put_surely(0, "local/ada")
-        return "error" in reply, f"until the third node returned, a write gave {reply}"
-
-
-main({"late-founder": late_founder, "dead-keeper": dead_keeper}[sys.argv[1]])
+main(late_founder)

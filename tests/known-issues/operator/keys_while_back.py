@@ -3,21 +3,24 @@ CONTROL=1 leaves out the first upgrade."""
 
 import os
 import shutil
-import time
+import subprocess
 
 from rig import BINARY, CONTROL, Rig, main
 
 RELEASED = os.environ.get("RELEASED", "edgeward-559070fa")
 
 
+def tie(rig: Rig, n: int) -> None:
+    subprocess.run([BINARY, "disk", "tie", "--data", rig.data(n)], check=True, capture_output=True)
+
+
 def roll(rig: Rig, binary: str) -> None:
     for n in rig.site:
         rig.stop(n)
+        tie(rig, n)
         rig.binaries[n] = binary
         rig.start(n)
         assert rig.until_ready(n) and rig.until_whole(30)
-        while not os.path.exists(f"{rig.data(n)}/disk/tie"):
-            time.sleep(0.1)
 
 
 def case() -> tuple[bool, str]:
@@ -40,6 +43,7 @@ def case() -> tuple[bool, str]:
             rig.start(*rig.site)
             assert rig.until_whole(30)
         rig.stop(0)
+        tie(rig, 0)
         rig.binaries[0] = BINARY
         rig.start(0)
         if rig.until_ready(0, limit=15):

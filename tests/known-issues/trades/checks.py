@@ -18,6 +18,8 @@ def weak_directory() -> Verdict:
             must(rig, "keyspace", "create", "thin", "--f-d", "0", "--f-z", "1")
         rig.kill(*rig.nodes)
         rigging.BINARY = upgraded
+        for n in rig.nodes:
+            rig.must("disk", "tie", "--data", f"{rig.dir}/n{n}/data")
         rig.start(*rig.nodes)
         if rig.until_whole(30):
             return False, "status --check passes"

@@ -43,6 +43,14 @@ enum Action {
         #[arg(long)]
         accept_loss: bool,
     },
+    /// Declare that a stopped node's disk, which only 559070fa or an earlier release has run, is this cluster's
+    ///
+    /// It then opens under the secrets of its next start, and no others. The disk of an earlier cluster with
+    /// the same topology would REPLACE ACKNOWLEDGED WRITES with its own. A disk that is tied stays as it is.
+    Tie {
+        #[command(flatten)]
+        data: Data,
+    },
     /// Delete the disks that a running node has set aside, if no partition relies on them
     Prune(Prune),
 }
@@ -72,6 +80,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Inspect { data, json } => inspect(&data.path, json),
         Action::Adopt { data, accept_loss } => adopt(&data.path, accept_loss),
+        Action::Tie { data } => tie(&data.path),
         Action::Prune(args) => prune(&args),
     }
 }
@@ -108,6 +117,15 @@ fn adopt_running(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
             "the folder is in use, but no node took the word: run this as its user, and with its /dev/shm"
         ),
     }
+    Ok(())
+}
+
+fn tie(data: &Path) -> anyhow::Result<()> {
+    folder::tie_disk(data)?;
+    announce!(
+        "The disk in {} is tied. Start the node. It still refuses a disk that was tied to other secrets.",
+        data.display()
+    );
     Ok(())
 }
 

@@ -176,6 +176,7 @@ fn a_founder_whose_first_run_is_of_a_later_release_raises_no_level() {
     // This leaves the disk and the secrets as the earlier release's `init` does.
     assert!(shell(&cluster, "rm $OUT/n3/data/disk/tie*").status.success());
     std::fs::remove_file(cluster.secrets().ca_path().with_file_name("founding")).unwrap();
+    check(&cluster, &[("disk tie --data $OUT/n3/data", 0, "is tied")]);
     (0..3).for_each(|node| start(&cluster, NodeId(node), 2));
     (0..3).for_each(|node| cluster.until_logged(NodeId(node), "opened the disk"));
     start(&cluster, NodeId(3), Level::NEWEST.number());

@@ -167,7 +167,7 @@ impl Marks {
 
     /// A seal shows that the disk has lost nothing since these runs.
     pub fn note_sealed(&mut self, mut runs: impl Iterator<Item = u32>) {
-        self.run.is_sealed = runs.any(|id| self.knows_run_of(Mark::void(id)));
+        self.run.is_sealed = runs.any(|id| self.history.runs().iter().any(|it| it.run_id == id));
     }
 
     /// The disk has gone back, as `why` shows.
@@ -181,27 +181,6 @@ impl Marks {
     /// run does not vote until its keepers have its mark, or an operator ends that wait.
     pub fn is_first_run(&self) -> bool {
         self.run.is_first && !self.keepers.is_empty() && self.standing != Standing::Old
-    }
-
-    /// Whether `mark` is of a run that the disk has been through.
-    pub fn knows_run_of(&self, mark: Mark) -> bool {
-        self.history.runs().iter().any(|run| run.run_id == mark.run_id)
-    }
-
-    /// Whether the disk may have been through runs that it no longer knows.
-    pub fn may_have_forgotten_runs(&self) -> bool {
-        self.history.runs().len() >= Mark::RUNS
-    }
-
-    /// Those that keep its mark.
-    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
-        self.keepers.iter().map(|it| it.node)
-    }
-
-    /// Whether every listing has reached one of these nodes.
-    pub fn is_quorum(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
-        let among = self.keepers.iter().filter(|it| is_among(it.node));
-        among.count() >= claiming_quorum(self.keepers.len())
     }
 
     /// Has the log listed up to `through` at once.

@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{Folder, Options, failed, host_memory, sync_path, tie};
+use super::{Folder, Options, failed, host_memory, sync_path};
 use crate::disk::Verified;
 use crate::seal::Note;
 use crate::{Error, LastSeal, Reader, Records};
@@ -54,9 +54,8 @@ impl<'a> Adoptee<'a> {
         (&self.disk.tables, self.disk.records())
     }
 
-    /// Makes it count as the latest at the next start, and as its cluster's if it has no tie.
+    /// Makes it count as the latest at the next start.
     pub fn adopt(self, accepts_loss: bool) -> Result<(), Error> {
-        tie::adopt(&*self.disk.files)?;
         give(self.folder, accepts_loss)
     }
 }

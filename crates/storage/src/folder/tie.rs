@@ -4,24 +4,21 @@
 //! under secrets that share a key with those of its last start, and that name no other founding.** Keys are
 //! replaced one kind at a time, so a cluster's own secrets always do.
 //!
-//! A disk from before there were ties is refused if the secrets name a founding, since that tied all its disks. Otherwise it opens
-//! as [`Untied`], and its run must find out whose it is. A run's refusal lasts. An operator's word replaces all of these.
+//! A disk from before there were ties does not say whose it is, so it is refused until an operator [ties](tie_disk) it.
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::DISK;
-use crate::disk::Verdict;
+use super::{DISK, Folder, Options};
 use crate::error::unless_full;
 use crate::files::{Files, publish};
-use crate::{Error, Untied};
+use crate::{Error, label};
 
 const FILES: [&str; 2] = ["tie", "tie.copy"];
-/// Has the tie of a cluster that has refused the disk.
+/// Has the tie of a cluster that refused the disk, when the release `871cc16f` asked it.
 const REFUSAL: &str = "refusal";
 
 /// The cluster that a disk is made or opened for.
@@ -49,43 +46,33 @@ pub struct Tie {
 }
 
 impl Tie {
-    /// What an adopted disk has until its next start, if it had no tie. Any secrets follow it.
+    /// What a disk that an operator has tied has until its next start. Any secrets follow it.
     const OPEN: Self = Self { founding: None, keys: Vec::new() };
 
     pub(super) fn write(&self, files: &dyn Files) -> Result<(), Error> {
-        self.write_as(&FILES, files)
-    }
-
-    fn write_as(&self, names: &[&str], files: &dyn Files) -> Result<(), Error> {
         let mut bytes = Vec::new();
         bytes.put_u64_le(self.founding.unwrap_or(0));
         self.keys.iter().for_each(|key| bytes.put_u64_le(*key));
         bytes.put_u64_le(xxh3_64(&bytes));
-        names.iter().try_for_each(|name| publish(files, name, &bytes))
+        FILES.iter().try_for_each(|name| publish(files, name, &bytes))
     }
 
     /// Fails, and changes nothing, unless the disk may open under these secrets. They are then its last.
-    pub(super) fn renew(self, files: Arc<dyn Files>) -> Result<Option<Untied>, Error> {
-        if self.has_refused(&*files)? {
+    pub(super) fn renew(self, files: &dyn Files) -> Result<(), Error> {
+        if self.has_refused(files)? {
             return Err(Error::Untied);
         }
-        let copies = sound_copies(&*files)?;
+        let copies = sound_copies(files)?;
         let last = match copies.first() {
             Some(last) if self.follows(last) => last,
             Some(_) => return Err(foreign()),
-            None if self.founding.is_some() => return Err(Error::Untied),
-            None => {
-                return Ok(Some(Untied(Arc::new(move |verdict| match verdict {
-                    Verdict::Ours => self.write(&*files),
-                    Verdict::Refused => self.write_as(&[REFUSAL], &*files),
-                }))));
-            }
+            None => return Err(Error::Untied),
         };
         let next = Self { founding: self.founding.or(last.founding), ..self };
         if copies.iter().filter(|it| **it == next).count() < FILES.len() {
-            unless_full(next.write(&*files))?;
+            unless_full(next.write(files))?;
         }
-        Ok(None)
+        Ok(())
     }
 
     fn has_refused(&self, files: &dyn Files) -> Result<bool, Error> {
@@ -115,7 +102,10 @@ pub(super) fn lacks_founding(files: &dyn Files) -> Result<bool, Error> {
     Ok(sound_copies(files)?.iter().all(|it| it.founding.is_none()))
 }
 
-pub(super) fn adopt(files: &dyn Files) -> Result<(), Error> {
+/// Takes an operator's word that a stopped node's disk, if it has no tie, is of the cluster that next starts it.
+pub fn tie_disk(folder: &Path) -> Result<(), Error> {
+    let files = &*Folder::with_disk(folder)?.files(DISK, &Options::default());
+    label::read(files)?;
     if has_refusal(files)? {
         files.remove(REFUSAL)?;
         files.sync_names()?;
@@ -152,7 +142,7 @@ fn decode(bytes: &[u8]) -> Result<Tie, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::folder::{self, Options};
+    use crate::folder;
 
     fn owner(founding: Option<u64>, keys: &[u64]) -> Owner {
         Owner { cluster: 1, tie: Some(Tie { founding, keys: keys.into() }) }
@@ -160,7 +150,7 @@ mod tests {
 
     fn opens(path: &Path, founding: Option<u64>, keys: &[u64]) -> bool {
         match folder::open(path, owner(founding, keys), 0, 1, Options::default()) {
-            Ok(disk) => disk.recovered.untied.is_none_or(|it| it.tie().is_ok()),
+            Ok(_) => true,
             Err(Error::Foreign(_) | Error::Untied) => false,
             Err(error) => panic!("{error}"),
         }
@@ -186,20 +176,11 @@ mod tests {
     }
 
     #[test]
-    fn an_untied_disk_gains_a_tie_unless_the_founding_tied_its_disks() {
+    fn an_untied_disk_opens_under_no_secrets() {
         let home = tempfile::tempdir().unwrap();
         folder::found(home.path(), 1, 0).unwrap();
         assert!(!opens(home.path(), Some(7), &[8, 9]));
-        assert!(opens(home.path(), None, &[1, 2]));
-        assert!(!opens(home.path(), None, &[8, 9]));
-    }
-
-    #[test]
-    fn opening_alone_ties_no_disk() {
-        let home = tempfile::tempdir().unwrap();
-        folder::found(home.path(), 1, 0).unwrap();
-        drop(folder::open(home.path(), owner(None, &[8]), 0, 1, Options::default()).unwrap());
-        assert!(opens(home.path(), None, &[1]));
+        assert!(!opens(home.path(), None, &[1, 2]));
     }
 
     #[test]
@@ -207,23 +188,19 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         folder::found(home.path(), 1, 0).unwrap();
         for (key, is_taken) in [(1, true), (2, false)] {
-            folder::Adoptee::open(home.path()).unwrap().adopt(true).unwrap();
+            tie_disk(home.path()).unwrap();
             assert_eq!(opens(home.path(), Some(7), &[key]), is_taken);
         }
     }
 
     #[test]
-    fn a_refusal_outlasts_a_tie_until_the_disk_is_adopted() {
+    fn a_refusal_outlasts_a_tie_until_an_operator_ties_the_disk() {
         let home = tempfile::tempdir().unwrap();
-        folder::found(home.path(), 1, 0).unwrap();
-        {
-            let disk = folder::open(home.path(), owner(None, &[1]), 0, 1, Options::default());
-            let untied = disk.unwrap().recovered.untied.unwrap();
-            untied.clone().refuse().unwrap();
-            untied.tie().unwrap();
-        }
+        folder::found(home.path(), owner(None, &[1]), 0).unwrap();
+        let disk = home.path().join(DISK);
+        fs::copy(disk.join(FILES[0]), disk.join(REFUSAL)).unwrap();
         assert!(!opens(home.path(), None, &[1]));
-        folder::Adoptee::open(home.path()).unwrap().adopt(true).unwrap();
+        tie_disk(home.path()).unwrap();
         assert!(opens(home.path(), None, &[1]));
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use edgeward_topology::{NodeId, TopologyFile};
 use tempfile::TempDir;
 
+use crate::clients::run;
 use crate::clocks::wrong_by;
 use crate::support::{BINARY, TestCluster};
 
@@ -46,7 +47,14 @@ impl Recorded {
         fs::write(cluster.topology_path(), text).unwrap();
         // Another test's run of this archive may have left seals, which would show its disks to be old.
         cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
-        Self { cluster, _turn: turn }
+        let recorded = Self { cluster, _turn: turn };
+        recorded.nodes().iter().for_each(|node| recorded.tie(*node));
+        recorded
+    }
+
+    /// The step that the changelog asks for.
+    fn tie(&self, node: NodeId) {
+        run(self, 0, &format!("edgeward disk tie --data {}", self.data_folder(node).display()));
     }
 
     /// A file in which the script noted what it did.
@@ -67,6 +75,7 @@ impl Recorded {
         self.kill(node).unwrap();
         fs::remove_dir_all(self.data_folder(node)).unwrap();
         fs::rename(self.folder().join(snapshot), self.data_folder(node)).unwrap();
+        self.tie(node);
     }
 }
 
