@@ -29,12 +29,12 @@ func (d *Director) movedFolder() {
 		d.Cluster.Stop(map[bool]syscall.Signal{true: syscall.SIGTERM, false: syscall.SIGKILL}[way == "stopped"], id)
 		cluster.Copy(d.Cluster.Data(id), d.copyOf(id))
 		d.rollBack(id)
+		if !d.startAndAwait(id) {
+			return
+		}
 		if way == "adopted" {
 			_, err := d.Cluster.Command("disk", "adopt", "--data", d.Cluster.Data(id))
 			check.Done(d.Verdict, check.MovedFolders, err)
-		}
-		if !d.startAndAwait(id) {
-			return
 		}
 		after := d.status(id).GetIncarnation()
 		d.Verdict.Require(check.MovedFolders, after == before, "n%d was %s and moved, and went from incarnation %d to %d", id, way, before, after)

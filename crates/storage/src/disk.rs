@@ -27,7 +27,7 @@ pub struct Recovered {
     /// Whether the caller has just made it. Nothing on a disk can show that it is not an old one, so
     /// this and the next are false unless the caller sets them.
     pub is_new: bool,
-    /// Whether it is known to be the latest: an operator says so, or the caller has just founded it.
+    /// Whether it is known to be the latest, as one is that the caller has just founded.
     pub is_adopted: bool,
     /// Whether no tie of it names a founding, so that an earlier release may have founded its cluster.
     pub lacks_founding: bool,
@@ -103,10 +103,6 @@ impl Verified {
             scan,
             damage,
         })
-    }
-
-    pub(crate) fn records(&self) -> Records {
-        Records::after(self.stamp.covers, &self.scan, Arc::clone(&self.files), self.salt)
     }
 
     /// The parts of the label and the log of which only one copy is sound.

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use edgeward_server::Secrets;
-use edgeward_storage::Error;
-use edgeward_storage::folder::{self, Adoptee, Letterbox, Reply};
+use edgeward_storage::folder::{self, Letterbox, Reply};
 use edgeward_topology::{NodeId, Topology};
 
 use super::remote::{Output, reliance, topology_file};
@@ -30,10 +29,9 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Declare that a node's disk is the latest that it ever had
+    /// Declare that a running node's disk is the latest that it ever had
     ///
-    /// This is `edgeward cluster vouch` with no token, as the node's user and with its /dev/shm. If the
-    /// node is stopped, it holds for the next start, which must come within an hour.
+    /// This is `edgeward cluster vouch` with no token, as the node's user and with its /dev/shm.
     /// Use it only if you know that the disk was not put back to an earlier state. On a backup or a
     /// snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Adopt {
@@ -94,27 +92,11 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
 }
 
 fn adopt(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
-    let disk = match Adoptee::open(data) {
-        Err(Error::Locked(_)) => return adopt_running(data, accepts_loss),
-        disk => disk?,
-    };
-    let (saved, records) = disk.contents();
-    let is_old = disk.is_behind_seal() || edgeward_node::was_found_old(saved, &records)?;
-    ensure!(accepts_loss || !is_old, GONE_BACK);
-    disk.adopt(accepts_loss).context(super::PartlyDone)?;
-    announce!(
-        "The files in {} now count as the latest. Start the node. It still refuses them if they are tied to other secrets.",
-        data.display()
-    );
-    Ok(())
-}
-
-fn adopt_running(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
     match Letterbox::of(data)?.post(accepts_loss)? {
         Reply::Taken => announce!("The files in {} now count as the latest.", data.display()),
         Reply::Refused => bail!(GONE_BACK),
         Reply::Unread => bail!(
-            "the folder is in use, but no node took the word: run this as its user, and with its /dev/shm"
+            "no node took the word: start the node first, and run this as its user and with its /dev/shm"
         ),
     }
     Ok(())

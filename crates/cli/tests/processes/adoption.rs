@@ -5,7 +5,7 @@ use std::fs;
 use edgeward_topology::NodeId;
 
 use crate::clients::{check, run, shell, until_well};
-use crate::faults::{put_back_under_seal, put_back_volume, snapshot_volume};
+use crate::faults::{adopt, put_back_under_seal, put_back_volume, snapshot_volume};
 use crate::support::{TestCluster, until};
 
 const FIRST: NodeId = NodeId(0);
@@ -73,35 +73,39 @@ fn a_disk_that_is_known_to_be_old_is_adopted_only_with_its_loss_accepted() {
     cluster.nodes().iter().for_each(|node| put_back_under_seal(&cluster, *node));
     let is_refused = || check(&cluster, &[(ADOPT, 1, "--accept-loss")]);
 
-    // The seal knows, then the run, and then only the disk itself.
-    is_refused();
+    // The seal knows, and then only the disk itself.
     cluster.start_all().unwrap();
-    cluster.until_metric(FIRST, "disk_old", |it| it == 1.0);
     is_refused();
     cluster.power_off(FIRST).unwrap();
+    cluster.start(FIRST).unwrap();
     is_refused();
 
-    run(
-        &cluster,
-        0,
-        "for n in 0 1 2; do edgeward disk adopt --accept-loss --data $OUT/n$n/data; done",
-    );
-    cluster.start(FIRST).unwrap();
+    cluster.nodes().iter().for_each(|node| adopt(&cluster, *node, "--accept-loss"));
     until_well(&cluster);
 }
 
 #[test]
-fn an_adoption_is_void_if_the_peers_then_show_the_disk_to_be_old() {
+fn an_adoption_is_refused_if_the_peers_show_the_disk_to_be_old() {
     let (cluster, old) = (with_gold("1"), [FIRST, NodeId(1)]);
     old.iter().for_each(|node| snapshot_volume(&cluster, *node));
     cluster.kill_all().unwrap();
     cluster.start_and_wait();
     until_well(&cluster);
     old.iter().for_each(|node| put_back_volume(&cluster, *node));
-    run(&cluster, 0, &format!("edgeward {ADOPT}"));
     cluster.start(FIRST).unwrap();
-    cluster.until_logged(FIRST, "which needs --accept-loss");
     cluster.until_metric(FIRST, "disk_old", |it| it == 1.0);
+    check(&cluster, &[(ADOPT, 1, "--accept-loss")]);
+}
+
+#[test]
+fn a_word_for_a_stopped_node_is_refused_and_holds_for_no_start() {
+    let cluster = with_gold("1");
+    cluster.kill_all().unwrap();
+    cluster.power_off(FIRST).unwrap();
+    check(&cluster, &[(&format!("{ADOPT} --accept-loss"), 1, "start the node first")]);
+    cluster.start(FIRST).unwrap();
+    cluster.until_logged(FIRST, "waiting for keepers");
+    assert!(!cluster.log(FIRST).contains("vouched"));
 }
 
 #[test]

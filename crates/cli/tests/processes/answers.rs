@@ -445,9 +445,7 @@ fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
         "edgeward init --topology $OUT/topology.toml --here $OUT/there/{node} --secrets $OUT/keys";
     run(&cluster, 0, here);
 
-    // The disk is marked before the note of its adoption is written.
     run(&cluster, 1, "edgeward disk adopt --data $OUT/nowhere");
-    run(&cluster, 4, "mkdir $OUT/there/n0/adopted; edgeward disk adopt --data $OUT/there/n0");
     let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3");
     run(&cluster, 0, &closed("disk inspect --data $OUT/there/n1"));
     run(&cluster, 1, "edgeward disk inspect --data $OUT/there/n1 > /dev/full");

@@ -10,7 +10,7 @@ use edgeward_topology::NodeId;
 
 use crate::clients::{run, shell, until_well};
 use crate::load::Load;
-use crate::support::{BINARY, ROUND_TRIP_MS, TestCluster, until};
+use crate::support::{ROUND_TRIP_MS, TestCluster, until};
 
 /// The load's own node, which therefore leads its partitions at first.
 const LEADER: NodeId = NodeId(0);
@@ -236,13 +236,16 @@ async fn a_restart_beside_a_dead_node_serves_once_its_disk_is_adopted() {
     let (cluster, load) = loaded(&[]).await;
     cluster.kill(NodeId(2)).unwrap();
     cluster.power_off(LEADER).unwrap();
-    let mut adopt = Command::new(BINARY);
-    adopt.args(["disk", "adopt", "--data"]).arg(cluster.data_folder(LEADER));
-    assert!(adopt.output().unwrap().status.success());
     cluster.start(LEADER).unwrap();
+    adopt(&cluster, LEADER, "");
     load.advance(20);
     load.finish().await;
-    assert!(!cluster.data_folder(LEADER).join("adopted").exists(), "it holds for one start");
+}
+
+/// The node may have only just been started.
+pub(crate) fn adopt(cluster: &TestCluster, node: NodeId, flags: &str) {
+    let data = cluster.data_folder(node);
+    run(cluster, 0, &format!("edgeward disk adopt {flags} --data {}", data.display()));
 }
 
 /// The directory has the host as a member, so neither of the runbook's ways out may need the directory.
@@ -291,12 +294,8 @@ fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, asks_first: bool) -> boo
     }
     for node in mates.into_iter().filter(|_| !is_replaced) {
         assert!(cluster.terminate(node).unwrap().success());
-        run(
-            &cluster,
-            0,
-            &format!("edgeward disk adopt --data {}", cluster.data_folder(node).display()),
-        );
         cluster.start(node).unwrap();
+        adopt(&cluster, node, "");
     }
     if !has_served && !is_replaced {
         run(&cluster, 0, "edgeward cluster vouch n0 n1 n2 n6 n7 n8");
@@ -308,29 +307,24 @@ fn lose_a_host_in_a_power_cut_of_all(is_replaced: bool, asks_first: bool) -> boo
     has_served
 }
 
-/// The snapshot has the note that `disk adopt` leaves. It is put back after a write that only n0 still has.
+/// The snapshot is from just after `disk adopt`. It is put back after a write that only n0 still has.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_snapshot_of_an_adopted_volume_does_not_keep_the_operators_word() {
     let (old, behind, cluster) = (NodeId(1), NodeId(2), TestCluster::running(1, &[]));
-    let (note, kept) = (cluster.data_folder(old).join("adopted"), cluster.folder().join("note"));
     run(&cluster, 0, "edgeward put local/ada gold 100");
     until_well(&cluster);
     [behind, old].iter().for_each(|node| cluster.kill(*node).unwrap());
-    let adopt = |node| {
-        let data = cluster.data_folder(node);
-        run(&cluster, 0, &format!("edgeward disk adopt --data {}", data.display()));
-    };
-    adopt(old);
-    copy(&cluster.data_folder(old).join("disk"), &cluster.folder().join(format!("backup-{old}")));
-    fs::copy(&note, &kept).unwrap();
     cluster.start(old).unwrap();
+    adopt(&cluster, old, "");
+    cluster.pause(old).unwrap();
+    copy(&cluster.data_folder(old).join("disk"), &cluster.folder().join(format!("backup-{old}")));
+    cluster.resume(old).unwrap();
     until("a write", || shell(&cluster, "edgeward put local/ada gold 200").status.success());
     cluster.pause(LEADER).unwrap();
     put_back_volume(&cluster, old);
-    fs::copy(&kept, &note).unwrap();
     // This disk really is the latest, so only the old one keeps the two from electing.
-    adopt(behind);
     cluster.start_all().unwrap();
+    adopt(&cluster, behind, "");
 
     let address = &cluster.topology().node(behind).unwrap().client_address;
     let ask =
@@ -341,7 +335,6 @@ async fn a_snapshot_of_an_adopted_volume_does_not_keep_the_operators_word() {
         assert!(!read.status.success(), "it read {}", String::from_utf8_lossy(&read.stdout));
         String::from_utf8_lossy(&ask("status").stdout).contains("n1: restarted, and waiting for n0")
     });
-    cluster.until_logged(old, "adoption is void");
     cluster.resume(LEADER).unwrap();
     until("a read", || ask("get local/ada gold").status.success());
     assert_eq!(String::from_utf8_lossy(&ask("get local/ada gold").stdout).trim(), "200");

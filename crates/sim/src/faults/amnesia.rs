@@ -119,7 +119,7 @@ impl Cluster {
         self.checks.durability.forget_commits();
     }
 
-    /// Says that the disks of nodes that are down are the latest, as `edgeward disk adopt` does.
+    /// Says that the disks of nodes that are down are the latest, as a word would that came as soon as they started.
     pub fn adopt(&mut self, nodes: impl Into<Nodes>) {
         for node in nodes.into().iter() {
             assert!(self.node(node).is_none(), "{node} is running");

@@ -49,7 +49,7 @@ impl Launch {
 
     fn keeping_state_in<'a>(self, mounts: impl Iterator<Item = &'a str>) -> Self {
         let mounts: Vec<_> = mounts.collect();
-        assert!(mounts.contains(&"/dev/shm"), "an adoption would end with its container");
+        assert!(mounts.contains(&"/dev/shm"), "a seal would end with its container");
         for (name, path) in self.variables.iter().filter(|(_, value)| value.starts_with('/')) {
             assert!(mounts.contains(&path.as_str()), "{name} is on no volume");
         }

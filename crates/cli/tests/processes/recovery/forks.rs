@@ -31,16 +31,9 @@ async fn the_true_copy_outlasts_a_revived_group_and_comes_back_as_the_runbook_sa
     former.iter().for_each(|node| put_back_volume(&cluster, *node));
     // Its later leaders inherit more slots than the true group has.
     for _ in 0..3 {
-        for node in &former {
-            cluster.kill(*node).unwrap();
-            let data = cluster.data_folder(*node);
-            run(
-                &cluster,
-                0,
-                &format!("edgeward disk adopt --accept-loss --data {}", data.display()),
-            );
-        }
+        former.iter().for_each(|node| cluster.kill(*node).unwrap());
         former.iter().for_each(|node| cluster.start(*node).unwrap());
+        former.iter().for_each(|node| crate::faults::adopt(&cluster, *node, "--accept-loss"));
         for _ in 0..8 {
             ada.put("gold", "revived").await.unwrap();
         }
