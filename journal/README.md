@@ -155,6 +155,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Checking creation and cancellation](checking-creation.md): one module for the rule, and a model that calls it.
 - [The seal](seal.md): how a restart does without a dead mate, and why files are no longer judged by their inodes.
 - [Checking the record and the seal](checking-restarts.md): why marks have keepers and no partition, and nine rules that looked harmless.
+- [A superseded run never counts again](superseded-runs.md): a node that thaws after its copy has run, and what else the models leave out.
+- [Refusing in place of judging](refusing-in-place-of-judging.md): disks with no tie, and a word for a stopped node.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Planted bugs that the tests missed](planted-bugs.md): which test now protects each guard, and why none did before.
 - [Tests with real nodes that raced](tests-that-raced.md): ten tests, the three bugs behind them, and no common cause.

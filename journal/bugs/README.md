@@ -14,6 +14,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [`keyspace drop` took forked copies unsaved](a-drop-that-took-forks.md)
 - [The second snapshot that an operator tried passed the seal](a-second-snapshot.md)
 - [Volumes of an earlier cluster were witnesses for each other](foreign-volumes-as-witnesses.md)
+- [A drain that was called off made a sound disk old](a-drain-that-was-called-off.md)
 - [A stale keeper had sound disks refused, and a refusal did not last](sound-disks-refused-by-a-stale-keeper.md)
 - [An untied disk of another cluster was taken](an-untied-disk-of-another-cluster.md)
 - [`disk adopt` accepted any loss, and needed a restart](an-adoption-that-accepted-any-loss.md)

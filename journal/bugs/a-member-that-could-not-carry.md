@@ -33,3 +33,6 @@ The test is `carrying::a_failing_disk_in_a_group_of_five_is_kept_while_two_mates
 
 A second model checked the change to `health::a_member_that_a_move_leaves_behind_for_long_is_trouble` by reading, and accepted it. The new leader must still count nothing after 1 s and one partition after 6 s, and all must end at none.
 It is looser in one place: the first node's count at 6 s is not asserted.
+
+**A member that has only just begun to lag.** No census can be late enough while the failing disk still votes. So it now stops voting first, and a leader names it until it has counted again. It goes 2 s later if nobody names it.
+It votes again at once if a group lacks a majority, and after 30 s if it is still named. That adds 2 s to the time with no copy to spare. The test is `carrying::a_failing_disk_is_kept_if_a_mate_has_only_just_begun_to_lag`.

@@ -1,11 +1,12 @@
 //! What a node says to its keepers and as a keeper, and what it makes of their answers.
 
-use edgeward_cluster::{Standing, keepers, ms};
-use edgeward_schema::{Catalog, Keeping, LogRecord, Mark, PeerMessage};
+use edgeward_cluster::{Standing, has_unjudged_loss, keepers, ms};
+use edgeward_paxos::{Incarnation, Member};
+use edgeward_schema::{Catalog, IncarnationRecord, Keeping, LogRecord, Mark, PeerMessage};
 use edgeward_storage::Lsn;
-use edgeward_topology::{NodeId, NodeState};
+use edgeward_topology::{NodeId, NodeState, Topology};
 
-use crate::script::{FOUND, RUN_ID, Script, Start, member};
+use crate::script::{FOUND, RUN_ID, Script, Start, member, topology};
 
 const LAST_RUN: u32 = 76;
 const OWN: Mark = Mark { run_id: RUN_ID, era: 2, ..CONTAINED };
@@ -170,4 +171,22 @@ fn a_keeper_that_was_relieved_for_a_time_speaks_only_against_a_disk() {
 
     let (mut script, keepers) = start(CONTAINED);
     assert_eq!(hear_held(&mut script, &keepers, lapsed).0, Standing::Old);
+}
+
+#[test]
+fn an_added_nodes_first_disk_is_no_loss() {
+    let has_loss = |node, disks| {
+        let mut file = topology().file().clone();
+        file.nodes_mut().for_each(|it| it.added = it.id == NodeId(2));
+        let catalog = Catalog { version: 1, ..Catalog::founding(Topology::new(file).unwrap()) };
+        let record = |number: u32| IncarnationRecord {
+            number: number.into(),
+            member: Member { node: NodeId(node), incarnation: Incarnation(number) },
+        };
+        let records = LogRecord::Incarnations((1..=disks).map(record).collect());
+        let log = vec![LogRecord::Catalog(catalog.encode()), records];
+        has_unjudged_loss(Script::start(Start { log }).cluster.view())
+    };
+    assert!(!has_loss(2, 1));
+    assert!(has_loss(2, 2) && has_loss(1, 1));
 }

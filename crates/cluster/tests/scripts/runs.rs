@@ -1,10 +1,11 @@
 //! Which run of a peer's process counts, and how the news of a restart gets ahead of any vote.
 
 use edgeward_cluster::Route;
-use edgeward_schema::{Header, PeerMessage, ReportPage};
+use edgeward_schema::{Header, LogRecord, PeerMessage, ReportPage};
+use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
-use crate::script::{RUN_ID, Script, position};
+use crate::script::{RUN_ID, Script, Start, position};
 
 fn counts(script: &Script, header: Header) -> bool {
     script.cluster.view().runs().counts(&header)
@@ -128,4 +129,54 @@ fn a_node_that_has_a_report_from_another_zone_passes_on_its_run_and_those_that_i
 
 fn vote() -> PeerMessage {
     PeerMessage::Alive { run_id: 1, moment: Default::default() }
+}
+
+/// The runs whose questions are answered once the log has been synced up to `synced`. It ends at 200 before this.
+fn answered(script: &mut Script, synced: u64) -> Vec<u32> {
+    let due = script.cluster.take_due_questions(Lsn(200), Lsn(synced));
+    script.turn();
+    due.iter().map(|(header, _)| header.run_id).collect()
+}
+
+/// Run 2 of node 1 has asked for a report. Returns a header of its run 1, whose boot is the same.
+fn supersede(script: &mut Script) -> Header {
+    answered(script, 201);
+    let frozen = script.headers[1];
+    script.stand_still(crate::script::A_WHILE);
+    script.headers[1] = Header { run_id: 2, ..frozen };
+    script.hear(1, [PeerMessage::ReportWanted(Default::default())]);
+    frozen
+}
+
+#[test]
+fn a_neighbour_reports_only_once_it_has_synced_that_the_earlier_run_is_superseded() {
+    let mut script = Script::serving();
+    supersede(&mut script);
+    assert_eq!(answered(&mut script, 200), []);
+    assert_eq!(answered(&mut script, 201), [2]);
+}
+
+#[test]
+fn a_superseded_run_is_not_read_even_after_a_restart_and_is_told_to_exit() {
+    let mut script = Script::serving();
+    let frozen = supersede(&mut script);
+    answered(&mut script, 201);
+    let log = script.logged.drain(..).filter(|it| matches!(it, LogRecord::Runs(_))).collect();
+    for mut script in [script, Script::start(Start { log })] {
+        script.stand_still(crate::script::A_WHILE);
+        assert!(!script.receive(frozen, []) && !counts(&script, frozen));
+        let names_it = |it: &_| matches!(it, PeerMessage::Superseded { peers, .. } if *peers == [(NodeId(1), 1)]);
+        assert_eq!(script.sent_to(names_it), [1]);
+    }
+}
+
+#[test]
+fn a_run_stops_counting_when_a_third_node_says_that_it_is_superseded() {
+    let mut script = Script::serving();
+    script.hear(4, []);
+    script.hear(5, [PeerMessage::Superseded { peers: vec![(NodeId(4), 1)], own: Vec::new() }]);
+    assert!(!script.hear(4, []) && !counts(&script, script.headers[4]));
+    assert_eq!(script.superseded_by, None);
+    script.hear(5, [PeerMessage::Superseded { peers: vec![(NodeId(0), RUN_ID)], own: Vec::new() }]);
+    assert_eq!(script.superseded_by, Some(NodeId(5)));
 }
