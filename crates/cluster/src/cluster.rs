@@ -227,16 +227,8 @@ impl Cluster {
                     self.known.marks_mut().found_old(why);
                 }
             }
-            PeerMessage::Runs { version, runs } => {
-                let others = runs.into_iter().filter(|(node, _)| *node != view.me().node);
-                // What a neighbour passes on, this node may have known before it restarted.
-                let is_near = |node| view.is_neighbour(node) || view.is_neighbour(from.node);
-                let runs = others.map(|run| (run, is_near(run.0))).collect();
-                self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
-            }
-            PeerMessage::Superseded { peers, own } => {
-                let ended = peers.into_iter().chain(own.into_iter().map(|run| (from.node, run)));
-                ended.for_each(|run| self.on_superseded(from.node, run));
+            PeerMessage::Runs { .. } | PeerMessage::Superseded { .. } => {
+                on_news_of_runs(from.node, message, &mut self.known, clock, &mut self.outputs);
             }
             PeerMessage::ReportWanted(..) | PeerMessage::AliveWanted(_) => {
                 self.known.runs_mut().on_question(header, message, &mut self.outputs);
@@ -631,16 +623,6 @@ impl Cluster {
         }
     }
 
-    fn on_superseded(&mut self, by: NodeId, (node, run): (NodeId, u32)) {
-        if node != self.view().me().node {
-            self.known.runs_mut().on_ended((node, run), by, &mut self.outputs);
-        } else if run == self.run_id {
-            self.outputs.push(Output::Superseded(by));
-        } else if self.view().is_neighbour(by) {
-            self.known.runs_mut().on_predecessor(by, run);
-        }
-    }
-
     /// A node on an empty disk knows only its topology file, whose other nodes may all have been removed.
     /// The sender has a certificate of this cluster, and a newer catalog that lists it.
     fn on_stranger(&mut self, header: &Header, messages: &[PeerMessage]) {
@@ -699,6 +681,37 @@ fn output_for(signal: Signal, known: &Knowledge, now: Instant, outputs: &mut Out
             }
             Output::Probe(to, gateways.usual_relay(to, view.peers(), view.now()).map(Relay::Usual))
         }
+    }
+}
+
+fn on_news_of_runs(
+    from: NodeId,
+    news: PeerMessage,
+    known: &mut Knowledge,
+    clock: Now,
+    outputs: &mut Outputs,
+) {
+    let view = known.view(clock.instant);
+    let (me, own_run, is_neighbour) = (view.me().node, view.runs().own(), view.is_neighbour(from));
+    match news {
+        PeerMessage::Runs { version, runs } => {
+            let others = runs.into_iter().filter(|(node, _)| *node != me);
+            // What a neighbour passes on, this node may have known before it restarted.
+            let runs = others.map(|run| (run, is_neighbour || view.is_neighbour(run.0))).collect();
+            known.runs_mut().on_list((from, version), runs, outputs);
+        }
+        PeerMessage::Superseded { peers, own } => {
+            for (node, run) in peers.into_iter().chain(own.into_iter().map(|run| (from, run))) {
+                if node != me {
+                    known.runs_mut().on_ended((node, run), from, outputs);
+                } else if run == own_run {
+                    outputs.push(Output::Superseded(from));
+                } else if is_neighbour {
+                    known.runs_mut().on_predecessor(from, run);
+                }
+            }
+        }
+        other => unreachable!("{other} says nothing of runs"),
     }
 }
 

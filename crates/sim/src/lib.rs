@@ -51,7 +51,7 @@ pub use bad_link::BadLink;
 pub use bank::run_bank;
 pub use checks::Violation;
 pub use cluster::Cluster;
-pub use faults::{Ambush, Backup, Blow, End, Fault, Frozen, Harm, Step, Way};
+pub use faults::{Ambush, Backup, Blow, End, Fault, Harm, Step, Way};
 pub use fleet::{Figures, Fleet};
 pub use lost_zone::lose_zone;
 pub use nodes::Nodes;

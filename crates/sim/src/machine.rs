@@ -13,7 +13,7 @@ use edgeward_storage::{Batch, Disk, Error, LastSeal, Log, Lsn, Reader, Save, Sav
 use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
-use crate::checks::heads_touched_by;
+use crate::checks::{Unsynced, heads_touched_by};
 use crate::dice::Dice;
 use crate::stopwatch::stopwatch;
 use crate::transcript::say;
@@ -29,6 +29,7 @@ const MAX_FLUSHES_AT_ONCE: u32 = 10_000;
 pub(crate) struct Machine {
     pub(crate) drive: Drive,
     pub(crate) process: Option<Process>,
+    frozen: Option<Frozen>,
     /// Who it was when it last ran.
     pub(crate) member: Member,
     /// Counts its processes.
@@ -116,10 +117,12 @@ impl Input {
     }
 }
 
-impl Process {
-    pub(crate) fn last_appended(&self) -> Lsn {
-        self.last_appended
-    }
+/// A process that is off the network, with its host and its volume.
+struct Frozen {
+    member: Member,
+    process: Process,
+    drive: Drive,
+    unsynced: Unsynced,
 }
 
 impl Machine {
@@ -130,6 +133,7 @@ impl Machine {
         Self {
             drive,
             process: None,
+            frozen: None,
             member,
             runs: 0,
             skew_ms,
@@ -218,9 +222,23 @@ impl Cluster {
         self.flush_within(id, 0);
     }
 
-    /// Lets a process go on that was taken off its machine, with the work that its disk had yet to do.
-    pub(crate) fn take_up_process(&mut self, member: Member, process: Process) {
-        let (id, machine) = (member.node, &mut self.machines[member.node.index()]);
+    /// Freezes the process, and leaves a copy of its volume on a host that has just booted.
+    pub(crate) fn put_process_aside(&mut self, id: NodeId) {
+        let (copy, machine) = (Drive::new(self.dice.any()), &mut self.machines[id.index()]);
+        copy.restore(&machine.drive.snapshot());
+        let (member, process) = (machine.member, machine.process.take().expect("it runs"));
+        let drive = std::mem::replace(&mut machine.drive, copy);
+        let unsynced = self.checks.durability.unsynced(member);
+        machine.frozen = Some(Frozen { member, process, drive, unsynced });
+    }
+
+    /// Lets that process go on, with the work that its disk had yet to do. Returns the copy.
+    pub(crate) fn take_up_process(&mut self, id: NodeId) -> Drive {
+        let machine = &mut self.machines[id.index()];
+        let Frozen { member, process, drive, unsynced } =
+            machine.frozen.take().expect("it is frozen");
+        self.checks.durability.resumed(member, process.last_appended, unsynced);
+        let copy = std::mem::replace(&mut machine.drive, drive);
         (machine.member, machine.runs, machine.interrupted) = (member, machine.runs + 1, None);
         let (run_id, reads) = (machine.runs, process.reading.len() + process.finished.len());
         let append = process.appending.as_ref().map(|_| Event::Append(id, run_id));
@@ -229,6 +247,7 @@ impl Cluster {
         let reads = (0..reads).map(|_| Event::PageRead(id, run_id));
         append.into_iter().chain(save).chain(reads).for_each(|it| self.use_disk(id, it));
         self.resume(id);
+        copy
     }
 
     pub(crate) fn flush_within(&mut self, id: NodeId, delay: Micros) {

@@ -2,7 +2,8 @@
 
 use stateright::{Model, Property};
 
-use crate::group::{Decision, Fault, Mistake, Rules, Step, World};
+use crate::group::{Step, World};
+use crate::group_rules::{Decision, Fault, Mistake, Rules};
 use crate::search::{catch, explore, extra};
 
 const KEEPS_LISTED: &str = "no listed decision is forgotten, whatever becomes of the disks";

@@ -8,6 +8,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers of a test may panic as the test does")]
 
 mod group;
+mod group_rules;
 mod groups;
 mod handing_on;
 mod marks;

@@ -1,7 +1,7 @@
 //! Which run of a peer's process counts, and how the news of a restart gets ahead of any vote.
 
 use edgeward_cluster::Route;
-use edgeward_schema::{Header, LogRecord, PeerMessage, ReportPage};
+use edgeward_schema::{Catalog, Header, Level, PeerMessage, ReportPage};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -140,6 +140,8 @@ fn answered(script: &mut Script, synced: u64) -> Vec<u32> {
 
 /// Run 2 of node 1 has asked for a report. Returns a header of its run 1, whose boot is the same.
 fn supersede(script: &mut Script) -> Header {
+    let catalog = Catalog::clone(script.cluster.view().catalog());
+    script.cluster.adopt_catalog(Catalog { version: 1, level: Level::FOURTH, ..catalog });
     answered(script, 201);
     let frozen = script.headers[1];
     script.stand_still(crate::script::A_WHILE);
@@ -161,7 +163,7 @@ fn a_superseded_run_is_not_read_even_after_a_restart_and_is_told_to_exit() {
     let mut script = Script::serving();
     let frozen = supersede(&mut script);
     answered(&mut script, 201);
-    let log = script.logged.drain(..).filter(|it| matches!(it, LogRecord::Runs(_))).collect();
+    let log = std::mem::take(&mut script.logged);
     for mut script in [script, Script::start(Start { log })] {
         script.stand_still(crate::script::A_WHILE);
         assert!(!script.receive(frozen, []) && !counts(&script, frozen));

@@ -11,7 +11,6 @@ use edgeward_topology::NodeId;
 pub use ambush::{Ambush, Blow, End, Step};
 pub use amnesia::Backup;
 pub(crate) use nemesis::Nemesis;
-pub use thaw::Frozen;
 
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;

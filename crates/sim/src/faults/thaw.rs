@@ -1,28 +1,16 @@
 //! A process that freezes while a copy of its volume runs on another host, and later thaws in the copy's place.
 
 use edgeward_node::{Member, Node};
-use edgeward_storage::Lsn;
 use edgeward_storage::simulated::Drive;
 use edgeward_topology::NodeId;
 
 use crate::agenda::{Event, MS};
-use crate::checks::Unsynced;
-use crate::machine::Process;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Rare};
 
-/// A process that is off the network, with its host and its volume.
-pub struct Frozen {
-    member: Member,
-    process: Process,
-    drive: Drive,
-    last: Lsn,
-    unsynced: Unsynced,
-}
-
 /// How far a seed has come with the worst order of events.
 pub(super) struct Thaw {
-    frozen: Frozen,
+    member: Member,
     partition: usize,
     /// The only mate that the copy can write with, and the fault that keeps the others away.
     alone_with: Option<(NodeId, u32)>,
@@ -30,29 +18,21 @@ pub(super) struct Thaw {
 
 impl Cluster {
     /// Freezes a running node, and starts a copy of its volume on a host that has just booted.
-    pub fn freeze_and_copy(&mut self, node: NodeId) -> Frozen {
+    pub fn freeze_and_copy(&mut self, node: NodeId) {
         say!(self, "FAULT {node} freezes, and a copy of its volume starts");
-        let (copy, machine) = (Drive::new(self.dice.any()), &mut self.machines[node.index()]);
-        copy.restore(&machine.drive.snapshot());
-        let (member, process) = (machine.member, machine.process.take().expect("it runs"));
-        let drive = std::mem::replace(&mut machine.drive, copy);
-        let (last, unsynced) = (process.last_appended(), self.checks.durability.unsynced(member));
+        self.put_process_aside(node);
         self.abandon_attempts(node);
         self.agenda.after(self.dice.scale(MS..=200 * MS), Event::Boot(node));
-        Frozen { member, process, drive, last, unsynced }
     }
 
-    /// Ends the copy, whose volume is thrown away, and lets the frozen process go on. Returns that volume's host.
-    pub fn thaw(&mut self, Frozen { member, process, drive, last, unsynced }: Frozen) -> Drive {
-        let node = member.node;
+    /// Ends the copy, and lets the frozen process go on. Returns the copy's volume, with its host.
+    pub fn thaw(&mut self, node: NodeId) -> Drive {
         say!(self, "FAULT {node} thaws in place of its copy");
         self.crash(node, false);
-        self.checks.durability.resumed(member, last, unsynced);
-        self.checks.disks.made_old_unseen(member);
+        let copy = self.take_up_process(node);
+        self.checks.disks.made_old_unseen(self.machines[node.index()].member);
         self.nemesis.rewound = self.nemesis.rewound | node;
         self.tally.note(Rare::Thawed);
-        let copy = std::mem::replace(&mut self.machines[node.index()].drive, drive);
-        self.take_up_process(member, process);
         copy
     }
 
@@ -70,13 +50,13 @@ impl Cluster {
         let node = self
             .dice
             .pick_from(members.iter().filter(|it| self.machines[it.index()].process.is_some()))?;
-        let may_fail = self.leaves_enough_zones(node.into());
-        may_fail.then(|| Thaw { frozen: self.freeze_and_copy(node), partition, alone_with: None })
+        self.leaves_enough_zones(node.into()).then(|| self.freeze_and_copy(node))?;
+        Some(Thaw { member: self.machines[node.index()].member, partition, alone_with: None })
     }
 
     /// Mostly, the copy catches up and writes with one mate, and that is silent when the frozen process meets the others.
     pub(super) fn advance_thaw(&mut self, mut thaw: Thaw) -> Option<Thaw> {
-        let (member, node) = (thaw.frozen.member, thaw.frozen.member.node);
+        let (member, node) = (thaw.member, thaw.member.node);
         if let Some((_, cut)) = thaw.alone_with {
             self.end_fault(cut);
         } else if !self.dice.percent(10) {
@@ -99,7 +79,7 @@ impl Cluster {
                 self.inflict_for(harm.on(mate), 4000);
             }
             self.nemesis.lost = self.nemesis.lost | node;
-            self.thaw(thaw.frozen);
+            self.thaw(node);
         }
         None
     }

@@ -59,7 +59,7 @@ fn thaw_beside(
     [a, b, c]: [NodeId; 3],
     harm: Option<Harm>,
 ) -> Result<(), Violation> {
-    let frozen = cluster.freeze_and_copy(a);
+    cluster.freeze_and_copy(a);
     catch_up(&mut cluster)?;
     if let Some(harm) = harm {
         cluster.inflict_for(harm.on(c), 100);
@@ -69,7 +69,7 @@ fn thaw_beside(
     write_through(&mut cluster, b)?;
     cluster.heal();
     cluster.inflict(Harm::PowerCut.on(b));
-    cluster.thaw(frozen);
+    cluster.thaw(a);
     use_through(&mut cluster, Nodes::from(a) | c)?;
     assert_eq!(cluster.tally().get(Rare::Superseded), 1, "the thawed process must exit");
     cluster.heal();
@@ -107,7 +107,7 @@ fn a_report_from_before_the_freeze_does_not_count_with_one_from_after() -> Resul
         cluster.inflict_for(Harm::Cut(c.into(), Way::Both).on(a), 3000);
         cluster.inflict_for(Harm::PowerCut.on(a), 100);
         cluster.wait(2990)?;
-        let frozen = cluster.freeze_and_copy(a);
+        cluster.freeze_and_copy(a);
         // So `c` reports first, and has yet to hear of the frozen run.
         cluster.inflict_for(Harm::Cut(Nodes::from(a) | c, Way::Both).on(b), 400);
         cluster.wait(390)?;
@@ -116,7 +116,7 @@ fn a_report_from_before_the_freeze_does_not_count_with_one_from_after() -> Resul
         drop(cluster.try_put(b, 0)?);
         cluster.heal();
         cluster.inflict(Harm::PowerCut.on(b));
-        cluster.thaw(frozen);
+        cluster.thaw(a);
         use_through(&mut cluster, Nodes::from(a) | c)?;
         cluster.heal();
         cluster.finish()?;
@@ -130,11 +130,11 @@ fn the_seal_of_the_copy_hides_no_write_of_the_run_that_thawed() -> Result<(), Vi
     for level in [Level::THIRD, Level::FOURTH] {
         let (mut cluster, nodes) = settled(CLUSTERS[0], level)?;
         let [a, b, c] = [nodes[0], nodes[1], nodes[2]];
-        let frozen = cluster.freeze_and_copy(a);
+        cluster.freeze_and_copy(a);
         catch_up(&mut cluster)?;
         cluster.wait(2000)?;
         cluster.isolate(c);
-        let copy = cluster.thaw(frozen);
+        let copy = cluster.thaw(a);
         use_through(&mut cluster, Nodes::from(a) | b)?;
         cluster.heal();
         cluster.inflict(Harm::PowerCut.on(b));
