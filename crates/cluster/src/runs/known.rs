@@ -100,8 +100,8 @@ impl Known {
         is_news
     }
 
-    /// `run` has answered `question`. Returns whether it has superseded the others by that.
-    pub(super) fn settle_on(&mut self, run: u32, question: u32) -> bool {
+    /// `run` has answered `question`. If that is the latest, it supersedes the others.
+    pub(super) fn settle_on(&mut self, run: u32, question: u32) {
         let is_news = question == self.question
             && self.possible.contains(&run)
             && !self.has_ended(run)
@@ -113,7 +113,6 @@ impl Known {
             }
             (self.counting, self.admitted, self.serving_boot) = (Some(run), Some(run), None);
         }
-        is_news
     }
 
     /// Returns whether that is news.

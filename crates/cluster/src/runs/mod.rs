@@ -282,12 +282,13 @@ impl Runs {
     pub(crate) fn on_answer(&mut self, header: &Header, question: u32, outputs: &mut Outputs) {
         let (node, run) = (header.from.node, header.run_id);
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        let has_counted = peer.runs.counts(run);
-        if peer.runs.settle_on(run, question) {
+        let (has_counted, logged) = (peer.runs.counts(run), peer.runs.record(node));
+        peer.runs.settle_on(run, question);
+        if peer.runs.counts(run) && !has_counted {
+            outputs.push(Output::Run(node, run));
+        }
+        if peer.runs.record(node) != logged {
             self.note_change(node);
-            if !has_counted {
-                outputs.push(Output::Run(node, run));
-            }
         }
     }
 
