@@ -26,7 +26,7 @@ It thaws and takes C's report, and then has both. In a group of five every repor
 | Have every group of three answer again | Simplest, but a mate that reported and died would hold up a start that it does not today. Dropped on paper |
 | Report before the sync | Two mates that both lose power forget it, and the copy would have to take reports back. Dropped on paper |
 | Far nodes log and wait too | Built first. It adds nothing, since only a neighbour shares a group, and it slowed every founding |
-| Always ask which run is alive first | Built first. With one turn a second it cost each restart three turns, and seven partitions of 1,500 then lost a second disk. A run that starts after its rival has served now needs no question |
+| Always ask which run is alive first | Built first. With one turn a second it cost each restart three turns, and seven partitions of 1,500 then lost a second disk. A run that starts after its rival has served now needs no question, and a second record of the same news had to go too. That story has no margin: with three other seeds it loses 13 to 33 partitions even at level 3 |
 
 ## Below level 4
 
@@ -48,14 +48,14 @@ A node's first run waits for no sync, since it supersedes nothing. If both mates
 | The model, with a thaw at any time | 773,515 states for a group of three with seals, 8,033 for five, and 24,090 for three zones. Each of the three parts has a planted mistake, and all are caught |
 | The order that the known issues listed, in which the copy restarts beside a dead mate | 133,136 states. It fails only with the run taken back |
 | Real nodes, in one zone and in three | 0 of 18 partitions lost the write. The thawed process exits with 1 |
-| Seeds from 200,000,000 on | One in five thaws nodes, mostly in the worst order |
+| Seeds from 200,000,000 on | One in five thaws nodes, mostly in the worst order. 300 seeds had 79 thaws, and none failed |
 
 The model takes a report as one step, and does not have the watermarks. The stories in `thaws.rs` run both levels.
 
 ## Wrong guesses
 
 - That a mate which has yet to answer again can count as a gap like any other. The node then asked the whole cluster, and waited for a zone that was cut off.
-- That two stories which failed had found something. Each reached its situation by the phase of a timer. One now tries eight phases. The other counted snapshots from before there was a candidate, and now counts from the candidacy, with a tighter bound.
+- That two stories which failed had found something. Each reached its situation by the phase of a timer. One now delays the leader until it is reached. The other counted snapshots from before there was a candidate, and now counts from the candidacy, with a tighter bound.
 
 ## The other exclusions
 
