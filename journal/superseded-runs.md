@@ -55,7 +55,7 @@ The model takes a report as one step, and does not have the watermarks. The stor
 ## Wrong guesses
 
 - That a mate which has yet to answer again can count as a gap like any other. The node then asked the whole cluster, and waited for a zone that was cut off.
-- That two stories which failed had found something. Each reached its situation by the phase of a timer. One now delays the leader until it is reached. The other counted snapshots from before there was a candidate, and now counts from the candidacy, with a tighter bound.
+- That two stories which failed had found something. Each reached its situation by the phase of a timer. One now holds frames back to reach it. The other counted snapshots from before there was a candidate, and now counts from the candidacy, with a tighter bound.
 
 ## The other exclusions
 
