@@ -12,7 +12,7 @@ use edgeward_cluster::{Event, View, may_lack_catalog, timeouts};
 use edgeward_paxos::{Floor, Intents, Message, Slot};
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Descriptor, Note, SYSTEM_KEYSPACE, SnapshotStep};
-use edgeward_store::{Stage, State};
+use edgeward_store::{Command, Stage};
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -84,14 +84,25 @@ fn judge(core: &mut Core, env: &mut Env) -> Verdict {
     }
     let has_head = residency::load_head(core, env);
     let state = core.content().cached();
-    let vouched = |it: &State| Note::decode(it.note()).map_or(0, |it| it.vouched);
     match fence {
         _ if state.is_some_and(|it| it.stage() == Stage::Retired) => Verdict::Drop,
         _ if !has_head && !core.content().is_damaged() => Verdict::Unknown,
-        Some(fence) if state.map_or(0, vouched) < fence => Verdict::Keep,
+        Some(fence) if vouched(core) < fence => Verdict::Keep,
         _ if may_lack_catalog(view) => Verdict::Unknown,
         _ => Verdict::Drop,
     }
+}
+
+/// The last fence after which the directory named this generation. A note shows that even if it is never
+/// committed, and a follower of an idle partition has seldom heard that its last one is.
+fn vouched(core: &Core) -> u64 {
+    let (log, applied) = (core.log(), core.content().cached().map(|it| it.note().clone()));
+    let open = log.from(log.applied().next()).filter(|it| Command::is_note(&it.value));
+    let open = open.filter_map(|it| match Command::decode(&it.value.to_vec().into())? {
+        Command::Annotate { note, .. } => Some(note),
+        _ => None,
+    });
+    open.chain(applied).filter_map(|it| Some(Note::decode(&it).ok()?.vouched)).max().unwrap_or(0)
 }
 
 fn carry_out(verdict: Verdict, role: &mut Role, core: &mut Core, env: &mut Env) {

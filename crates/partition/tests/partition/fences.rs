@@ -78,3 +78,18 @@ fn a_copy_behind_a_fence_is_kept_unless_the_directory_has_vouched_for_it_since()
         assert_eq!(copy(host), (!is_vouched).then_some(true), "{is_vouched} {is_cold}");
     }
 }
+
+/// So it is after a crash, since a follower's log does not say what is committed.
+#[test]
+fn a_vouching_counts_although_its_commit_was_not_heard() {
+    let mut group = written();
+    for host in &mut group.hosts {
+        host.change_catalog(|it| it.fence_disks("z0", "local"));
+    }
+    let vouched = DirectoryNews::Vouched { generation: 0, catalog_version: 1 };
+    group.hosts[0].handle(Input::Directory(vouched));
+    group.exchange(&ALL);
+    assert!(group.commit(1) < group.commit(0));
+    end_generation(&mut group.hosts[1]);
+    assert_eq!(copy(&group.hosts[1]), None);
+}
