@@ -15,14 +15,17 @@ pub(crate) struct Answers {
     owed: BTreeMap<Ticket, Debt>,
     /// When each node's last pause ended.
     excused: BTreeMap<NodeId, Micros>,
-    writes: BTreeMap<RequestId, Write>,
+    writes: BTreeMap<WriteKey, Write>,
 }
+
+/// A write's ID, and whether it is a step of a trade. A refused write may have the ID of a trade that applies.
+type WriteKey = (RequestId, bool);
 
 struct Debt {
     node: NodeId,
     due: Micros,
     timeout: Micros,
-    write: Option<RequestId>,
+    write: Option<WriteKey>,
 }
 
 #[derive(Default)]
@@ -39,8 +42,10 @@ impl Answers {
     }
 
     pub(crate) fn asked(&mut self, node: NodeId, ticket: Ticket, request: &Request, now: Micros) {
-        let write =
-            if let Operation::Write { id, .. } = request.operation { Some(id) } else { None };
+        let write = match &request.operation {
+            Operation::Write { id, body } => Some((*id, body.is_trade())),
+            _ => None,
+        };
         if let Some(id) = write {
             self.writes.entry(id).or_default().attempts.insert(ticket, now);
         }
@@ -91,7 +96,7 @@ impl Answers {
     }
 
     /// Says whether this is the request's first slot.
-    pub(super) fn committed(&mut self, id: RequestId, now: Micros) -> bool {
+    pub(super) fn committed(&mut self, id: WriteKey, now: Micros) -> bool {
         let Some(write) = self.writes.get_mut(&id) else { return true };
         let is_first = write.committed_at.is_none();
         write.committed_at.get_or_insert(now);
@@ -161,7 +166,7 @@ mod tests {
         let commit_after = |failure| {
             let mut answers = asked();
             fail(&mut answers, failure, MS)?;
-            answers.committed(ID, 2 * MS);
+            answers.committed((ID, false), 2 * MS);
             answers.finish(3 * MS)
         };
         assert_eq!(commit_after(Failure::TimedOut), Ok(()));

@@ -136,11 +136,10 @@ impl Checks {
         if command.as_ref().is_some_and(is_epitaph) {
             tally.note(Rare::LeftEpitaph);
         }
-        // A registry's write has the ID of the caller's, which it does not apply. `trades` checks the steps of those.
+        // A registry's write has the ID of the caller's, which it does not apply.
         if let Some(Command::Write { id, body, .. }) =
             command.filter(|_| !self.matches.is_registry(log.0))
-            && !body.is_trade()
-            && !self.answers.committed(id, now)
+            && !self.answers.committed((id, body.is_trade()), now)
         {
             tally.note(Rare::ProposedTwice);
         }

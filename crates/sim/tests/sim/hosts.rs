@@ -77,23 +77,30 @@ fn a_lost_disk_beside_a_dead_host_is_replaced_on_its_own_host() -> Result<(), Vi
 #[test]
 fn groups_on_one_machine_are_mended_once_its_nodes_are_known_to_share_it() -> Result<(), Violation>
 {
-    let mut cluster = settled([1, 1, 9], false)?;
-    assert_eq!(hosts_of_members(&cluster), [0, 0, 0]);
-    cluster.name_hosts()?;
-    cluster.settle()?;
-    assert_eq!(hosts_of_members(&cluster), [0, 1, 2]);
-    cluster.host(NodeId(0)).iter().for_each(|node| cluster.wipe(node));
-    cluster.finish()
+    for level in [Level::THIRD, Level::NEWEST] {
+        let mut cluster = settled([1, 1, 9], false)?;
+        assert_eq!(hosts_of_members(&cluster), [0, 0, 0]);
+        cluster.finalize(level)?;
+        cluster.name_hosts()?;
+        cluster.settle()?;
+        assert_eq!(hosts_of_members(&cluster), [0, 1, 2]);
+        cluster.host(NodeId(0)).iter().for_each(|node| cluster.wipe(node));
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
 fn groups_that_cannot_be_mended_keep_their_copies_and_say_so() -> Result<(), Violation> {
-    let mut cluster = settled([1, 1, 6], false)?;
-    cluster.name_hosts()?;
-    cluster.wipe(NodeId(1));
-    cluster.wait(10_000)?;
-    cluster.put(0)?;
-    assert_eq!((cluster.holders(0).len(), at_risk(&cluster)), (3, (4, 4)));
+    for level in [Level::THIRD, Level::NEWEST] {
+        let mut cluster = settled([1, 1, 6], false)?;
+        cluster.finalize(level)?;
+        cluster.name_hosts()?;
+        cluster.wipe(NodeId(1));
+        cluster.wait(10_000)?;
+        cluster.put(0)?;
+        assert_eq!((cluster.holders(0).len(), at_risk(&cluster)), (3, (4, 4)));
+    }
     Ok(())
 }
 
