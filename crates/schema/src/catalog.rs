@@ -178,9 +178,11 @@ impl Catalog {
         self.fences.iter().map(|fence| fence.zone.as_str()).filter(|zone| self.is_given_up(zone))
     }
 
-    /// A node of the zone knows of its fences, and runs. The fences stay.
-    pub fn note_return(&mut self, zone: &str) {
-        self.extras.insert(format!("{RETURNED}{zone}"), Bytes::new());
+    /// A node of the zone knows of its fences, and runs. The fences stay. Level 3 stores the time, by which
+    /// a node of `871cc16f` tells which of the zone's matches to keep as forks.
+    pub fn note_return(&mut self, zone: &str, unix_ms: u64) {
+        let time = (self.level == Level::THIRD).then(|| unix_ms.to_be_bytes().to_vec().into());
+        self.extras.insert(format!("{RETURNED}{zone}"), time.unwrap_or_default());
     }
 
     /// Takes an amended topology. From level 3 on, its new nodes are [expected](Self::is_expected).
@@ -480,4 +482,20 @@ pub fn best_tolerance(wanted: Tolerance, holds: impl Fn(Tolerance) -> bool) -> T
         (0..=wanted.f_d).flat_map(|f_d| (0..=wanted.f_z).map(move |f_z| Tolerance { f_d, f_z }));
     let best = all.filter(|it| holds(*it)).max_by_key(|it| (it.f_d.min(1), it.f_z, it.f_d));
     best.unwrap_or(Tolerance { f_d: 0, f_z: 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::TopologyFile;
+
+    use super::*;
+
+    #[test]
+    fn level_3_stores_when_a_zone_returned() {
+        let file = TopologyFile::grid([1, 3, 1], |_, _| 0, |it| (format!("{it}:1"), String::new()));
+        let founding = Catalog::founding(Topology::new(file).unwrap());
+        let mut catalog = Catalog { level: Level::THIRD, ..founding };
+        catalog.note_return("z0", 7);
+        assert_eq!(catalog.extras["returned/z0"], &7u64.to_be_bytes()[..]);
+    }
 }

@@ -334,7 +334,7 @@ impl Cluster {
     /// Does what the zone's servers do once they know of that.
     pub fn note_return(&mut self, zone: ZoneId) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        catalog.note_return(&self.topology.zone(zone).name);
+        catalog.note_return(&self.topology.zone(zone).name, 0);
         self.publish(catalog)
     }
 
