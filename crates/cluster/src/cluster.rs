@@ -74,13 +74,14 @@ impl Cluster {
         let mut outputs = Outputs::default();
         let catalog = first_catalog(&past, me, topology, settings.limits.level, &mut outputs);
         let incarnations = past.incarnations().to_vec();
-        let reached_ms = past.reached_ms();
+        let (reached_ms, runs) = (past.reached_ms(), past.runs().to_vec());
         let marks = Marks::new((me, run_id), past.marks(), past.judgement(), past.doubts_solos());
         let watermarks = past.into_watermarks();
         let mut known =
             Knowledge::new(settings, (me, run_id), found, catalog, (watermarks, marks), now);
         known.time_mut().on_restart(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
+        runs.iter().for_each(|it| known.runs_mut().restore(it));
         Self {
             known,
             clock: now,
@@ -142,17 +143,12 @@ impl Cluster {
         self.known.peers_mut().on_part_of_frame(from, self.clock.instant);
     }
 
-    /// Takes from a frame's header only that its sender lives, and how it is reached.
-    pub fn on_sign_of_life(&mut self, header: &Header, route: Route) {
-        self.known.peers_mut().on_header(header, route, self.clock.instant);
-    }
-
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     ///
     /// Returns whether the frame's messages may be read. They may not if it is from a disk that its
-    /// node no longer has, or from a node that is not in the cluster, or if it brings a report that must
-    /// wait for its sender's watermark.
+    /// node no longer has, from a run that is superseded, or from a node that is not in the cluster, or if it
+    /// brings a report that must wait for its sender's watermark.
     pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> bool {
         let (from, clock) = (header.from.node, self.clock);
         if is_shut_out(from, self.view()) {
@@ -160,6 +156,14 @@ impl Cluster {
             if header.catalog_version < self.view().catalog().version {
                 self.outputs.push(Output::TellRemoved(from));
             }
+            return false;
+        }
+        if self.view().runs().has_ended(header) || self.known.watermarks_mut().is_overtaken(header)
+        {
+            see_position(header, &mut self.known, clock.instant, &mut self.outputs);
+            let watermark = self.known.watermarks_mut().answer(header);
+            let dismissal = self.known.runs_mut().dismissal(header, watermark, clock.instant);
+            dismissal.into_iter().for_each(|it| self.outputs.send(from, it));
             return false;
         }
         let (news, must_tell) =
@@ -177,12 +181,7 @@ impl Cluster {
                 self.known.runs_mut().on_far_report();
             }
         }
-        if from != self.view().me().node
-            && self.view().is_near(from)
-            && self.known.watermarks_mut().see(header)
-        {
-            self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
-        }
+        see_position(header, &mut self.known, clock.instant, &mut self.outputs);
         if header.level > self.view().catalog().level && header.catalog_version == 0 {
             let own = Catalog::clone(self.view().catalog());
             self.adopt_catalog(Catalog { version: 0, level: header.level, ..own });
@@ -228,19 +227,11 @@ impl Cluster {
                     self.known.marks_mut().found_old(why);
                 }
             }
-            PeerMessage::Runs { version, runs } => {
-                let others = runs.into_iter().filter(|(node, _)| *node != view.me().node);
-                // What a neighbour passes on, this node may have known before it restarted.
-                let is_near = |node| view.is_neighbour(node) || view.is_neighbour(from.node);
-                let runs = others.map(|run| (run, is_near(run.0))).collect();
-                self.known.runs_mut().on_list((from.node, version), runs, &mut self.outputs);
+            PeerMessage::Runs { .. } | PeerMessage::Superseded { .. } => {
+                on_news_of_runs(from.node, message, &mut self.known, clock, &mut self.outputs);
             }
-            PeerMessage::ReportWanted(..) => {
-                self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
-            }
-            PeerMessage::AliveWanted(moment) => {
-                self.known.runs_mut().on_report_wanted(header, &mut self.outputs);
-                self.outputs.send(from.node, PeerMessage::Alive { run_id: header.run_id, moment });
+            PeerMessage::ReportWanted(..) | PeerMessage::AliveWanted(_) => {
+                self.known.runs_mut().on_question(header, message, &mut self.outputs);
             }
             PeerMessage::RunWanted { run_id, question } => {
                 self.outputs.send(from.node, PeerMessage::Run { run_id, question });
@@ -283,6 +274,12 @@ impl Cluster {
             // The rest are for an earlier run of this node, or were taken in with the header.
             _ => {}
         }
+    }
+
+    /// The questions for a report or a sign of life that may be answered now. The log ends at `last`, with all
+    /// that the cluster has asked for, and is synced up to `synced`.
+    pub fn take_due_questions(&mut self, last: Lsn, synced: Lsn) -> Vec<(Header, PeerMessage)> {
+        self.known.runs_mut().take_due_questions((last, synced), &mut self.outputs)
     }
 
     /// For telling it what else is known of the disk's standing.
@@ -502,7 +499,7 @@ impl Cluster {
             && !self.makes(Mistake::SteppingAsideTogether);
         let is_spared =
             self.scarcity.is_spared(self.known.lifecycle().room(), self.known.view(now));
-        self.known.lifecycle_mut().set_spared(is_spared);
+        self.known.lifecycle_mut().set_spared(is_spared || self.failing_disk.stands_aside());
         let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
         if has_changed {
@@ -530,8 +527,13 @@ impl Cluster {
         self.known.lifecycle_mut().set_room(room);
     }
 
-    /// Gives up a disk that is condemned for this reason, if none of its `replicas`' groups needs it.
-    pub fn review_disk<'a>(&mut self, why: &str, replicas: impl Iterator<Item = &'a Replica>) {
+    /// Gives up a disk that is condemned for some reason, if none of its `replicas`' groups needs it.
+    pub fn review_disk<'a>(
+        &mut self,
+        why: Option<&str>,
+        replicas: impl Iterator<Item = &'a Replica>,
+    ) {
+        let Some(why) = why else { return self.failing_disk.reprieve() };
         let view = self.known.view(self.clock.instant);
         if self.failing_disk.review(why, replicas, view, &mut self.outputs) {
             self.distrust(format!("{why}. The others do not need it"));
@@ -679,6 +681,44 @@ fn output_for(signal: Signal, known: &Knowledge, now: Instant, outputs: &mut Out
             }
             Output::Probe(to, gateways.usual_relay(to, view.peers(), view.now()).map(Relay::Usual))
         }
+    }
+}
+
+fn on_news_of_runs(
+    from: NodeId,
+    news: PeerMessage,
+    known: &mut Knowledge,
+    clock: Now,
+    outputs: &mut Outputs,
+) {
+    let view = known.view(clock.instant);
+    let (me, own_run, is_neighbour) = (view.me().node, view.runs().own(), view.is_neighbour(from));
+    match news {
+        PeerMessage::Runs { version, runs } => {
+            let others = runs.into_iter().filter(|(node, _)| *node != me);
+            // What a neighbour passes on, this node may have known before it restarted.
+            let runs = others.map(|run| (run, is_neighbour || view.is_neighbour(run.0))).collect();
+            known.runs_mut().on_list((from, version), runs, outputs);
+        }
+        PeerMessage::Superseded { peers, own } => {
+            for (node, run) in peers.into_iter().chain(own.into_iter().map(|run| (from, run))) {
+                if node != me {
+                    known.runs_mut().on_ended((node, run), from, outputs);
+                } else if run == own_run {
+                    outputs.push(Output::Superseded(from));
+                } else if is_neighbour {
+                    known.runs_mut().on_predecessor(from, run);
+                }
+            }
+        }
+        other => unreachable!("{other} says nothing of runs"),
+    }
+}
+
+fn see_position(header: &Header, known: &mut Knowledge, now: Instant, outputs: &mut Outputs) {
+    let (from, view) = (header.from.node, known.view(now));
+    if from != view.me().node && view.is_near(from) && known.watermarks_mut().see(header) {
+        outputs.log(LogRecord::Watermarks(known.watermarks_mut().take_unsaved()));
     }
 }
 

@@ -13,7 +13,7 @@ use edgeward_storage::{Batch, Disk, Error, LastSeal, Log, Lsn, Reader, Save, Sav
 use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
-use crate::checks::heads_touched_by;
+use crate::checks::{Unsynced, heads_touched_by};
 use crate::dice::Dice;
 use crate::stopwatch::stopwatch;
 use crate::transcript::say;
@@ -29,6 +29,7 @@ const MAX_FLUSHES_AT_ONCE: u32 = 10_000;
 pub(crate) struct Machine {
     pub(crate) drive: Drive,
     pub(crate) process: Option<Process>,
+    frozen: Option<Frozen>,
     /// Who it was when it last ran.
     pub(crate) member: Member,
     /// Counts its processes.
@@ -56,6 +57,9 @@ pub(crate) struct Process {
     has_served: bool,
     /// Whether its agreed time has been right.
     pub(crate) was_on_time: bool,
+    /// Whether it may answer requests that their clients gave up while it was frozen.
+    has_thawed: bool,
+    last_appended: Lsn,
     flush_at: Micros,
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
@@ -113,6 +117,14 @@ impl Input {
     }
 }
 
+/// A process that is off the network, with its host and its volume.
+struct Frozen {
+    member: Member,
+    process: Process,
+    drive: Drive,
+    unsynced: Unsynced,
+}
+
 impl Machine {
     pub(crate) fn found(node: NodeId, topology: &Topology, plan: &Plan, dice: &mut Dice) -> Self {
         let drive = Drive::new(dice.any());
@@ -121,6 +133,7 @@ impl Machine {
         Self {
             drive,
             process: None,
+            frozen: None,
             member,
             runs: 0,
             skew_ms,
@@ -209,6 +222,34 @@ impl Cluster {
         self.flush_within(id, 0);
     }
 
+    /// Freezes the process, and leaves a copy of its volume on a host that has just booted.
+    pub(crate) fn put_process_aside(&mut self, id: NodeId) {
+        let (copy, machine) = (Drive::new(self.dice.any()), &mut self.machines[id.index()]);
+        copy.restore(&machine.drive.snapshot());
+        let (member, process) = (machine.member, machine.process.take().expect("it runs"));
+        let drive = std::mem::replace(&mut machine.drive, copy);
+        let unsynced = self.checks.durability.unsynced(member);
+        machine.frozen = Some(Frozen { member, process, drive, unsynced });
+    }
+
+    /// Lets that process go on, with the work that its disk had yet to do. Returns the copy.
+    pub(crate) fn take_up_process(&mut self, id: NodeId) -> Drive {
+        let machine = &mut self.machines[id.index()];
+        let Frozen { member, process, drive, unsynced } =
+            machine.frozen.take().expect("it is frozen");
+        self.checks.durability.resumed(member, process.last_appended, unsynced);
+        let copy = std::mem::replace(&mut machine.drive, drive);
+        (machine.member, machine.runs, machine.interrupted) = (member, machine.runs + 1, None);
+        let (run_id, reads) = (machine.runs, process.reading.len() + process.finished.len());
+        let append = process.appending.as_ref().map(|_| Event::Append(id, run_id));
+        let save = process.saving.as_ref().map(|_| Event::Save(id, run_id));
+        machine.process = Some(Process { has_thawed: true, flush_at: Micros::MAX, ..process });
+        let reads = (0..reads).map(|_| Event::PageRead(id, run_id));
+        append.into_iter().chain(save).chain(reads).for_each(|it| self.use_disk(id, it));
+        self.resume(id);
+        copy
+    }
+
     pub(crate) fn flush_within(&mut self, id: NodeId, delay: Micros) {
         let at = self.agenda.now() + delay;
         if let Some(process) = self.process(id).filter(|process| at < process.flush_at) {
@@ -239,6 +280,7 @@ impl Cluster {
         let batch = process.appending.take().expect("an append is under way");
         match process.log.append(batch) {
             Ok(last) => {
+                process.last_appended = last;
                 self.checks.durability.synced(self.machines[id.index()].member, last)?;
                 self.input(id, Input::Synced(last))
             }
@@ -308,6 +350,7 @@ impl Cluster {
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
         let (seed, now) = (self.dice.any(), self.clocks(id, started));
+        let last_appended = recovered.last;
         let (reader, save) = (recovered.reader.clone(), |save| saver.save(save).map(drop));
         let node = match Node::start(settings, self.topology.clone(), recovered, save, seed, now) {
             Ok(node) => node,
@@ -323,6 +366,8 @@ impl Cluster {
             started,
             has_served: false,
             was_on_time: false,
+            has_thawed: false,
+            last_appended,
             flush_at: Micros::MAX,
             flushes: (started, 0),
             check_invariants_at: started,
@@ -404,7 +449,9 @@ impl Cluster {
             return self.handle_disk_error(id, &error);
         }
         while let Some((ticket, response, _)) = self.running(id).node.poll_response() {
-            self.handle_response(id, ticket, response)?;
+            if !self.running(id).has_thawed || self.checks.answers.is_owed(ticket) {
+                self.handle_response(id, ticket, response)?;
+            }
         }
         while let Some((to, lane, frame)) = self.running(id).node.poll_frame() {
             self.send(id, to, lane, frame)?;
@@ -543,6 +590,9 @@ impl Cluster {
         say!(self, "{id} dies: {error}");
         if *error == Error::Full {
             self.tally.note(Rare::DiskFilled);
+        } else if let Error::Superseded(_) = error {
+            self.checks.disks.superseded(self.machines[id.index()].member)?;
+            self.tally.note(Rare::Superseded);
         }
         let loses_power = self.dice.percent(50);
         // The end of a process brings its own start. Two would double with every death.

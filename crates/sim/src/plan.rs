@@ -51,6 +51,8 @@ pub struct Plan {
     pub(crate) drops_keyspace: bool,
     /// Whether the nodes are upgraded before the faults, and the level is raised amid them.
     pub(crate) raises_level: bool,
+    /// Whether nodes freeze amid the faults, and thaw after copies of their volumes have run.
+    pub(crate) has_thaws: bool,
     /// Whether the run ends with a whole restore, amid more load and faults.
     pub(crate) publishes_editions: bool,
     /// How many partitions the directory has.
@@ -102,7 +104,7 @@ impl Plan {
     /// From this seed on, some run [several nodes on each host](Self::nodes_per_host).
     pub const FIRST_SEED_WITH_HOSTS: u64 = 3_000_000;
 
-    /// From this seed on the load has trades, and some drop a keyspace, raise the level or publish editions.
+    /// From this seed on the load has trades, and some drop a keyspace, raise the level, thaw nodes or publish editions.
     pub const FIRST_SEED_WITH_TRADES: u64 = 200_000_000;
 
     /// From this seed on, some writes and trades that differ have one request ID.
@@ -130,6 +132,7 @@ impl Plan {
             has_trades: false,
             drops_keyspace: false,
             raises_level: false,
+            has_thaws: false,
             publishes_editions: false,
             directory_partitions: 2,
             zone_step_ms: 10,
@@ -195,8 +198,15 @@ impl Plan {
         if raises_level {
             self.settings.limits.level = Level::TRADES;
         }
-        let publishes_editions = dice.percent(25);
-        Self { has_trades: true, drops_keyspace, raises_level, publishes_editions, ..self }
+        let (has_thaws, publishes_editions) = (dice.percent(20), dice.percent(25));
+        Self {
+            has_trades: true,
+            drops_keyspace,
+            raises_level,
+            has_thaws,
+            publishes_editions,
+            ..self
+        }
     }
 
     /// Whether its clients send one request ID with several requests.

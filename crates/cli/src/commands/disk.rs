@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use edgeward_server::Secrets;
-use edgeward_storage::Error;
-use edgeward_storage::folder::{self, Adoptee, Letterbox, Reply};
+use edgeward_storage::folder::{self, Letterbox, Reply};
 use edgeward_topology::{NodeId, Topology};
 
 use super::remote::{Output, reliance, topology_file};
@@ -30,10 +29,9 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Declare that a node's disk is the latest that it ever had
+    /// Declare that a running node's disk is the latest that it ever had
     ///
-    /// This is `edgeward cluster vouch` with no token, as the node's user and with its /dev/shm. If the
-    /// node is stopped, it holds for the next start, which must come within an hour.
+    /// This is `edgeward cluster vouch` with no token, as the node's user and with its /dev/shm.
     /// Use it only if you know that the disk was not put back to an earlier state. On a backup or a
     /// snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Adopt {
@@ -42,6 +40,14 @@ enum Action {
         /// Do so even if the disk is known to have gone back
         #[arg(long)]
         accept_loss: bool,
+    },
+    /// Declare that a stopped node's disk, which only 559070fa or an earlier release has run, is this cluster's
+    ///
+    /// It then opens under the secrets of its next start, and no others. The disk of an earlier cluster with
+    /// the same topology would REPLACE ACKNOWLEDGED WRITES with its own. A disk that is tied stays as it is.
+    Tie {
+        #[command(flatten)]
+        data: Data,
     },
     /// Delete the disks that a running node has set aside, if no partition relies on them
     Prune(Prune),
@@ -72,6 +78,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Inspect { data, json } => inspect(&data.path, json),
         Action::Adopt { data, accept_loss } => adopt(&data.path, accept_loss),
+        Action::Tie { data } => tie(&data.path),
         Action::Prune(args) => prune(&args),
     }
 }
@@ -85,29 +92,22 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
 }
 
 fn adopt(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
-    let disk = match Adoptee::open(data) {
-        Err(Error::Locked(_)) => return adopt_running(data, accepts_loss),
-        disk => disk?,
-    };
-    let (saved, records) = disk.contents();
-    let is_old = disk.is_behind_seal() || edgeward_node::was_found_old(saved, &records)?;
-    ensure!(accepts_loss || !is_old, GONE_BACK);
-    disk.adopt(accepts_loss).context(super::PartlyDone)?;
-    announce!(
-        "The files in {} now count as the latest. Start the node. It still refuses them if they are tied to other secrets.",
-        data.display()
-    );
-    Ok(())
-}
-
-fn adopt_running(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
     match Letterbox::of(data)?.post(accepts_loss)? {
         Reply::Taken => announce!("The files in {} now count as the latest.", data.display()),
         Reply::Refused => bail!(GONE_BACK),
         Reply::Unread => bail!(
-            "the folder is in use, but no node took the word: run this as its user, and with its /dev/shm"
+            "no node took the word: start the node first, and run this as its user and with its /dev/shm"
         ),
     }
+    Ok(())
+}
+
+fn tie(data: &Path) -> anyhow::Result<()> {
+    folder::tie_disk(data)?;
+    announce!(
+        "The disk in {} is tied. Start the node. It still refuses a disk that was tied to other secrets.",
+        data.display()
+    );
     Ok(())
 }
 

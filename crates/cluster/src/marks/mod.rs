@@ -10,7 +10,8 @@
 //! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
 //!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
-//! the rest and at least a third. So no change of keepers lets a disk pass.
+//! the rest and at least a third. So no change of keepers lets a disk pass. If a change was only called off, a sealed run may
+//! go by the marks that lapsed meanwhile, once all its keepers have answered.
 //!
 //! A run is old if its disk lacks a listed mark, or too few keepers can tell. It lists a void mark, so that neither
 //! this disk nor the history that it has left can pass at a later start. No timeout decides anything.
@@ -96,6 +97,10 @@ struct Run {
     is_sealed: bool,
     /// Whether the cluster's level lets keepers say that they are firsthand.
     hears_firsthand: bool,
+    /// The version of the catalog that the disk had.
+    found_catalog: Option<u64>,
+    /// Whether the cluster has had at most one other layout between that and the present one.
+    is_layout_recent: bool,
     solos: Doubt,
 }
 
@@ -162,7 +167,7 @@ impl Marks {
 
     /// A seal shows that the disk has lost nothing since these runs.
     pub fn note_sealed(&mut self, mut runs: impl Iterator<Item = u32>) {
-        self.run.is_sealed = runs.any(|id| self.knows_run_of(Mark::void(id)));
+        self.run.is_sealed = runs.any(|id| self.history.runs().iter().any(|it| it.run_id == id));
     }
 
     /// The disk has gone back, as `why` shows.
@@ -176,27 +181,6 @@ impl Marks {
     /// run does not vote until its keepers have its mark, or an operator ends that wait.
     pub fn is_first_run(&self) -> bool {
         self.run.is_first && !self.keepers.is_empty() && self.standing != Standing::Old
-    }
-
-    /// Whether `mark` is of a run that the disk has been through.
-    pub fn knows_run_of(&self, mark: Mark) -> bool {
-        self.history.runs().iter().any(|run| run.run_id == mark.run_id)
-    }
-
-    /// Whether the disk may have been through runs that it no longer knows.
-    pub fn may_have_forgotten_runs(&self) -> bool {
-        self.history.runs().len() >= Mark::RUNS
-    }
-
-    /// Those that keep its mark.
-    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
-        self.keepers.iter().map(|it| it.node)
-    }
-
-    /// Whether every listing has reached one of these nodes.
-    pub fn is_quorum(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
-        let among = self.keepers.iter().filter(|it| is_among(it.node));
-        among.count() >= claiming_quorum(self.keepers.len())
     }
 
     /// Has the log listed up to `through` at once.
@@ -237,6 +221,8 @@ impl Marks {
                 lists_unanswered: false,
                 is_sealed: false,
                 hears_firsthand: false,
+                found_catalog: None,
+                is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
             },
             standing: Standing::Unknown,
@@ -334,6 +320,8 @@ impl Marks {
     pub(crate) fn on_catalog(&mut self, catalog: &Catalog) {
         let nodes = keepers(catalog, self.me.node);
         self.run.hears_firsthand = catalog.level >= Level::THIRD;
+        let found = *self.run.found_catalog.get_or_insert(catalog.version);
+        self.run.is_layout_recent = catalog.layout_version <= found + 2;
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
         for node in nodes {
@@ -478,10 +466,14 @@ impl Marks {
     fn word(&self, keeper: &Keeper) -> Option<Word> {
         let Answer { from: (disk, _), mark, .. } = keeper.answer?;
         let is_contained = mark.is_some_and(|it| self.history.contains(it));
+        let is_known = self.judgement.keepers.contains(&Some(disk));
+        // The sealed run has lost nothing, whoever it listed with. A later one could have passed other keepers
+        // only by swapping a mark with one of these, unless the keepers changed twice before they changed back.
+        let is_reinstated = is_known && self.run.is_sealed && self.run.is_layout_recent;
         Some(match mark {
             Some(mark) if !is_contained && mark.era >= self.judgement.era => Word::Against,
-            Some(mark) if mark.has_lapsed => Word::Blank,
-            _ if is_contained || self.judgement.keepers.contains(&Some(disk)) => Word::For,
+            Some(mark) if mark.has_lapsed && !(is_contained && is_reinstated) => Word::Blank,
+            _ if is_contained || is_known => Word::For,
             // A run that met only new keepers cannot have known the era.
             Some(_) => Word::Against,
             None => Word::Blank,
@@ -506,7 +498,12 @@ impl Marks {
         let has_witness = self.run.is_sealed
             || self.run.claim != Claim::Unlogged
             || agreeing.count() >= claiming_quorum(self.keepers.len());
-        !self.run.hears_firsthand || has_witness && self.judgement.era > 0
+        let has_lapsed =
+            |it: &&Keeper| it.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed);
+        let mut lapsed = self.keepers.iter().filter(has_lapsed);
+        (!self.run.hears_firsthand || has_witness && self.judgement.era > 0)
+            && (self.run.claim != Claim::Unlogged
+                || !lapsed.any(|it| self.word(it) == Some(Word::For)))
     }
 
     fn judge(&mut self) {

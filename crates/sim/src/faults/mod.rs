@@ -4,6 +4,7 @@ mod ambush;
 mod amnesia;
 mod creation;
 mod nemesis;
+mod thaw;
 
 use edgeward_topology::NodeId;
 

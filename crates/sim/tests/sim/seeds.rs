@@ -8,11 +8,13 @@ use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
 const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
-const OF_SEEDS_WITH_TRADES: [Rare; 6] = [
+const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
     Rare::Traded,
     Rare::DueBesideHold,
     Rare::LevelRose,
     Rare::KeyspaceClosed,
+    Rare::Thawed,
+    Rare::Superseded,
     Rare::Published,
     Rare::PublishedAmidFaults,
 ];
