@@ -54,7 +54,12 @@ func Revoked(verdict *Verdict, partition string, secret, told uint64, ended bool
 // So of two racing creations with different settings, only one can have been.
 func Listed(verdict *Verdict, node int, created, listed []*pb.Keyspace) {
 	for _, keyspace := range created {
-		found := slices.ContainsFunc(listed, func(k *pb.Keyspace) bool { return proto.Equal(k, keyspace) })
+		found := slices.ContainsFunc(listed, func(k *pb.Keyspace) bool {
+			// The node names the edition, which is no setting.
+			settings := proto.CloneOf(k)
+			settings.Edition = keyspace.Edition
+			return proto.Equal(settings, keyspace)
+		})
 		verdict.Require(Keyspaces, found, "n%d does not list %v", node, keyspace)
 	}
 }

@@ -96,7 +96,7 @@ fn judge(core: &mut Core, env: &mut Env) -> Verdict {
 /// The last fence after which the directory named this generation. A note shows that even if it is never
 /// committed, and a follower of an idle partition has seldom heard that its last one is.
 fn vouched(core: &Core) -> u64 {
-    let (log, applied) = (core.log(), core.content().cached().map(|it| it.note().clone()));
+    let (log, applied) = (core.log(), core.content().cached().map(|it| it.note().to_vec().into()));
     let open = log.from(log.applied().next()).filter(|it| Command::is_note(&it.value));
     let open = open.filter_map(|it| match Command::decode(&it.value.to_vec().into())? {
         Command::Annotate { note, .. } => Some(note),

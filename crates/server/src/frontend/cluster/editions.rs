@@ -36,6 +36,9 @@ pub(super) async fn begin(
     request: &api::BeginEditionsRequest,
 ) -> Result<api::Editions, Error> {
     let names = Vec::from_iter(request.keyspaces.iter().map(|it| &*it.name));
+    if names.is_empty() {
+        caller.admin(None, "restore no keyspace")?;
+    }
     for name in &names {
         caller.admin(Some(name), &format!("restore the whole of keyspace {name:.64}"))?;
         requests::check_keyspace_name(name)?;
@@ -240,6 +243,7 @@ pub(super) fn check_admin(
 ) -> Result<(), Error> {
     let editions = catalog.editions_numbered(number);
     if editions.is_empty() {
+        caller.admin(None, &format!("{step} editions that do not exist"))?;
         return Err(refusal(Refusal::Abandoned));
     }
     editions.iter().try_for_each(|it| caller.admin(Some(it), &format!("{step} {it}")).map(drop))
