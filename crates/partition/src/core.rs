@@ -340,14 +340,14 @@ impl Core {
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
         let snapshot = self.snapshots.on_step(from, step, &mut self.content, &self.replica, env);
-        self.flush_arrived_pages(env);
+        flush_arrived_pages(self, env);
         snapshot
     }
 
     /// Returns a snapshot that Paxos should now be given, with its sender.
     pub(crate) fn retry_snapshots(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
         let snapshot = self.snapshots.on_timer(&mut self.content, &self.replica, env);
-        self.flush_arrived_pages(env);
+        flush_arrived_pages(self, env);
         snapshot
     }
 
@@ -390,7 +390,7 @@ impl Core {
         }
         self.make_offers(env);
         let snapshot = self.snapshots.on_pages_read(&mut self.content, &self.replica, env);
-        self.flush_arrived_pages(env);
+        flush_arrived_pages(self, env);
         snapshot
     }
 
@@ -400,16 +400,6 @@ impl Core {
         let floor = &self.intents().floor().configuration;
         if !next.data_members().iter().all(|member| floor.holds_data(*member)) {
             self.replica.shrink();
-        }
-    }
-
-    /// Makes the pages of a snapshot durable that are not in the log. The row goes with them, and names them as
-    /// spare. A replay from an earlier row could delete one, if the old state had had it too.
-    fn flush_arrived_pages(&mut self, env: &mut Env) {
-        if self.snapshots.needs_flush() && !env.has_met_damage() {
-            self.content.mark_unsaved(env);
-            self.save(env);
-            self.snapshots.flush(env);
         }
     }
 
@@ -423,5 +413,15 @@ impl Core {
         self.release_orphaned_pages(env);
         self.snapshots.retain_receivers(|_| false);
         env.wake_now();
+    }
+}
+
+/// Makes the pages of a snapshot durable that are not in the log. The row goes with them, and names them as
+/// spare. A replay from an earlier row could delete one, if the old state had had it too.
+fn flush_arrived_pages(core: &mut Core, env: &mut Env) {
+    if core.snapshots.needs_flush() && !env.has_met_damage() {
+        core.content.mark_unsaved(env);
+        core.save(env);
+        core.snapshots.flush(env);
     }
 }
