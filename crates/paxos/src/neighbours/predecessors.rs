@@ -53,3 +53,36 @@ impl Predecessors {
         self.unaware.get(&mate).is_some_and(|others| others.keys().any(is_concerned))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::NodeId;
+
+    use super::*;
+    use crate::{Configuration, Gaps, Neighbours, Testimony};
+
+    /// Whether node 0 may vote, and is sound, once its mates have named these and those in `alive` have answered again.
+    fn has_heard(named: [&[u32]; 2], alive: &[u16]) -> [bool; 2] {
+        let group = Vec::from_iter((0..3).map(|it| Member::founding(NodeId(it))));
+        let (mut heard, of) = (Neighbours::new(group[0]), Configuration::new(vec![group.clone()]));
+        heard.start(1);
+        group[1..].iter().for_each(|mate| heard.expect(mate.node));
+        for (mate, named) in group[1..].iter().zip(named) {
+            let (predecessors, gaps) = (named.iter().copied().collect(), Gaps::none());
+            heard.on_reported(*mate, Testimony { predecessors, gaps, ..Testimony::default() });
+        }
+        alive.iter().for_each(|it| heard.on_alive(Member::founding(NodeId(*it)), heard.moment()));
+        heard.take_stock();
+        assert!(!heard.must_ask_everybody(), "its own zone will do");
+        [heard.has_heard_mates(&group, &of), heard.gaps().spare(&of)]
+    }
+
+    #[test]
+    fn a_mate_that_has_not_named_a_predecessor_counts_only_once_it_has_answered_again() {
+        assert_eq!(has_heard([&[7], &[7]], &[]), [true; 2]);
+        assert_eq!(has_heard([&[7], &[7, 8]], &[2]), [false; 2]);
+        assert_eq!(has_heard([&[7], &[7, 8]], &[1]), [true; 2]);
+        assert_eq!(has_heard([&[7, 8], &[7]], &[1]), [false; 2]);
+        assert_eq!(has_heard([&[7, 8], &[7]], &[2]), [true; 2]);
+    }
+}

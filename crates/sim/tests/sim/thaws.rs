@@ -98,7 +98,7 @@ fn nor_does_it_count_with_a_mate_that_has_restarted_since() -> Result<(), Violat
     Ok(())
 }
 
-/// Its disk is from the same boot as the copy's, so no watermark tells the two apart. Nor has `c` ever met it.
+/// `c` has never met the run that freezes.
 #[test]
 fn a_report_from_before_the_freeze_does_not_count_with_one_from_after() -> Result<(), Violation> {
     for level in [Level::THIRD, Level::FOURTH] {
