@@ -1,17 +1,16 @@
 """A start that goes wrong beside $RELEASED. CONTROL=1 leaves its trigger out."""
 
-import os
 import time
 
-from rig import CONTROL, Rig, main
-
-RELEASED = os.environ.get("RELEASED", "edgeward-559070fa")
+from drill import RELEASED, Drill
+from rig import CONTROL, run
 
 
 def late_founder() -> tuple[bool, str]:
     """This release makes four disks, and $RELEASED is the first to run on three. The control runs it on the fourth too."""
-    rig = Rig([[4]])
+    rig = Drill([[4]])
     try:
+        rig.found()
         rig.binaries = dict.fromkeys(range(4 if CONTROL else 3), RELEASED)
         rig.start(0, 1, 2)
         rig.put_surely(0, "local/ada")
@@ -25,4 +24,4 @@ def late_founder() -> tuple[bool, str]:
         rig.__exit__()
 
 
-main(late_founder)
+run(late_founder)

@@ -1,20 +1,18 @@
 """A cluster is upgraded and goes back to $RELEASED. There its authority and signing.pub are replaced. n0 is upgraded again.
 CONTROL=1 leaves out the first upgrade."""
 
-import os
 import shutil
 import subprocess
 
-from rig import BINARY, CONTROL, Rig, main
+from drill import RELEASED, Drill
+from rig import BINARY, CONTROL, run
 
-RELEASED = os.environ.get("RELEASED", "edgeward-559070fa")
 
-
-def tie(rig: Rig, n: int) -> None:
+def tie(rig: Drill, n: int) -> None:
     subprocess.run([BINARY, "disk", "tie", "--data", rig.data(n)], check=True, capture_output=True)
 
 
-def roll(rig: Rig, binary: str) -> None:
+def roll(rig: Drill, binary: str) -> None:
     for n in rig.site:
         rig.stop(n)
         tie(rig, n)
@@ -24,7 +22,7 @@ def roll(rig: Rig, binary: str) -> None:
 
 
 def case() -> tuple[bool, str]:
-    with Rig([[3]], binary=RELEASED) as rig:
+    with Drill([[3]], binary=RELEASED) as rig:
         rig.put_surely(0, "local/ada")
         if not CONTROL:
             roll(rig, BINARY)
@@ -58,4 +56,4 @@ def case() -> tuple[bool, str]:
         return True, "the sound disk opened only after a start with the earlier signing.pub"
 
 
-main(case)
+run(case)

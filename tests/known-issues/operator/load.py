@@ -11,7 +11,8 @@ import random
 import threading
 import time
 
-from rig import each
+from drill import each
+from rig import at
 
 
 class Load:
@@ -30,7 +31,7 @@ class Load:
 
     def ask(self, method, name, **fields):
         node = self.node()
-        reply = self.rig.call(node, method, name, ms=2000, **fields)
+        reply = self.rig.call(node, method, at(name, **fields) if name else fields, ms=2000)
         if not isinstance(reply, dict):
             reply = {"error": {"reason": "text", "fate": "unknown", "message": reply}}
         if error := reply.get("error"):
@@ -74,12 +75,13 @@ class Load:
     def run(self):
         while self.on:
             name, dice, keyspace = random.choice(self.names), random.random(), random.choice(self.keyspaces)
-            site = self.rig.site[random.choice(self.rig.well() or [0])]
+            node = self.node()
+            site, zone = self.rig.site[node], next(z for z, nodes in enumerate(self.rig.zones) if node in nodes)
             if dice < 0.03:
                 self.names += self.add(f"{keyspace}/new{next(self.ids)}")
             elif dice < 0.06:
                 self.names += self.write(
-                    "issue-partition", None, [], keyspace=keyspace, zone=site.split("-")[0], lifetime_ms=3_600_000, actions=self.ADD
+                    "issue-partition", None, [], keyspace=keyspace, zone=f"z{zone}", lifetime_ms=3_600_000, actions=self.ADD
                 )
             elif dice < 0.10 and self.moves:
                 self.ask("move", name, site=site)
@@ -104,7 +106,7 @@ class Load:
         return collections.Counter(
             (it[2], it[4], it[5], it[6][:90] if it[4] == "refused" else "")
             for it in self.errors
-            if it[0] >= since and it[5] not in ("no_connection", "pinned")
+            if it[0] >= since and it[5] not in ("no_answer", "pinned")
         )
 
     def check(self, limit=40):

@@ -7,13 +7,14 @@ With CONTROL=1 the zone is dark, but nothing is restarted. With the argument `z0
 import sys
 import time
 
+from drill import Drill, each, tally
 from load import Load
-from rig import CONTROL, Rig, each, main, tally
+from rig import CONTROL, run
 
 
 def case():
     hosts = {n: f"h{n // 2 if n < 6 else n}" for n in range(12)}
-    with Rig([[2, 2, 2], [1, 1, 1], [1, 1, 1]], hosts=hosts, directory_partitions=8) as rig:
+    with Drill([[2, 2, 2], [1, 1, 1], [1, 1, 1]], hosts=hosts, head="directory_partitions = 8\n") as rig:
         while rig.cli("cluster", "topology")[1].count("host =") < 12:
             time.sleep(1)
         load = Load(rig, count=30, pause=0.03, trades=False)
@@ -25,7 +26,7 @@ def case():
         def roll(zone):
             for host in [] if CONTROL else sorted({hosts[n] for n in zone}):
                 nodes, end = [n for n in zone if hosts[n] == host], time.time() + 40
-                while (answer := rig.cli("cluster", "can-stop", *(f"n{n}" for n in nodes), via=rig.well()))[0] != 0:
+                while (answer := rig.cli("cluster", "can-stop", *(f"n{n}" for n in nodes), via=list(rig.procs)))[0] != 0:
                     if time.time() > end:
                         rig.say("held up for 40 s:", answer[1])
                         return True
@@ -43,11 +44,11 @@ def case():
         refusing = [it for it, reply in zip(names, replies) if "error" in reply]
         rig.say("partitions that served before:", tally(replies), refusing[:8])
         rig.say("new names:", fresh := tally(each(lambda i: rig.put(4, f"local/fresh{i}"), range(40))))
-        rig.show("status", lines=6)
+        rig.show("status")
         failed = 40 - fresh.get("ok", 0)
         return is_held_up or bool(refusing) or failed > 0, (
             f"the restart is {'' if is_held_up else 'not '}held up; {len(refusing)} of {len(names)} partitions and {failed} of 40 new names refuse"
         )
 
 
-main(case)
+run(case)

@@ -5,21 +5,21 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, Rig, verdict
+from drill import Drill
+from rig import CONTROL, run
 
 COUNT = int(os.environ.get("COUNT", 120000))
 
 
 def story():
-    with Rig([[1, 1, 1], [1, 1, 1], [1, 1, 1], [1, 1, 1, 1]], head=os.environ.get("HEAD", "")) as rig:
+    with Drill([[1, 1, 1], [1, 1, 1], [1, 1, 1], [1, 1, 1, 1]], head=os.environ.get("HEAD", "")) as rig:
         for n in [3] if CONTROL else [3, 4]:
             rig.kill(n), rig.wipe(n), rig.start(n), time.sleep(2)
             assert rig.until_whole()
 
         def make(i):
-            return rig.sure(
-                6, "create-partitions", keyspace="local", site=f"z2-s{i // 500 % 3}", partitions=[f"p{j}" for j in range(i, i + 500)]
-            )
+            names = [f"p{j}" for j in range(i, i + 500)]
+            rig.surely(6, "create-partitions", dict(keyspace="local", site=rig.site[6 + i // 500 % 3], partitions=names), limit=40)
 
         list(ThreadPoolExecutor(3).map(make, range(0, COUNT, 500)))
         rig.say("created"), time.sleep(5)
@@ -32,4 +32,4 @@ def story():
         return any(code != 0 or s > 20 for code, s in took.values()), str(took)
 
 
-verdict(story)
+run(story)
