@@ -41,4 +41,6 @@ A backup pins its editions, since a sealed one still exports. Below level 4 it k
 
 ## Speed
 
-MEASURED
+A load is bound by round trips: 2,000 small `regional` partitions took 20.9 s at the old default of 64 at once, and 3.7 s at 1,000. The default is now 1,000,
+with at most 64 MiB of images under way. On three busy cores and a test build, the default then took 4.6, 3.5 and 6.2 s, and `--parallel 1000` took 4.5, 3.5 and 6.9 s.
+The restore under trades that lost gold lost none in three runs. How long clients are refused during the sealing has not been measured at scale.
