@@ -2,7 +2,7 @@
 
 use edgeward_cluster::ms;
 use edgeward_schema::{Address, Answer, Failure, Forward, Operation, PeerMessage};
-use edgeward_store::{Version, Written};
+use edgeward_store::{Finding, Found, Version, Written};
 
 use crate::script::{Script, address, done, hint, nothing, read, write};
 
@@ -11,6 +11,14 @@ fn asked_where(script: &mut Script) -> Vec<u16> {
     let sent = script.sent();
     assert!(!sent.is_empty() && sent.iter().all(|(_, it)| matches!(it, PeerMessage::Where(_))));
     sent.into_iter().map(|(to, _)| to).collect()
+}
+
+/// What a directory says if it has neither the name's entry nor its edition's marker.
+fn found_neither() -> Answer {
+    Answer::Found(Found {
+        version: Version(0),
+        finding: Finding::Items { items: vec![], next: None },
+    })
 }
 
 /// Takes a request that no registrar can help with, and returns the lookup in the directory.
@@ -66,10 +74,10 @@ fn a_read_is_told_of_absence_only_by_a_lookup_that_began_after_it() {
     let mut script = Script::new();
     let first = look_up(&mut script, read());
     script.ask(2, read());
-    script.reply(&first, done(nothing()));
+    script.reply(&first, done(Ok(found_neither())));
     assert_eq!(script.answers(), [(1, nothing())]);
     let second = script.forwarded();
-    script.reply(&second, done(nothing()));
+    script.reply(&second, done(Ok(found_neither())));
     assert_eq!(script.answers(), [(2, nothing())]);
     assert!(script.sent().is_empty(), "reads create nothing");
 }
@@ -89,7 +97,7 @@ fn a_write_creates_a_partition_only_if_its_put_in_the_directory_succeeds() {
     for failed_condition in [None, Some(0)] {
         let mut script = Script::new();
         let lookup = look_up(&mut script, write());
-        script.reply(&lookup, done(nothing()));
+        script.reply(&lookup, done(Ok(found_neither())));
         let put = script.forwarded();
         assert!(matches!(put.1.request.operation, Operation::Write { .. }));
         assert!(script.shard.replica(address().id()).is_none());
