@@ -1,5 +1,7 @@
 # A match that finished in its birth zone comes back with a backup
 
+**The fix is back, at level 4.** A finished match no longer comes back in place, and a whole restore revives it in a new edition, which has no epitaphs. So no revival can meet one. A keyspace that is being dropped leaves none.
+
 **Found by** a model that listed the losses which the manual admits.
 
 **How it showed.** A match was backed up, finished and retired in one zone. That zone was lost, and `lost restore` brought the match back.

@@ -217,7 +217,9 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     let has_told =
         || leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none();
     let is_watched = core.content().cached().is_some_and(|it| it.changes_kept_until_ms() > 0);
-    if (is_issued || has_told()) && !(has_jumped && is_watched) {
+    let is_told =
+        if is_issued { !generation.is_epitaph_due_from_home(core, view) } else { has_told() };
+    if is_told && !(has_jumped && is_watched) {
         generation.propose(&Command::Retire(clock), core, env);
     } else {
         env.wake(env.now() + ASK_AGAIN_AFTER);

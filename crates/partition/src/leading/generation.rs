@@ -68,6 +68,13 @@ pub(super) struct Generation {
     own_command: Slot,
 }
 
+/// Whether there are other zones, and all of them are dark.
+fn is_cut_off(view: View) -> bool {
+    let zones = view.topology().zones().iter();
+    let mut others = zones.filter(|it| it.id != view.zone() && !it.nodes.is_empty()).peekable();
+    others.peek().is_some() && others.all(|it| view.is_dark(it.id))
+}
+
 impl Generation {
     pub(super) fn new(core: &Core) -> Self {
         let confirmation = Confirmation::new(core.intents().floor());
@@ -161,6 +168,10 @@ impl Generation {
     #[inline]
     pub(super) fn has_end_to_record(&self, core: &Core, view: View) -> bool {
         self.stage() == Stage::Retired || self.ending.is_epitaph_due(core, view)
+    }
+
+    pub(super) fn is_epitaph_due_from_home(&self, core: &Core, view: View) -> bool {
+        self.ending.is_epitaph_due_from_home(core, view)
     }
 
     /// Whether the leader must not serve until the directory has answered.
@@ -287,6 +298,10 @@ impl Generation {
             None if self.is_unborn() => return,
             None if is_epitaph_due => {
                 env.reroute(std::mem::take(&mut self.held));
+                // All the zone's matches would ask in vain, and take the room of its clients' requests.
+                if self.is_epitaph_due_from_home(core, view) && is_cut_off(view) {
+                    return env.wake(now + ASK_AGAIN_AFTER);
+                }
                 DirectoryTask::PutEpitaph
             }
             // Behind a fence that is not settled, entries are still being written off, so the

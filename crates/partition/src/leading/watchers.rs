@@ -233,7 +233,16 @@ pub(super) fn keep_for_backup(
     core: &mut Core,
     env: &mut Env,
 ) -> bool {
-    keep_for(keep_ms.into(), COMMIT_MS, generation, core, env)
+    if !residency::load_head(core, env) {
+        return false;
+    }
+    let Some(note) = super::ending::before_backup(core, env.view()) else {
+        return keep_for(keep_ms.into(), COMMIT_MS, generation, core, env);
+    };
+    if generation.may_propose(core) {
+        generation.propose(&note, core, env);
+    }
+    false
 }
 
 /// Whether any change in the next `least_ms` will be kept. If not, it asks for that and `spare_ms` more.

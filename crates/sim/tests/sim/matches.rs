@@ -242,6 +242,25 @@ fn the_next_leader_puts_the_epitaph_of_a_match_that_finished_while_cut_off() -> 
 }
 
 #[test]
+fn a_match_that_a_backup_has_read_leaves_an_epitaph_from_its_birth_zone_after_a_cut()
+-> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, HOUR_MS)?;
+    let export = Operation::ExportChanges { after: Version(1), prefix: "".into(), keep_ms: 1000 };
+    cluster.ask(HOME, it, export)?.expect("it lives");
+    cluster.isolate(cluster.zone(ZoneId(0)));
+    let delete = cluster.identify(&Write::DeletePartition);
+    cluster.ask(HOME, it, delete)?.expect("it needs only its own zone");
+    cluster.inflict(Harm::Kill.on(HOME));
+    cluster.wait(60_000)?;
+    assert!(is_finished(&get(&mut cluster, NodeId(1), it)?), "no answer waits for the epitaph");
+    cluster.heal();
+    cluster.wait(20_000)?;
+    assert_eq!((epitaphs(&mut cluster)?.len(), cluster.holders(it).len()), (1, 0));
+    cluster.finish()
+}
+
+#[test]
 fn a_deleted_match_refuses_everything_and_a_late_retry_does_not_revive_it() -> Result<(), Violation>
 {
     let mut cluster = cluster(LOCAL)?;

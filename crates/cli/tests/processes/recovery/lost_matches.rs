@@ -296,6 +296,15 @@ async fn it_stays_finished_if_the_directory_is_repaired_in_between_wherever_its_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_that_finished_where_it_was_born_stays_so_when_that_zone_is_lost() {
+    let cluster = TestCluster::running(3, &[]);
+    let (matches, backup) = one_finished(&cluster, "z2", "z2").await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+    check_only_live_is_restored(&cluster, &matches, &restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_was_restored_after_it_retired_at_home_outlasts_its_zones_loss_and_return() {
     let cluster = TestCluster::running(3, &[]);
     let ([game, _], backup) = one_finished(&cluster, "z2", "z2").await;

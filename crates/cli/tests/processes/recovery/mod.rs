@@ -13,7 +13,6 @@ mod imports;
 mod in_place;
 mod issued;
 mod kills;
-mod known_issues;
 mod lines;
 mod lost;
 mod lost_directory;
