@@ -25,9 +25,6 @@ const SETTLE_WITHIN: Micros = 90 * SECOND;
 /// A low bandwidth excuses a cluster that is late only for this long after a snapshot was last under way.
 const SETTLE_AFTER_SNAPSHOTS: Micros = 10 * SECOND;
 
-/// How long a node whose disk cannot heal waits for its replicas to be taken, if its zone has over three nodes.
-const EMPTYING_STALLS: Micros = 45 * SECOND;
-
 /// No attempt has a longer timeout.
 const LONGEST_CALL: Micros = 6 * SECOND;
 
@@ -66,8 +63,6 @@ impl Cluster {
         let chunks = |it: &Self| it.tally.get(Rare::ChunkedSnapshot);
         let (mut seen, mut last_at) = (chunks(self), 0);
         let (mut limit, mut latest) = (self.agenda.now() + COMMIT_WITHIN, None);
-        // Groups of five may have no node to spare for that.
-        let mut may_stall = self.plan.partitions.iter().any(|it| it.tolerance.f_d > 1);
         while self.agenda.now() < limit {
             self.vouch_for_stranded_disks()?;
             self.advance(SECOND.min(limit - self.agenda.now()), |it| {
@@ -79,10 +74,6 @@ impl Cluster {
             let now = self.agenda.now();
             if chunks(self) > seen {
                 (seen, last_at) = (chunks(self), now);
-            }
-            let is_replacing = self.old_nodes().iter().any(|it| self.has_lost_neighbour(it));
-            if now >= limit && is_replacing && std::mem::take(&mut may_stall) {
-                limit += EMPTYING_STALLS;
             }
             // Only a snapshot may pay a debt, so a low bandwidth excuses it as it does in settling.
             if now >= limit {

@@ -1,5 +1,7 @@
 //! A node that a partition has left keeps only a tombstone, on its disk as in its memory.
 
+use std::collections::BTreeMap;
+
 use edgeward_paxos::PartitionId;
 use edgeward_storage::Table;
 use edgeward_storage::simulated::Drive;
@@ -17,13 +19,17 @@ impl Cluster {
     pub fn check_remains(&mut self) -> Result<(), Violation> {
         self.wait(QUIET_MS - RECENT_MS)?;
         let held = self.held();
-        let begun: Vec<_> = self.checks.agreement.partitions().collect();
+        let (begun, floors) =
+            (Vec::from_iter(self.checks.agreement.partitions()), self.generations());
         self.wait(RECENT_MS)?;
         // The balancer may have moved a partition a moment ago. So may a match that never began
         // have retired. What they left gets more time, but no more than `QUIET_MS` in all, and
         // after that nothing is excused.
         let mut remains = self.remains();
-        let is_recent = |it: &(_, _)| held.contains(it) || !begun.contains(&it.1);
+        let later = self.generations();
+        let has_just_ended = |it: &(_, _)| floors.get(it).is_some_and(|then| later[it] > *then);
+        let is_recent =
+            |it: &(_, _)| held.contains(it) || !begun.contains(&it.1) && has_just_ended(it);
         if !remains.is_empty() && remains.iter().all(is_recent) {
             self.wait(QUIET_MS - RECENT_MS)?;
             remains = self.remains();
@@ -41,6 +47,14 @@ impl Cluster {
         let replicas = nodes.flat_map(|(id, node)| node.replicas().map(move |it| (id, it)));
         let holding = replicas.filter(|(_, replica)| !replica.acceptor().log().is_empty());
         holding.map(|(id, replica)| (id, replica.id())).collect()
+    }
+
+    fn generations(&self) -> BTreeMap<(NodeId, PartitionId), u32> {
+        let nodes = self.all().iter().filter_map(|id| Some((id, self.node(id)?)));
+        let replicas = nodes.flat_map(|(id, node)| node.replicas().map(move |it| (id, it)));
+        replicas
+            .map(|(id, it)| ((id, it.id()), it.acceptor().intents().floor().ballot.generation))
+            .collect()
     }
 
     /// The replicas that hold no data, and yet have pages on disk.
