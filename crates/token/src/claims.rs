@@ -226,6 +226,18 @@ mod tests {
     }
 
     #[test]
+    fn a_plain_token_has_only_the_fields_that_a_node_of_level_3_knows() {
+        let token = Signer::generate().admin_token();
+        let payload = BASE64.decode(token.split('.').nth(1).unwrap()).unwrap();
+        let claims: serde_json::Value = serde_json::from_slice(&payload).unwrap();
+        let fields = Vec::from_iter(claims["edgeward"].as_object().unwrap().keys());
+        assert!(
+            fields.iter().all(|it| ["rules", "rate", "adds_key"].contains(&it.as_str())),
+            "{fields:?}"
+        );
+    }
+
+    #[test]
     fn a_grant_with_a_field_twice_is_refused() {
         let read = |grant| {
             let text = format!(r#"{{ "sub": "ada", "exp": 1, "edgeward": {grant} }}"#);

@@ -77,12 +77,15 @@ impl Signer {
         expires_at: SystemTime,
     ) -> Result<Token, Error> {
         let expiry = expires_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+        // A node refuses a field that it does not know, so one that says nothing is left out.
+        let mut grant = json::to_json(grant);
+        grant.as_object_mut().expect("it is a message").retain(|_, it| *it != false);
         let claims = serde_json::json!({
             "sub": subject,
             "exp": expiry.as_secs() + u64::from(expiry.subsec_nanos() > 0),
             // Without this, two tokens could be identical, and revoking one would end both.
             "jti": format!("{:016x}", rand::random::<u64>()),
-            "edgeward": json::to_json(grant),
+            "edgeward": grant,
         });
         provider::install();
         let header = Header { kid: Some(self.id.clone()), ..Header::new(Algorithm::EdDSA) };
