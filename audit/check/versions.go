@@ -97,7 +97,7 @@ func (j *judge) versionsNeverGoBack() {
 		}
 	}
 	for _, w := range j.writes {
-		if w.result != nil {
+		if w.result != nil && !w.isTrade {
 			byStart = append(byStart, sighting{w.start, w.acknowledged, w.result.Version, w.attempts})
 		}
 	}

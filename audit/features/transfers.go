@@ -118,21 +118,20 @@ func partIn(p *load.Partition, conditions []*pb.Condition, actions ...*pb.Action
 	return transaction(p, nil, conditions, actions).GetTransact()
 }
 
-// trade says whether it is known to have applied. A caller that crashes may leave it on its way.
-func (m *market) trade(rng *rand.Rand, parts ...*pb.TransactRequest) bool {
-	request, timeoutMs := &pb.TradeRequest{RequestId: m.NewID(), Parts: parts}, uint32(2000)
+// trade says whether it is known to have applied. It is on the record of its source. A caller that crashes
+// may leave it on its way, and any other insists.
+func (m *market) trade(source *load.Partition, rng *rand.Rand, parts ...*pb.TransactRequest) bool {
+	call := &pb.Call{Request: &pb.Call_Trade{Trade: &pb.TradeRequest{RequestId: m.NewID(), Parts: parts}}}
 	if crashes(rng) {
-		timeoutMs = 1 + rng.Uint32N(60)
+		m.Send(source, call, rng)
+		return false
 	}
-	call := &pb.Call{TimeoutMs: timeoutMs, Request: &pb.Call_Trade{Trade: request}}
-	return load.Pick(rng, m.Nodes).Unary(call).Reply.GetWrite().GetApplied()
+	return m.insist(source, call, rng).GetWrite().GetApplied()
 }
 
-// anyUnder gives one of a trader's keys, or nil. It is off the record, which has one partition's writes and no trades.
+// anyUnder gives one of a trader's keys, or nil.
 func (m *market) anyUnder(p *load.Partition, prefix string, rng *rand.Rand) *pb.Item {
-	call := scan(p, prefix)
-	call.TimeoutMs = 2000
-	if found := load.Pick(rng, m.Nodes).Unary(call).Reply.GetScan().GetItems(); len(found) > 0 {
+	if found := m.Send(p, scan(p, prefix), rng).Reply.GetScan().GetItems(); len(found) > 0 {
 		return load.Pick(rng, found)
 	}
 	return nil
@@ -149,7 +148,7 @@ func (m *market) transfer(rng *rand.Rand) {
 	key, id, newKey := string(item.Key), string(m.NewID()), anySlot(rng)
 	unchanged, free := []*pb.Condition{exists(key, true), atVersion(key, item.Version)}, []*pb.Condition{exists(newKey, false)}
 	if rng.IntN(2) == 0 {
-		if m.trade(rng, partIn(source, unchanged, remove(key)), partIn(destination, free, put(newKey, item.Value))) {
+		if m.trade(source, rng, partIn(source, unchanged, remove(key)), partIn(destination, free, put(newKey, item.Value))) {
 			m.verdict.Count(check.Transfers, 1)
 		}
 		return
@@ -159,14 +158,14 @@ func (m *market) transfer(rng *rand.Rand) {
 	cluster.Must(err)
 	pack := partIn(source, append(unchanged, exists(record.ParcelPrefix+id, false), exists(record.DonePrefix+id, false)),
 		remove(key), put(record.ParcelPrefix+id, parcel))
-	if m.trade(rng, pack, partIn(destination, free)) && !crashes(rng) {
+	if m.trade(source, rng, pack, partIn(destination, free)) && !crashes(rng) {
 		m.deliver(source, destination, id, newKey, item.Value, rng)
 	}
 }
 
 func (m *market) deliver(source, destination *load.Partition, id, key string, value []byte, rng *rand.Rand) {
 	parcel, receipt := record.ParcelPrefix+id, putFor(record.DonePrefix+id, []byte("delivered"), 600_000)
-	if m.trade(rng, partIn(source, []*pb.Condition{exists(parcel, true)}, remove(parcel), receipt),
+	if m.trade(source, rng, partIn(source, []*pb.Condition{exists(parcel, true)}, remove(parcel), receipt),
 		partIn(destination, []*pb.Condition{exists(key, false)}, put(key, value))) {
 		m.verdict.Count(check.Transfers, 1)
 	}
