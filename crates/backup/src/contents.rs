@@ -12,7 +12,7 @@ use crate::cut::Name;
 use crate::image::Image;
 use crate::room::Sizes;
 use crate::supply::{About, Supply};
-use crate::transfers::Records;
+use crate::transfers::{Ends, Records, end_ms};
 
 /// What one supply has for a target.
 pub(crate) struct Contents<'a, S> {
@@ -25,12 +25,13 @@ pub(crate) struct Contents<'a, S> {
     /// Whether any has, even one that the target does not want.
     pub(crate) has_trades: bool,
     pub(crate) records: Records,
+    pub(crate) ends: Ends,
     pub(crate) sizes: Sizes,
 }
 
 impl<'a, S: Supply> Contents<'a, S> {
     pub(crate) async fn read(supply: &'a S, target: &'a Target) -> Result<Self> {
-        let (names, trading, has_trades, records, sizes) = Default::default();
+        let (names, trading, has_trades, records, ends, sizes) = Default::default();
         let mut this = Self {
             supply,
             target,
@@ -39,6 +40,7 @@ impl<'a, S: Supply> Contents<'a, S> {
             trading,
             has_trades,
             records,
+            ends,
             sizes,
         };
         let mut absent = target.partitions.clone();
@@ -46,7 +48,11 @@ impl<'a, S: Supply> Contents<'a, S> {
             absent.remove(&image.name);
             this.has_trades |= image.has_trades();
             if target.wants(&image.name) {
-                this.records.note(&this.name_of(&image), &image.keys);
+                let name = this.name_of(&image);
+                this.records.note(&name, &image.keys);
+                if this.records.of(&name).next().is_some() {
+                    this.ends.insert(name, end_ms(&image));
+                }
                 this.trading.extend(image.has_trades().then(|| image.name.clone()));
                 let bytes =
                     image.keys.iter().map(|(key, held)| (key.len() + held.value.len()) as u64);

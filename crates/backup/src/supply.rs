@@ -29,6 +29,8 @@ pub(crate) struct About {
     pub(crate) is_whole: bool,
     /// Whether, with any step of a transfer, it is known to have the steps before.
     pub(crate) is_cut: bool,
+    /// Whether its partitions were read with no regard to each other, so that an item may be in two or in none.
+    pub(crate) predates_cuts: bool,
     /// The partitions whose trades it may hold only half of, each after its keyspace.
     pub(crate) unsettled: Vec<String>,
     /// The partitions that have lost their expiries, escaped.
@@ -63,6 +65,7 @@ impl Supply for Backup {
             cluster_id: it.cluster_id,
             is_whole,
             is_cut: is_whole && it.format >= FIRST_CUT_FORMAT && it.unsettled.is_empty(),
+            predates_cuts: it.format < FIRST_CUT_FORMAT,
             unsettled: it.unsettled,
             without_expiry: it.without_expiry,
         }

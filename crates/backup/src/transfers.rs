@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
-use edgeward_client::api::TransferRecord;
+use edgeward_client::api::{TransferRecord, ends_at_ms};
 use edgeward_client::{Transfer, TransferKey};
 
 use crate::cut::Name;
-use crate::image::{Held, Image};
+use crate::image::{Held, Image, Trades};
 use crate::loader::hash;
 
 /// A partition's limit, and what each key counts towards it besides its bytes and its value's.
@@ -22,8 +22,11 @@ const KEY_OVERHEAD_BYTES: usize = 24;
 #[derive(Clone, Default)]
 pub(crate) struct Records(BTreeMap<Name, BTreeMap<TransferKey, TransferRecord>>);
 
-/// The parcels that have tickets, by their destinations and their IDs.
-pub(crate) struct Arrivals<'a>(BTreeMap<Name, Vec<(&'a Bytes, &'a TransferRecord)>>);
+/// The parcels that have tickets, by their destinations, with their sources and their IDs.
+pub(crate) struct Arrivals<'a>(BTreeMap<Name, Vec<(&'a Name, &'a Bytes, &'a TransferRecord)>>);
+
+/// The [`end_ms`] of each partition that has records.
+pub(crate) type Ends = BTreeMap<Name, u64>;
 
 /// What to change in the partitions.
 #[derive(Default)]
@@ -62,7 +65,7 @@ impl Records {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (at, key, record) in self.iter().filter(|(_, key, _)| key.is_parcel) {
             if self.other_half(at, key, record).is_some() {
-                all.entry(other_end(record)).or_default().push((&key.id, record));
+                all.entry(other_end(record)).or_default().push((at, &key.id, record));
             }
         }
         Arrivals(all)
@@ -126,15 +129,19 @@ impl Arrivals<'_> {
         self.0.is_empty()
     }
 
-    /// The IDs of the items for which the image has a free key, and room.
-    pub(crate) fn taken_by(&self, at: &Name, image: &Image) -> Vec<Bytes> {
+    /// The IDs of the items for which the image has a free key, and room. One that will end sooner than an item's
+    /// source takes none, since its time may be over already, and the clock must not decide what is loaded.
+    pub(crate) fn taken_by(&self, at: &Name, image: &Image, ends: &Ends) -> Vec<Bytes> {
         let Some(coming) = self.0.get(at) else { return Vec::new() };
         let weight = |key: &Bytes, value: &Bytes| key.len() + value.len() + KEY_OVERHEAD_BYTES;
         let mut used: usize = image.keys.iter().map(|(key, held)| weight(key, &held.value)).sum();
         let mut keys = BTreeSet::from_iter(image.keys.iter().map(|(key, _)| key));
         let mut taken = Vec::new();
-        for (id, TransferRecord { key, value, .. }) in coming {
-            if used + weight(key, value) <= MAX_PARTITION_BYTES && keys.insert(key) {
+        for (source, id, TransferRecord { key, value, .. }) in coming {
+            if ends.get(*source).is_none_or(|ms| *ms <= end_ms(image))
+                && used + weight(key, value) <= MAX_PARTITION_BYTES
+                && keys.insert(key)
+            {
                 used += weight(key, value);
                 taken.push((*id).clone());
             }
@@ -148,7 +155,9 @@ impl Delivery {
     pub(crate) fn apply(&self, at: &Name, mut image: Image) -> Image {
         let Some(edits) = self.edits.get(at) else { return image };
         let mut keys = BTreeMap::from_iter(image.keys);
-        let trades = image.moment.trades.get_or_insert_default();
+        // An image with no sum may have made any trades, and only its version tells it from others.
+        let sum = hash(&image.version.to_le_bytes());
+        let trades = image.moment.trades.get_or_insert(Trades { sum, ..Trades::default() });
         for (key, value) in edits {
             trades.sum = trades.sum.wrapping_add(hash(key));
             match value.clone() {
@@ -167,6 +176,17 @@ impl fmt::Display for End {
         let other = other_end(record);
         write!(formatter, "{at} has the {half} of transfer {id}, whose other end is {other}")
     }
+}
+
+/// When its expiry or its lifetime is over.
+pub(crate) fn end_ms(image: &Image) -> u64 {
+    image
+        .expiry
+        .map(|it| it.at_ms)
+        .into_iter()
+        .chain(ends_at_ms(&image.name))
+        .min()
+        .unwrap_or(u64::MAX)
 }
 
 pub(crate) fn parse(key: &[u8], held: &Held) -> Option<(TransferKey, TransferRecord)> {
@@ -208,7 +228,8 @@ mod tests {
         let mut records = Records::default();
         records.note(&name("ada"), &ada.keys);
         records.note(&name("bob"), &bob.keys);
-        let taken = BTreeSet::from_iter(records.arrivals().taken_by(&name("bob"), &bob));
+        let taken =
+            BTreeSet::from_iter(records.arrivals().taken_by(&name("bob"), &bob, &Ends::new()));
         let delivery = records.deliver(&taken, |_| is_cut);
         let keys = [("ada", ada), ("bob", bob)].map(|(at, before)| {
             let after = delivery.apply(&name(at), before.clone());
@@ -230,6 +251,17 @@ mod tests {
             let keys = [vec![parcel.clone()], vec![other, ticket.clone()]];
             assert_eq!(deliver(keys, false), (expected, 0));
         }
+    }
+
+    #[test]
+    fn a_delivery_leaves_old_images_of_different_versions_with_different_sums() {
+        let mut records = Records::default();
+        records.note(&name("ada"), &[record("1", true)]);
+        let delivery = records.deliver(&BTreeSet::new(), |_| true);
+        let trades = |version| {
+            delivery.apply(&name("ada"), Image { version, ..Image::default() }).moment.trades
+        };
+        assert_ne!(trades(5), trades(6));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use edgeward_client::api::Keyspace;
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::restore_partition_request::Replaces;
 use futures_util::TryStreamExt;
 use futures_util::future::ready;
@@ -18,7 +19,7 @@ use crate::image::Image;
 use crate::loader::{Loader, Tally, check_sites, hash};
 use crate::supply::{Cut, Supply};
 use crate::target::refuse_losses;
-use crate::transfers::{Delivery, Records};
+use crate::transfers::{Delivery, Ends, Records};
 use crate::{Admin, Restored, Target, room};
 
 /// A restore that takes whole keyspaces' places.
@@ -72,6 +73,9 @@ impl<'a, S: Supply> Whole<'a, S> {
             all.push(Contents::read(*supply, target).await?);
         }
         let earlier = self.begun.take();
+        if earlier.as_ref().is_none_or(|it| it.stage == Stage::Published) {
+            self.check_not_overtaken(earlier.as_ref()).await?;
+        }
         if let Some(editions) = earlier.as_ref().filter(|it| it.stage == Stage::Published) {
             let done_before = all.iter().map(|it| it.names.len() as u64).sum();
             return Ok(self.report(editions, Tally { done_before, ..Tally::default() }));
@@ -102,6 +106,32 @@ impl<'a, S: Supply> Whole<'a, S> {
                 Err(error.context("the keyspaces refuse their clients until this is run again"))
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Once it is published, a repeat must neither load it again, nor report success unless it all still serves.
+    async fn check_not_overtaken(&self, published: Option<&Editions>) -> Result<()> {
+        let (all, mut serving) = (self.keyspaces(), Vec::new());
+        for keyspace in &all {
+            let is_own = |it: &Keyspace| {
+                it.state() == State::Published
+                    && it.source == keyspace.source
+                    && published.is_none_or(|own| own.name(&it.name) == it.edition)
+            };
+            if self.admin.newest_keyspace(&keyspace.name).await?.as_ref().is_some_and(is_own) {
+                serving.push(keyspace.clone());
+            }
+        }
+        // The catalog knows a restore by the editions that are left of it.
+        let was_published = published.is_some()
+            || !serving.is_empty()
+                && Editions::find(self.admin, self.mark(), &serving).await?.is_some();
+        match all.iter().find(|it| !serving.contains(it)) {
+            Some(Keyspace { name, .. }) if was_published => bail!(
+                "an earlier run has done this, but {name} has been dropped or taken over by another restore \
+                 since, so nothing was changed. To load the backup afresh, give a new --label"
+            ),
+            _ => Ok(()),
         }
     }
 
@@ -156,10 +186,11 @@ impl<'a, S: Supply> Whole<'a, S> {
     /// Reads the images again if any item is travelling, to see which destinations can take theirs.
     async fn deliver(&self, all: &[Contents<'_, S>]) -> Result<Delivery> {
         let records = Records::from_iter(all.iter().map(|it| it.records.clone()));
+        let ends = Ends::from_iter(all.iter().flat_map(|it| it.ends.clone()));
         let (arrivals, mut takers) = (records.arrivals(), BTreeSet::new());
         for contents in all.iter().filter(|_| !arrivals.is_empty()) {
             let note = |image: Image| {
-                takers.extend(arrivals.taken_by(&contents.name_of(&image), &image));
+                takers.extend(arrivals.taken_by(&contents.name_of(&image), &image, &ends));
                 ready(Ok(()))
             };
             contents.images().try_for_each(note).await?;
@@ -179,7 +210,12 @@ impl<'a, S: Supply> Whole<'a, S> {
             .into_iter()
             .map(|name| format!("the backup could not follow the trades and transfers of {name}"));
         let lone = delivery.lone.iter().map(ToString::to_string);
-        absent.chain(unsettled).chain(lone).chain(all.iter().flat_map(Contents::risks)).collect()
+        let uncut = all.iter().filter(|it| it.about.predates_cuts).map(|it| {
+            let name = &it.about.name;
+            format!("{name} is too old to be a cut, so an item that moved while it was taken may be in it twice, or not at all")
+        });
+        let own = all.iter().flat_map(Contents::risks);
+        absent.chain(uncut).chain(unsettled).chain(lone).chain(own).collect()
     }
 
     /// The other keyspaces that may have traded with these. None has with a copy that is new.

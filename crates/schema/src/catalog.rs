@@ -50,6 +50,8 @@ const PUBLISHED: &str = "published/";
 const RESTORED: &str = "restored/";
 /// With an edition's name after it, the extra which names the backup that it was filled from.
 const SOURCE: &str = "source/";
+/// With an edition's name after it, the extra which has the number of the restore that replaced it.
+const REPLACED: &str = "replaced/";
 /// With a public name after it, the extra which has the [`Legacy`] of its dropped editions.
 const DROPPED: &str = "dropped/";
 
@@ -288,7 +290,9 @@ impl Catalog {
         if self.is_gone(keyspace) {
             self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
         }
-        for kind in [DROPPING, KEEP_CHANGES, BORN, RESTORED, SOURCE].into_iter().chain(OF_RESTORES)
+        for kind in [DROPPING, KEEP_CHANGES, BORN, RESTORED, SOURCE, REPLACED]
+            .into_iter()
+            .chain(OF_RESTORES)
         {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }
@@ -490,6 +494,11 @@ impl Catalog {
         self.extra(SOURCE, edition).unwrap_or_default()
     }
 
+    /// The number of the restore that took an edition's place, or zero.
+    pub fn replaced_by(&self, edition: &str) -> u64 {
+        self.extra(REPLACED, edition).unwrap_or_default()
+    }
+
     pub fn set_source(&mut self, edition: &str, source: &str) {
         self.set_extra(SOURCE, edition, &source);
     }
@@ -524,13 +533,18 @@ impl Catalog {
     }
 
     /// The number of the latest restore of just these keyspaces with this mark, unless that was abandoned.
+    /// Nor does one go on once disks have been given up, since those may have had what it loaded.
     pub fn find_restore(&self, mark: u64, names: &[&str]) -> Option<u64> {
         let has_all = |number: &u64| {
             let editions = self.editions_numbered(*number);
             editions.len() == names.len()
                 && editions.iter().all(|it| names.contains(&public_name(it)) && !self.is_closed(it))
         };
-        let own = self.restored().filter(|(_, it)| it.mark == mark && it.stage != Stage::Abandoned);
+        let counts = |edition: &str, it: Restore| {
+            it.stage == Stage::Published
+                || it.is_under_way() && !self.has_any_fence_since(number(edition))
+        };
+        let own = self.restored().filter(|(edition, it)| it.mark == mark && counts(edition, *it));
         own.map(|(edition, _)| number(edition)).filter(has_all).max()
     }
 
@@ -607,9 +621,12 @@ impl Catalog {
             Stage::Sealing => self.set_stage(number, Stage::Published),
         }
         for name in editions.iter().map(|it| public_name(it)) {
-            let since_ms = match self.keyspaces.contains_key(&self.resolve(name)) {
-                true => now_ms,
-                false => self.legacy(name).unwrap_or_default().until_ms,
+            let old = self.resolve(name);
+            let since_ms = if self.keyspaces.contains_key(&old) {
+                self.set_extra(REPLACED, &old, &number);
+                now_ms
+            } else {
+                self.legacy(name).unwrap_or_default().until_ms
             };
             self.set_extra(PUBLISHED, name, &Binding { number, since_ms });
         }

@@ -950,7 +950,9 @@ type Keyspace struct {
 	Edition string         `protobuf:"bytes,6,opt,name=edition,proto3" json:"edition,omitempty"`
 	State   Keyspace_State `protobuf:"varint,7,opt,name=state,proto3,enum=edgeward.v1.Keyspace_State" json:"state,omitempty"`
 	// The backup that a whole restore has filled it from, as `BeginEditions` was told. At most 256 bytes.
-	Source        string `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
+	// If it is replaced: the number of the restore that did that. Editions with the same one last served together.
+	ReplacedBy    uint64 `protobuf:"varint,9,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1041,13 @@ func (x *Keyspace) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *Keyspace) GetReplacedBy() uint64 {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return 0
 }
 
 // The steps of a drop, in their order. A step that is out of turn is refused.
@@ -7112,7 +7121,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xcb\x02\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xec\x02\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
@@ -7121,7 +7130,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x05 \x03(\tR\x05zones\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\tR\aedition\x121\n" +
 	"\x05state\x18\a \x01(\x0e2\x1b.edgeward.v1.Keyspace.StateR\x05state\x12\x16\n" +
-	"\x06source\x18\b \x01(\tR\x06source\"j\n" +
+	"\x06source\x18\b \x01(\tR\x06source\x12\x1f\n" +
+	"\vreplaced_by\x18\t \x01(\x04R\n" +
+	"replacedBy\"j\n" +
 	"\x05State\x12\x13\n" +
 	"\x0fSTATE_PUBLISHED\x10\x00\x12\x11\n" +
 	"\rSTATE_SEALING\x10\x01\x12\x12\n" +

@@ -191,7 +191,8 @@ async fn a_restore_that_is_run_again_undoes_no_deletion_and_no_pin() {
 async fn a_backup_of_the_format_before_is_restored() {
     let cluster = TestCluster::running(1, &[]);
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/recovery/format-2");
-    assert_eq!(cluster.run(&format!("restore {backup}"))["loaded"], 3);
+    cluster.refused(&format!("restore {backup}"), "too old to be a cut");
+    assert_eq!(cluster.run(&format!("restore {backup} --accept-loss"))["loaded"], 3);
     cluster.run("export local --to lines");
     let lines = |path: &std::path::Path| {
         let line = |text| {

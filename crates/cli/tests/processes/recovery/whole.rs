@@ -152,10 +152,13 @@ async fn no_part_of_a_cut_goes_back_alone_unasked_and_the_old_editions_can_be_ha
     assert_eq!(cluster.run(&format!("restore {guilds} --overwrite"))["loaded"], 1);
     assert_eq!(armed(&[&ada, &bob, &newer]).await, ["bob"]);
 
+    cluster.refused("backup create guilds local@0 --to old", "make no cut");
     let old = cluster.run_to_last("backup create guilds@0 local@0 --to old");
     assert_eq!(old["manifest"]["edition"], "local@0");
     cluster.run(&format!("restore {} {WHOLE}", old["backup"].as_str().unwrap()));
     assert_eq!(armed(&[&ada, &bob, &newer]).await, ["newer"]);
+    let middle = restored["published"][0].as_str().unwrap();
+    cluster.refused(&format!("backup create {middle} local@0 --to old"), "make no cut");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -208,6 +211,47 @@ async fn an_item_that_a_restore_has_delivered_is_not_taken_back_by_another() {
         }
         give(&ada, &bob).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_item_waits_in_a_parcel_if_its_destination_may_not_outlast_the_restore() {
+    let cluster = TestCluster::running(1, &[]);
+    let [ada, bob] = ada_and_bob(&cluster).await;
+    let game = issue(bob.client(), "local", HOUR).await;
+    for (from, key, to) in [(&bob, "sword", &ada), (&bob, "hat", &game), (&game, "gold", &bob)] {
+        from.begin_with_ticket(from.get(key).await.unwrap().item.unwrap(), to, key).await;
+    }
+    ada.expire(Some(HOUR)).await.unwrap();
+    cluster.run(&format!("restore {} {WHOLE}", take_cut(&cluster)[0]));
+    assert_eq!(text(&bob, "gold").await.unwrap(), "1");
+
+    game.delete_partition().await.unwrap();
+    for transfer in bob.unfinished_transfers().await.unwrap() {
+        assert_eq!(transfer.finish().await.is_ok(), transfer.key == "sword");
+    }
+    assert_eq!(armed(&[&ada, &bob]).await, ["ada"]);
+    assert!(text(&bob, "hat").await.is_some(), "it has ended with the match");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeat_changes_nothing_and_fails_once_its_editions_do_not_all_serve() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create shops --result-ttl 2s");
+    cluster.run("put local/ada gold 1");
+    let cut = cluster.run_to_last("backup create local shops --to backups");
+    let restore =
+        |label| format!("restore {} {WHOLE} --label {label}", cut["backup"].as_str().unwrap());
+    for label in ["first", "second"] {
+        cluster.run(&restore(label));
+    }
+    let ada = cluster.client().await.partition("local", "ada");
+    ada.put("gold", "2").await.unwrap();
+    cluster.refused(&restore("first"), "taken over by another restore");
+    assert_eq!(cluster.run(&restore("second"))["done_before"], 1);
+    cluster.run("keyspace drop shops --confirm shops");
+    cluster.refused(&restore("second"), "shops has been dropped");
+    assert_eq!(text(&ada, "gold").await.unwrap(), "2");
+    assert_eq!(cluster.run(&restore("third"))["loaded"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -291,6 +335,29 @@ async fn it_needs_no_dead_node_and_seals_nothing_until_a_dark_zone_is_given_up()
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2 --empty-if-missing"));
     cluster.run(&restore);
     assert_eq!(text(&ada, "gold").await.unwrap(), "old");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_has_loaded_into_a_zone_begins_afresh_once_that_is_given_up() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let large = cluster.client_at("z2-s0").await.partition("local", "large");
+    large.put("gold", "1").await.unwrap();
+    make_large(&large).await;
+    let backup = cluster.back_up("local", "");
+    let restore = format!("restore {backup} {WHOLE}");
+    let is_loading = || {
+        let listed = cluster.run("keyspace list").to_string();
+        let hidden = listed.split('"').find(|it| it.starts_with("local@") && *it != "local@0");
+        hidden.is_some_and(|it| cluster.run(&format!("ls {it}"))["entries"] != json!([]))
+    };
+    let mut killed = pause_when(&cluster, &restore, is_loading);
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    crate::clients::until_well(&cluster);
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    assert_eq!(cluster.run(&restore)["loaded"], 1);
+    let large = cluster.client_at("z0-s0").await.partition("local", "large");
+    assert_eq!(text(&large, "gold").await.unwrap(), "1");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

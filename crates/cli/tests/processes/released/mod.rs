@@ -210,7 +210,13 @@ fn backups_restore_whole() {
         let folder = unpack(&format!("{release}-backup"));
         let (backup, keyspace) = (folder.path().join("backups/*"), format!("from-{release}"));
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
-        run(&cluster, 0, &format!("edgeward restore {} --into {keyspace}", backup.display()));
+        let mut restore = format!("edgeward restore {} --into {keyspace}", backup.display());
+        // These took no cuts.
+        if ["d9b77cb", "0579043e"].contains(&release) {
+            run(&cluster, 1, &restore);
+            restore += " --accept-loss";
+        }
+        run(&cluster, 0, &restore);
         let expected = std::fs::read_to_string(folder.path().join("local.jsonl")).unwrap();
         let mut expected = lasting(&expected);
         // The transfer under way is delivered.

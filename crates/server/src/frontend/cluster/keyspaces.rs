@@ -133,6 +133,7 @@ fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
         zones: keyspace.zones.clone(),
         edition: if catalog.level < Level::FOURTH { String::new() } else { full_name(edition) },
         source: catalog.source(edition),
+        replaced_by: catalog.replaced_by(edition),
         state: state(catalog, edition).into(),
     }
 }
