@@ -40,3 +40,4 @@ What checks and measurements found, each on the commit that it names.
 - [The check of the promises on `fa0d5637`](the-check-of-fa0d5637.md), on a real disk: nothing lost or late, but three bounds missed, and an audit that is behind the product. Also a second checker's verdicts on `eefc11e5`.
 - [The record of `fa0d5637`](the-record-of-fa0d5637.md), beside `559070fa`: the fixes made trades slower, and on both a zone's loss fails many requests elsewhere.
 - [A second reader of request IDs, clocks, forks and transfers](breaking-ids-clocks-and-forks.md): needless forks, a copy that old nodes dropped, and verdicts on the changed tests.
+- [A second reader of restores](breaking-restores.md): a cut of editions that never served together, repeats that did harm, and verdicts on the changed tests.
