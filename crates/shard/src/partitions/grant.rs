@@ -24,6 +24,8 @@ const ALLOWANCE_US: f32 = 2000.0;
 const REMEMBERED: u32 = 256;
 /// A sender that has been silent for this long has no share.
 const LAPSES_AFTER: Duration = ms(2500);
+/// One that has let the time for so many bytes pass has finished, and leaves the floor to the others.
+const UNUSED_BYTES: f32 = (512 << 10) as f32;
 
 #[derive(Default)]
 pub(crate) struct Grant {
@@ -92,7 +94,7 @@ impl Grant {
         let (sum, squares) = std::mem::take(&mut self.waits_us);
         let wait_us = (squares / sum.max(1.0)).max(overdue.as_micros() as f32);
         // What the floor adds must be borne anyway.
-        let is_light = self.senders.is_empty() || self.rate == self.share_of(FLOOR);
+        let is_light = self.senders.is_empty() || self.rate <= self.least();
         if sum > 0.0 && (is_light || self.learnt == 0 || wait_us < self.usual_us) {
             self.learn(wait_us);
         }
@@ -104,7 +106,7 @@ impl Grant {
         // A rate that nobody uses has not been tried.
         let fastest = self.senders.values().map(|it| it.rate).fold(0.0, f32::max);
         let most = self.share_of(UNTRIED).max((2.0 * fastest) as u32);
-        self.rate = ((self.rate() as f32 * factor) as u32).clamp(self.share_of(FLOOR), most);
+        self.rate = ((self.rate() as f32 * factor) as u32).min(most).max(self.least());
     }
 
     /// A stall must not pass for the usual wait, so a long wait counts for little.
@@ -113,6 +115,13 @@ impl Grant {
         let most = (2.0 * self.usual_us).max(ALLOWANCE_US);
         let wait_us = if self.learnt > 1 { wait_us.min(most) } else { wait_us };
         self.usual_us += (wait_us - self.usual_us) / self.learnt as f32;
+    }
+
+    /// Each sender's part of the floor.
+    fn least(&self) -> u32 {
+        let idle = Duration::from_secs_f32(UNUSED_BYTES / self.share_of(FLOOR) as f32);
+        let active = self.senders.values().filter(|it| self.revised_at - it.heard_at < idle);
+        (FLOOR / active.count().max(1) as u32).max(LEAST_SHARE)
     }
 
     fn share_of(&self, rate: u32) -> u32 {
