@@ -45,7 +45,7 @@ We guessed wrong that a name's binding could go with its last edition. Edition 0
 | check | what it found |
 |---|---|
 | A model of two restores, an operator who abandons them, late writes to the directory, and clients with any old catalog: about 7,000 states for each of three pairs of flags | Nothing, and each of its seven planted mistakes |
-| One in four of the simulator's seeds with trades | In 200 seeds, one seal waited for 90 s. Under lasting overload every hold counted as stuck, and new ones are not refused for the sake of a request that waits for those. A leader now takes no hold once a seal has come |
+| One in four of the simulator's seeds with trades | In 200 seeds, one seal waited for 90 s. Under lasting overload every hold counted as stuck, and new ones are not refused for the sake of a request that waits for those. A flag in the leader was not enough: in one more seed the partition moved five times a second. Leaders now take no hold once their catalog says that sealing has begun |
 | `recovery/drawn.rs`: six restores a round, with drawn flags, killed, paused, raced and repeated, while nodes fail | A doubled item, in 3 of its first 21 rounds: see below. After that, nothing in 200 rounds |
 
 **The doubled item.** A chest gave its items away and was deleted. A whole restore of a later cut left its name with no entry, whose sum of trades was zero. An older backup of the chest, from before any trade,

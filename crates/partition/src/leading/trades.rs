@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::trade::{Leftover, Standing};
-use edgeward_schema::{Address, Failure, Operation};
+use edgeward_schema::{Address, Failure, Operation, Request};
 use edgeward_store::{Body, Claims, Party, Rejection, RequestId, State, Unsettled};
 
 use crate::core::Core;
@@ -33,8 +33,6 @@ struct Open {
     suspects: BTreeSet<RequestId>,
     /// Those that were so at the one before, too. Refusing new holds would not help what waits for these.
     stuck: BTreeSet<RequestId>,
-    /// Whether a seal has come. It will come again until it applies, so no new hold may put it off.
-    awaits_seal: bool,
 }
 
 impl Open {
@@ -82,12 +80,9 @@ impl Trades {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
-        open.awaits_seal |= matches!(operation, Operation::Write { body, .. } if body.is_seal());
         if let Operation::Write { id, body } = operation
             && body.prepares_trade()
-            && (open.awaits_seal
-                || state.would_put_expiry_off(*id, body)
-                || open.would_starve(*id, body, state, env))
+            && (state.would_put_expiry_off(*id, body) || open.would_starve(*id, body, state, env))
         {
             return Err(Failure::Rejected(Rejection::Abandoned));
         }
@@ -141,7 +136,6 @@ impl Trades {
                 review_at,
                 suspects: BTreeSet::new(),
                 stuck: BTreeSet::new(),
-                awaits_seal: false,
             })
         });
         let (shard, view) = (env.shard(), env.view());
@@ -150,6 +144,15 @@ impl Trades {
         };
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
         self.0.take_if(|_| !state.has_unsettled());
+    }
+}
+
+/// A seal waits for holds, so an edition that is being sealed takes no more. The catalog tells each new leader so.
+#[inline]
+pub(super) fn check_new_hold(request: &Request, body: &Body, view: View) -> Result<(), Failure> {
+    match body.prepares_trade() && view.catalog().is_sealed(request.address.keyspace()) {
+        true => Err(Failure::Unavailable("its keyspace is passing to a new edition".into())),
+        false => Ok(()),
     }
 }
 
