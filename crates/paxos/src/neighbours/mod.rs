@@ -345,7 +345,10 @@ impl Neighbours {
             false => is_gap && self.near.contains(&disk.node),
         };
         let has_gaps = self.statements(disk).last().is_some_and(|it| !it.testimony.gaps.is_empty());
+        // Only a run that has reported is told of a predecessor, so one that has ended needs its successor's report.
+        let is_unaware = self.predecessors.is_unaware(disk, |_| true);
         has_gaps && is_needed()
+            || is_unaware && self.has_ended(disk)
             || self.clearance().may_say_more(disk, is_held_up)
             || (is_held_up || self.asks_everybody && !self.gaps.is_empty())
                 && (self.is_outdated(disk) && self.has_ended(disk))

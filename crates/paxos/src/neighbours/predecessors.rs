@@ -78,6 +78,31 @@ mod tests {
     }
 
     #[test]
+    fn a_mate_that_restarts_before_it_has_answered_again_is_asked_for_another_report() {
+        let [me, unaware, other] = [0, 1, 2].map(|it| Member::founding(NodeId(it)));
+        let mut heard = Neighbours::new(me);
+        let report = |named: &[u32]| Testimony {
+            predecessors: named.iter().copied().collect(),
+            gaps: Gaps::none(),
+            current: Gaps::none(),
+            ..Testimony::default()
+        };
+        heard.start(1);
+        for (mate, named) in [(unaware, &[7][..]), (other, &[7, 8])] {
+            heard.expect(mate.node);
+            heard.on_run(mate.node, 1);
+            heard.on_reported(mate, report(named));
+        }
+        heard.on_run(unaware.node, 2);
+        heard.take_stock();
+        assert!(!heard.gaps().is_empty() && heard.may_say_more(unaware, false));
+        heard.on_reported(unaware, report(&[7]));
+        heard.on_alive(unaware, heard.moment());
+        heard.take_stock();
+        assert!(heard.gaps().is_empty() && !heard.may_say_more(unaware, false));
+    }
+
+    #[test]
     fn a_mate_that_has_not_named_a_predecessor_counts_only_once_it_has_answered_again() {
         assert_eq!(has_heard([&[7], &[7]], &[]), [true; 2]);
         assert_eq!(has_heard([&[7], &[7, 8]], &[2]), [false; 2]);
