@@ -27,7 +27,7 @@ impl Cluster {
         // after that nothing is excused.
         let mut remains = self.remains();
         let later = self.generations();
-        let has_just_ended = |it: &(_, _)| floors.get(it).is_some_and(|then| later[it] > *then);
+        let has_just_ended = |it: &(_, _)| floors.get(it).is_none_or(|then| later[it] > *then);
         let is_recent =
             |it: &(_, _)| held.contains(it) || !begun.contains(&it.1) && has_just_ended(it);
         if !remains.is_empty() && remains.iter().all(is_recent) {
