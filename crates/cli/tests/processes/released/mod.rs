@@ -61,6 +61,21 @@ async fn a_cluster_that_was_stopped_with_keys_held_opens_whole() {
     check_sales(&cluster);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_killed_at_level_3_opens_whole() {
+    let cluster = Recorded::unpack("871cc16f-killed");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_traders(&cluster);
+    check_sales(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_stopped_at_level_3_opens_whole() {
+    let cluster = Recorded::unpack("871cc16f-stopped");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_sales(&cluster);
+}
+
 fn check_traders(cluster: &Recorded) {
     check_counters(cluster, 10);
     for pair in 0..6 {
