@@ -21,3 +21,18 @@ We did not have a slow zone's nodes step aside, as they do in a stall. Its `loca
 **Cost.** Other zones still wait for a slow one for its first 10 s or so, and until their data has been copied. A move of a `regional` partition to it is refused retryably. A node logs the slow zones, and `status --check` has since come to fail for them.
 
 **Leads that were tried with the fix.** In the simulator, none of 300 creations in other zones failed under each of these: a zone frozen for 1.8 s in every 2, its disks stalled for 4 s in every 4.3, and one node of each zone that flapped, crashed or froze again and again.
+
+## Idle disks passed for quick ones
+
+After that fix, one node of nine still called itself slow with syncs of 3 s everywhere.
+
+**Cause.** A sync counts toward a node's response time only for twice its own length, so an idle node's counts as zero. Whoever had work was compared with those zeros.
+The story above gave every node work, and so missed it.
+
+**Fix.** The slowest neighbour that is not yet an outlier is late only if it also takes twice as long as some neighbour that has finished a sync since its own began.
+A node that is an outlier already must be quick to be cleared, as before.
+
+We tried 40 cases in the simulator: zones of three and of seven, syncs of 0.1 to 3 s, and four uneven loads. In 16, from 3 to 14 nodes called themselves slow. Now none does.
+Fifteen of those had zones of seven, where syncs of 100 ms and one busy partition were enough.
+
+**Cost.** A slow disk is not found while no neighbour syncs. Having idle nodes sync to find out would write to every disk of a zone whenever one is late, and we did not build that.

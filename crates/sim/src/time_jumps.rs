@@ -23,11 +23,14 @@ impl Cluster {
 
     /// Has the running nodes log the time, which a server does every 20 s.
     pub fn log_time(&mut self) {
-        for id in self.all().iter() {
-            if let Some(node) = self.process(id).map(|it| &mut it.node) {
-                node.log_time(node.view().now());
-                self.flush_within(id, 0);
-            }
+        self.all().iter().for_each(|id| self.log_time_at(id));
+    }
+
+    /// The same for one node, since each server has its own beat.
+    pub fn log_time_at(&mut self, id: NodeId) {
+        if let Some(node) = self.process(id).map(|it| &mut it.node) {
+            node.log_time(node.view().now());
+            self.flush_within(id, 0);
         }
     }
 

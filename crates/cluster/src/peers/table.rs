@@ -12,6 +12,7 @@ use super::peer::{Liveness, Peer, Place, rest};
 use super::response_time::Margin;
 use super::third_zones::detour_round_trip;
 use crate::time::{Instant, TICK, ms};
+use crate::timeouts::HEARTBEAT;
 
 /// A neighbour's answer is late if it takes this much more than twice the zone's median.
 const LATE: Duration = ms(8);
@@ -213,7 +214,7 @@ impl Table {
 
     /// Returns how long a neighbour may take to answer if it is not to count as late, and whether most
     /// neighbours find this node slow. Only those that are monitored closely give enough samples.
-    pub(super) fn compare_neighbours(&self) -> (Duration, bool) {
+    pub(super) fn compare_neighbours(&self, now: Instant) -> (Duration, bool) {
         let counts = |it: &&Peer| it.place().is_near && it.pace() == Pace::Fast && it.is_known_up();
         let neighbours = || self.in_touch().filter(counts);
         let mut times = Vec::from_iter(neighbours().map(|peer| peer.link().response().mean()));
@@ -226,7 +227,18 @@ impl Table {
         let most = neighbours().map(|peer| peer.report().load.replicas).max().unwrap_or(0);
         let working = neighbours().filter(|peer| peer.report().load.replicas >= most / 4);
         let usual = median.zip(working.map(|peer| peer.link().response().mean()).min());
-        (usual.map_or(Duration::MAX, |(median, best)| median.max(best) * 2 + LATE), is_slow)
+        // An idle disk is no quick one. So the slowest that is not yet an outlier is held only to those
+        // that have finished a sync since its own began.
+        let slowest = (neighbours().filter(|it| !it.link().response().is_outlier()))
+            .map(|it| (it.report().present_sync(now), it.report().last_sync().1))
+            .max();
+        let disk = slowest.map_or(Duration::ZERO, |(wait, ended_at)| {
+            let syncs = neighbours().map(|it| it.report().last_sync());
+            let since = syncs.filter(|(_, at)| *at + wait + HEARTBEAT >= ended_at);
+            since.map(|(other, _)| other).fold(wait, Ord::min)
+        });
+        let late_after = usual.map(|(median, best)| median.max(best).max(disk) * 2 + LATE);
+        (late_after.unwrap_or(Duration::MAX), is_slow)
     }
 
     /// A sentry has found the way to `zone` to be bad.

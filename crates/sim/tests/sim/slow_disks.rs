@@ -90,6 +90,72 @@ fn when_all_disks_are_slow_nothing_moves_and_partitions_are_created() -> Result<
     cluster.finish()
 }
 
+/// Three zones of this size, in which every node has replicas and nothing is written.
+fn idle_zones(nodes: usize) -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, nodes, 1], &[Tolerance::LOCAL; 24]))?;
+    (0..21).try_for_each(|partition| cluster.put(partition).map(drop))?;
+    cluster.settle()?;
+    cluster.wait(5000).map(|()| cluster)
+}
+
+fn slow_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    let is_slow = |node: &NodeId| cluster.node(*node).is_some_and(|it| it.view().is_slow(*node));
+    cluster.all().iter().filter(is_slow).collect()
+}
+
+/// Takes a step every 100 ms.
+fn check_equals(nodes: usize, sync_ms: u64, work: fn(&mut Cluster, u16)) -> Result<(), Violation> {
+    let mut cluster = idle_zones(nodes)?;
+    cluster.inflict(Harm::DiskTime(sync_ms).on(cluster.all()));
+    for step in 0..300 {
+        work(&mut cluster, step);
+        cluster.wait(100)?;
+        assert_eq!(slow_nodes(&cluster), [], "in step {step}, with syncs of {sync_ms} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_syncs_alone_is_no_slower_than_its_idle_equals() -> Result<(), Violation> {
+    check_equals(3, 3000, |cluster, step| {
+        if step % 50 == 0 {
+            cluster.log_time_at(NodeId(step / 50));
+        }
+    })
+}
+
+#[test]
+fn nor_are_the_members_of_one_busy_partition() -> Result<(), Violation> {
+    [100, 1500].into_iter().try_for_each(|sync_ms| {
+        check_equals(7, sync_ms, |cluster, _| cluster.start_putting(NodeId(0), 0))
+    })
+}
+
+#[test]
+fn nor_are_those_that_create_partitions() -> Result<(), Violation> {
+    check_equals(7, 3000, |cluster, step| {
+        if step % 30 == 0 {
+            (21..24).for_each(|new| cluster.start_putting(NodeId(0), new));
+        }
+    })
+}
+
+#[test]
+fn one_slow_disk_among_idle_nodes_is_found_and_gives_up_its_leader() -> Result<(), Violation> {
+    for (nodes, sync_ms) in [(3, 100), (7, 100), (7, 700)] {
+        let mut cluster = idle_zones(nodes)?;
+        let leader = cluster.leader(0).expect("it has settled");
+        cluster.inflict(Harm::DiskTime(sync_ms).on(leader));
+        for _ in 0..50 {
+            cluster.start_putting(NodeId(0), 0);
+            cluster.wait(100)?;
+        }
+        assert_eq!(slow_nodes(&cluster), [leader], "of {nodes}, with syncs of {sync_ms} ms");
+        assert!(cluster.leader(0).is_some_and(|it| it != leader));
+    }
+    Ok(())
+}
+
 /// One caller with 90 s, who retries as an SDK does.
 #[test]
 fn a_large_first_write_is_answered_when_all_disks_are_slow() -> Result<(), Violation> {
