@@ -99,7 +99,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not learned the time from most zones since it started"
-          description: "Nothing expires in the partitions that it leads. Mend the links between zones, or check its clock and run `edgeward cluster accept-time`."
+          description: "Keys expire late in the partitions that it leads. Mend the links between zones, or check its clock and run `edgeward cluster accept-time`."
       - alert: EdgewardAgreedTimeWrong
         expr: abs((edgeward_agreed_time_seconds > 0) - timestamp(edgeward_agreed_time_seconds)) > 30
         for: 1m

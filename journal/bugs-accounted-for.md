@@ -155,7 +155,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | hangs/H5 | A hung connection is never replaced | [Mended at level 3](bugs/a-connection-that-hung.md) |
 | hangs/H6 | Only two detours are tried | [Mended](bugs/untried-detours.md) |
 | hangs/H7 | The cluster service ignores timeouts | [Mended](bugs/cluster-calls-past-their-timeout.md) |
-| hangs/H8 | K53, and all nodes call themselves slow | [Mended in part](bugs/slow-zones.md). One of nine still did |
+| hangs/H8 | K53, and all nodes call themselves slow | [Mended](bugs/slow-zones.md#idle-disks-passed-for-quick-ones) |
 | hangs/H9 | A thawed node answers late | [Mended in part](bugs/a-quarter-after-a-freeze.md). It is now 250 ms at most |
 | hangs/H10 | As K65 | [Mended](bugs/cluster-calls-past-their-timeout.md) |
 | hangs/H11 | As K66 | Open and listed. [A change to retries](bugs/retries-that-began-again.md) was not enough |
@@ -178,7 +178,7 @@ A model that wrote none of the fixes made this table from the [known issues](../
 | operator/M11 | Checks overlook a mate that is low on room | [Mended](bugs/a-member-that-could-not-carry.md) |
 | operator/M12 | `can-stop` is wrong with f_d = 0 | [Mended in part](bugs/a-member-that-could-not-carry.md). As K26 |
 | operator/M13 | A stale catalog refuses for good | [Mended](bugs/refusals-by-an-old-catalog.md) |
-| operator/M14 | A drained zone stops expiry | [Open and listed](bugs/a-drained-zone-stopped-expiry.md). Two fixes expired keys early, and were undone |
+| operator/M14 | A drained zone stops expiry | [Mended](bugs/a-drained-zone-stopped-expiry.md#the-fix), but for the time spent off, which is a limit |
 | operator/M15 | `invite` refuses a sound host | [Mended](bugs/refused-invitations.md) |
 | outside/O1 | An earlier cluster's disk replaces writes | [Mended in part](bugs/a-disk-of-an-earlier-founding.md). Open for [older volumes that include all their own keepers](bugs/foreign-volumes-as-witnesses.md) |
 | outside/O2, O3 | One bad byte ends in a disk that never opens | [Mended](bugs/too-many-runs.md). A table that parity cannot mend is listed |

@@ -12,6 +12,25 @@ use crate::{Clock, Level};
 /// Stands for "no expiry" where the earliest of several is kept.
 pub(crate) const NEVER: u64 = u64::MAX;
 
+/// The time by which a step of expiry goes.
+#[derive(Clone, Copy)]
+pub(crate) enum Due {
+    /// It takes provisional deadlines too, to make them final.
+    Agreed(u64),
+    /// It may be behind by any amount, so it starts no time to live.
+    Counted(u64),
+}
+
+impl Due {
+    /// Whether the step takes a deadline with this [`Deadline::due_ms`].
+    pub(crate) fn takes(self, due_ms: u64) -> bool {
+        match self {
+            Self::Agreed(now_ms) => due_ms <= now_ms,
+            Self::Counted(now_ms) => (1..=now_ms).contains(&due_ms),
+        }
+    }
+}
+
 /// Every partition has room for one, so its fields are chosen to keep an `Option` of it at 16 bytes.
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline {

@@ -5,7 +5,7 @@
 //! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
 
 use crate::codec::Cursor;
-use crate::deadline::{Deadline, NEVER};
+use crate::deadline::Deadline;
 use crate::limits::MAX_KEY_BYTES;
 use crate::paged::{Content, Kind};
 use crate::{PageId, Version};
@@ -276,9 +276,9 @@ impl Leaf {
         self.pointers.len()
     }
 
-    pub(crate) fn next_expiry_ms(&self) -> u64 {
-        let expiry = |pointer: &Pointer| pointer.record(&self.bytes).due_ms();
-        self.pointers.iter().filter_map(expiry).min().unwrap_or(NEVER)
+    /// The [`Deadline::due_ms`] of each key that has one.
+    pub(crate) fn due_times_ms(&self) -> impl Iterator<Item = u64> {
+        self.pointers.iter().filter_map(|pointer| pointer.record(&self.bytes).due_ms())
     }
 
     fn size(&self) -> usize {

@@ -64,6 +64,8 @@ pub struct AgreedTime {
     refused_offset_ms: Option<i64>,
     /// The offset that an operator last gave.
     accepted_offset_ms: Option<i64>,
+    /// The least that it can be by most of the wall clocks that answered the last poll.
+    heard_offset_ms: Option<i64>,
 }
 
 enum Standing {
@@ -121,6 +123,7 @@ impl AgreedTime {
             steady: None,
             refused_offset_ms: None,
             accepted_offset_ms: None,
+            heard_offset_ms: None,
         }
     }
 
@@ -162,6 +165,14 @@ impl AgreedTime {
     /// start. Slow wall clocks cannot set it back, so a token that has expired stays so.
     pub fn reached_ms(&self, now: Instant) -> Option<u64> {
         Some((now.0 / 1000).saturating_add_signed(self.counted_offset_ms()?))
+    }
+
+    /// While it has no agreed time, the time by which keys expire: that reached, if most of the wall clocks
+    /// that it hears have got as far. A disk can be ahead, if its node missed the correction of all clocks.
+    #[inline]
+    pub fn lapsed_ms(&self, now: Instant) -> Option<u64> {
+        let heard_offset_ms = self.heard_offset_ms.filter(|_| !self.is_agreed())?;
+        Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.least_offset_ms?)))
     }
 
     fn counted_offset_ms(&self) -> Option<i64> {
@@ -211,6 +222,10 @@ impl AgreedTime {
             }
             poll => {
                 self.refused_offset_ms.take_if(|_| poll.as_ref().is_none_or(|it| !it.is_refused));
+                self.heard_offset_ms = poll
+                    .as_ref()
+                    .filter(|_| !is_agreed)
+                    .map(|it| Bounds::of_majority(it.wall_clocks.values().copied()).least);
                 let wall_clocks = [(self.me, Bounds::of_reading(now.unix_ms, at, at))].into();
                 let mut zones = choose();
                 let is_sample = may_sample && zones.len() > FEW_ZONES;

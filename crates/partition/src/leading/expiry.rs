@@ -3,6 +3,7 @@
 //! Each of these goes through the log, so that replicas agree on it whatever their clocks say.
 //!
 //! **The rule: a leader with an agreed time answers no read with what was due when that read came.**
+//! One with none takes the same steps by the time that has surely come, and no request waits for those.
 
 use std::num::NonZeroU64;
 
@@ -28,11 +29,15 @@ const LONGEST_SLEEP_MS: u64 = 60_000;
 const MOST_EXTRA_STEPS: u8 = 128;
 /// A page of an export waits for so long, or for half its time. A backup with due keys is better than none.
 const LONGEST_EXPORT_WAIT_MS: u64 = 5000;
+/// What has lapsed may be held, so a leader then tries no more often than this.
+const HELD_LAPSE_PAUSE_MS: u64 = 250;
 
 #[derive(Default)]
 pub(super) struct Expiry {
     /// When something in the state is next due, by the agreed clock.
     next_ms: Option<NonZeroU64>,
+    /// The same for a leader with no agreed time, which leaves provisional deadlines alone.
+    next_lapse_ms: Option<NonZeroU64>,
     /// Whether it has had its turn, and waits only for its head. Thousands may be due at one time.
     has_turn: bool,
     /// Steps that were added since the last one that waited for the leader's own commands to apply.
@@ -41,7 +46,11 @@ pub(super) struct Expiry {
 
 impl Expiry {
     pub(super) fn is_due(&self, view: View) -> bool {
-        self.next_ms.is_some_and(|at| at.get() <= view.agreed_ms())
+        self.next_ms.is_some_and(|at| at.get() <= latest_ms(view)) || self.has_lapsed(view)
+    }
+
+    fn has_lapsed(&self, view: View) -> bool {
+        self.next_lapse_ms.is_some_and(|at| Some(at.get()) <= lapsed_ms(view))
     }
 
     /// Looks at a state that has changed, and sets the timer for whatever is due next.
@@ -51,9 +60,16 @@ impl Expiry {
         core: &mut Core,
         env: &mut Env,
     ) {
-        let look = |it: &State| (it.next_expiry_ms(), it.is_deleted());
+        let view = env.view();
+        // The directory's keys stand for watchers, which may come back.
+        let may_lapse = !view.is_time_agreed() && !core.descriptor().is_directory();
+        let look = |it: &State| {
+            let lapse_ms = may_lapse.then(|| self.lapse_ms_of(it, view)).flatten();
+            (it.next_expiry_ms(), lapse_ms, it.is_deleted())
+        };
         let found = core.with_state(env, |it, _| Ok((look(it), generation.observe(it))));
-        let Some(((mut next_ms, is_deleted), is_news)) = found else { return };
+        let Some(((mut next_ms, lapse_ms, is_deleted), is_news)) = found else { return };
+        self.next_lapse_ms = lapse_ms;
         if (is_deleted || is_news) && generation.has_end_to_record(core, env.view()) {
             env.wake_now();
         }
@@ -63,6 +79,15 @@ impl Expiry {
         let next_ms = next_ms.into_iter().chain(large_results_expiry_ms(core, env.view())).min();
         self.next_ms = next_ms.and_then(|at| NonZeroU64::new(at.max(1)));
         self.set_timer(env);
+    }
+
+    /// A pause that has begun is not drawn out by later changes.
+    #[cold]
+    fn lapse_ms_of(&self, state: &State, view: View) -> Option<NonZeroU64> {
+        let paused_ms = lapsed_ms(view).filter(|_| state.holds_any()).map_or(1, |now_ms| {
+            (now_ms + HELD_LAPSE_PAUSE_MS).min(self.next_lapse_ms.map_or(u64::MAX, NonZeroU64::get))
+        });
+        NonZeroU64::new(state.next_lapse_ms()?.max(paused_ms))
     }
 
     /// Returns whether anything is due, in which case [`Self::on_timer`] now acts on it.
@@ -80,13 +105,18 @@ impl Expiry {
     ) {
         if !self.is_due(env.view()) {
             self.set_timer(env);
-        } else if !may_expire(core, env.view()) {
+        } else if !may_expire(core, env.view()) && !self.has_lapsed(env.view()) {
             forget_large_results(generation, writes, core, env);
             env.wake(env.now() + ms(1000));
         } else if !self.has_turn {
             env.push(Effect::WantsExpiryTurn);
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             (self.has_turn, self.extra_steps) = (false, 0);
+            if let Some(now_ms) = lapsed_ms(env.view()) {
+                self.next_lapse_ms = None;
+                let clock = Clock { now_ms, level: env.view().catalog().level, ..Clock::default() };
+                return generation.propose(&Command::Lapse(clock), core, env);
+            }
             expire_or_retire(generation, core, env);
             self.add_steps_for_crowd(core, env);
         }
@@ -167,10 +197,21 @@ impl Expiry {
 
     fn set_timer(&self, env: &mut Env) {
         if let Some(at) = self.next_ms {
-            let wait_ms = at.get().saturating_sub(env.view().agreed_ms()).min(LONGEST_SLEEP_MS);
+            let wait_ms = at.get().saturating_sub(latest_ms(env.view())).min(LONGEST_SLEEP_MS);
             env.wake(env.now() + ms(wait_ms));
         }
     }
+}
+
+/// A guess may be behind what has lapsed.
+#[inline]
+fn latest_ms(view: View) -> u64 {
+    view.agreed_ms().max(lapsed_ms(view).unwrap_or(0))
+}
+
+#[inline]
+fn lapsed_ms(view: View) -> Option<u64> {
+    view.time().lapsed_ms(view.now()).filter(|_| view.catalog().level >= Level::FOURTH)
 }
 
 /// It counts to half of the most extra steps. The other half is left for the keys of reads.
@@ -226,7 +267,7 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     }
 }
 
-/// With no agreed time nothing expires, but results go once they are old by every clock that it has.
+/// With no agreed time, results go once they are old by every clock that it has.
 fn forget_large_results(
     generation: &mut Generation,
     writes: &mut Writes,

@@ -20,14 +20,19 @@ fn has_ended(sight: &Sight, clock: Clock) -> bool {
     sight.end_ms.is_some_and(|it| is_due(it, clock))
 }
 
-/// Judges what the mere passing of time did to a partition.
-pub(super) fn check_tick(before: &Sight, after: &Sight, clock: Clock) -> Result<(), String> {
+pub(super) fn check_not_early(before: &Sight, after: &Sight, clock: Clock) -> Result<(), String> {
     let is_early = |key: &&Key| {
         !after.items.contains_key(key) && due_keys(before, clock).all(|it| it != **key)
     };
     if let Some(key) = before.items.keys().find(is_early).filter(|_| !has_ended(before, clock)) {
         return Err(format!("key {key} expired early"));
     }
+    Ok(())
+}
+
+/// Judges what the mere passing of time did to a partition.
+pub(super) fn check_tick(before: &Sight, after: &Sight, clock: Clock) -> Result<(), String> {
+    check_not_early(before, after, clock)?;
     let is_late = has_ended(after, clock) || due_keys(after, clock).next().is_some();
     if is_late && after.holds.is_empty() && !after.is_sealed {
         return Err("something outlived its time, although nothing is held".into());

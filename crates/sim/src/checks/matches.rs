@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use edgeward_node::{Address, Answer, Entry, Failure, IssuedName, Operation};
 use edgeward_paxos::{Member, PartitionId};
-use edgeward_store::{Action, Command, Read, Rejection, Write};
+use edgeward_store::{Action, Clock, Command, Read, Rejection, Write};
 
 use super::Violation;
 use super::history::History;
@@ -89,6 +89,7 @@ impl Matches {
                 (clock, body.decode() == Ok(Write::DeletePartition))
             }
             Command::Tick(clock) | Command::Retire(clock) => (clock, false),
+            Command::Lapse(clock) => (&Clock { is_agreed: true, ..*clock }, false),
             Command::Annotate { .. } | Command::KeepChanges { .. } | Command::Establish(_) => {
                 return;
             }

@@ -115,6 +115,13 @@ impl Trades {
             self.tick(id, *clock, tally).map_err(wrong)?;
             self.note_moment([id]);
         }
+        if let Command::Lapse(clock) = command {
+            let shadow = self.shadows.get_mut(&id).expect("it has begun");
+            let ((before, _), clock) = (shadow.apply(command), Clock { is_agreed: true, ..*clock });
+            expiry::check_not_early(&before, &shadow.sight, clock).map_err(wrong)?;
+            self.note_moment([id]);
+            return Ok(());
+        }
         self.apply(id, command, now, tally).map_err(wrong)
     }
 

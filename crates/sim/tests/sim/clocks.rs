@@ -466,9 +466,10 @@ fn a_zone_that_restarts_alone_expires_keys_once_an_operator_confirms_its_clocks(
         let put = put_expiring(&mut cluster, "k98");
         assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
         cluster.accept_time(0)?;
-        for (wait_ms, is_kept) in [(TTL_MS / 3, true), (TTL_MS, error_ms != 0)] {
+        // Only the provisional time to live needs an agreed time.
+        for (wait_ms, are_kept) in [(TTL_MS / 3, [true; 2]), (TTL_MS, [error_ms != 0, false])] {
             cluster.wait(wait_ms)?;
-            assert_eq!([has(&mut cluster, "k98")?, has(&mut cluster, "k99")?], [is_kept; 2]);
+            assert_eq!([has(&mut cluster, "k98")?, has(&mut cluster, "k99")?], are_kept);
         }
     }
     Ok(())
@@ -481,10 +482,73 @@ fn a_fast_zone_that_restarts_beside_a_drained_one_expires_no_key() -> Result<(),
 }
 
 #[test]
-#[should_panic(expected = "the key outlived its time")]
-fn open_bug_a_right_zone_that_restarts_beside_a_drained_one_expires_none_either() {
+fn a_right_zone_that_restarts_beside_a_drained_one_expires_keys_unasked() {
     let is_kept = is_kept_beside_a_drained_zone(0, 2 * TTL_MS).expect("no rule is broken");
     assert!(!is_kept, "the key outlived its time");
+}
+
+/// The zone is off for 100 ms. A slow clock is the leader's alone.
+#[test]
+fn a_zone_that_restarts_cut_off_expires_by_the_time_that_it_has_counted() -> Result<(), Violation> {
+    for error_ms in [0, WEEK_MS, -WEEK_MS] {
+        let mut cluster = three_zones();
+        let (zone, due_ms) = (cluster.zone(ZoneId(0)), cluster.now_ms() + TTL_MS);
+        let put = put_expiring(&mut cluster, "k99");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.wait(TTL_MS / 3)?;
+        cluster.log_time();
+        cluster.wait(100)?;
+        cluster.inflict(Harm::ClockJump(error_ms).on(if error_ms < 0 {
+            HOME.into()
+        } else {
+            zone
+        }));
+        cluster.isolate(zone);
+        restart_cut_off(&mut cluster, zone)?;
+        let put = put_expiring(&mut cluster, "k98");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.wait(due_ms - 500 - cluster.now_ms())?;
+        assert!(has(&mut cluster, "k99")?, "the key expired early");
+        cluster.wait(5000)?;
+        assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
+
+        cluster.wait(TTL_MS)?;
+        cluster.heal();
+        cluster.wait(TTL_MS / 2)?;
+        assert!(has(&mut cluster, "k98")?, "a provisional time to live did not start again");
+        cluster.wait(TTL_MS)?;
+        assert!(!has(&mut cluster, "k98")?, "a provisional time to live did not end");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// One node is down while all clocks are corrected, and comes back with the wrong time on its disk.
+#[test]
+fn a_disk_and_a_clock_that_are_ahead_expire_no_key() -> Result<(), Violation> {
+    for fast in [HOME, NodeId(2)] {
+        let mut cluster = three_zones();
+        let zone = cluster.zone(ZoneId(0));
+        cluster.jump_time(WEEK_MS)?;
+        cluster.wait(15_000)?;
+        cluster.await_checkpoint(NodeId(2))?;
+        cluster.inflict_for(Harm::Kill.on(NodeId(2)), 15_100);
+        cluster.jump_time(-WEEK_MS)?;
+        cluster.wait(14_000)?;
+        let put = put_expiring(&mut cluster, "k99");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.isolate(zone);
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(fast));
+        restart_cut_off(&mut cluster, zone)?;
+        cluster.wait(TTL_MS / 2)?;
+        let view = cluster.node(NodeId(1)).expect("it runs").view();
+        let reached_ms = view.time().reached_ms(view.now());
+        assert!(reached_ms > Some(view.agreed_ms() + TTL_MS), "no disk is ahead");
+        assert!(has(&mut cluster, "k99")?, "the key expired early");
+        cluster.wait(TTL_MS / 2)?;
+        assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
+    }
+    Ok(())
 }
 
 fn three_zones() -> Cluster {

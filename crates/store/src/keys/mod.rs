@@ -9,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 
 pub use self::salvage::Gap;
 use crate::codec::{Cursor, Encode};
-use crate::deadline::{Deadline, NEVER};
+use crate::deadline::{Deadline, Due, NEVER};
 use crate::large::LargeValues;
 use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
 use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES};
@@ -20,12 +20,17 @@ use crate::{Damage, Item, Level, PageId, Version};
 const SPARSE_FILL: usize = 20;
 const MERGED_FILL: usize = 75;
 
+/// From level 4, a stored count has this bit if the leaf has a provisional deadline beside the stored one.
+const HAS_PROVISIONAL: u64 = 1 << 32;
+
 /// A leaf, and what is known of it without loading it.
 struct Branch {
     /// It holds the keys from here to the next branch's start. The first branch's is ignored.
     start: Box<[u8]>,
-    /// The earliest expiry in the leaf. These are the only index that expiry has.
-    next_expiry_ms: u64,
+    /// The earliest final deadline in the leaf, or zero if a head from below level 4 did not say.
+    /// This and the next are the only index that expiry has.
+    next_final_ms: u64,
+    has_provisional: bool,
     /// How many keys the leaf holds, so that a count loads only the leaves at the ends of its range.
     count: u32,
     leaf: Paged<Leaf>,
@@ -33,7 +38,30 @@ struct Branch {
 
 impl Default for Branch {
     fn default() -> Self {
-        Self { start: Box::default(), next_expiry_ms: NEVER, count: 0, leaf: Paged::default() }
+        let (start, leaf) = Default::default();
+        Self { start, next_final_ms: NEVER, has_provisional: false, count: 0, leaf }
+    }
+}
+
+impl Branch {
+    fn next_expiry_ms(&self) -> u64 {
+        if self.has_provisional { 0 } else { self.next_final_ms }
+    }
+
+    fn may_have(&self, due: Due) -> bool {
+        match due {
+            Due::Agreed(now_ms) => self.next_expiry_ms() <= now_ms,
+            Due::Counted(now_ms) => self.next_final_ms <= now_ms,
+        }
+    }
+
+    fn index_again(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+        let mut has_provisional = false;
+        let times_ms = self.leaf.load(pager)?.due_times_ms();
+        let finals_ms = times_ms.inspect(|it| has_provisional |= *it == 0).filter(|it| *it != 0);
+        self.next_final_ms = finals_ms.min().unwrap_or(NEVER);
+        self.has_provisional = has_provisional;
+        Ok(())
     }
 }
 
@@ -95,6 +123,14 @@ impl Keys {
 
     pub(crate) fn next_expiry_ms(&self) -> u64 {
         self.next_expiry_ms
+    }
+
+    /// No final deadline is earlier.
+    pub(crate) fn next_final_ms(&self) -> u64 {
+        match self.next_expiry_ms {
+            0 => self.branches.iter().map(|it| it.next_final_ms).min().unwrap_or(NEVER),
+            at_ms => at_ms,
+        }
     }
 
     #[inline]
@@ -159,7 +195,10 @@ impl Keys {
             branch.leaf.edit(pager, |leaf| (leaf.put(&record), leaf.is_overfull()))?;
         branch.count += 1;
         if let Some(due_ms) = record.due_ms() {
-            branch.next_expiry_ms = branch.next_expiry_ms.min(due_ms);
+            match due_ms {
+                0 => branch.has_provisional = true,
+                _ => branch.next_final_ms = branch.next_final_ms.min(due_ms),
+            }
             self.next_expiry_ms = self.next_expiry_ms.min(due_ms);
         }
         if let Some(old) = old {
@@ -183,8 +222,8 @@ impl Keys {
         let index = self.locate(key);
         let branch = &mut self.branches[index];
         branch.leaf.edit(pager, |leaf| leaf.set_deadline(key, deadline))?;
-        branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
-        if branch.next_expiry_ms > self.next_expiry_ms {
+        branch.index_again(pager)?;
+        if branch.next_expiry_ms() > self.next_expiry_ms {
             self.next_expiry_ms = earliest_expiry_ms(&self.branches);
         }
         Ok(true)
@@ -230,9 +269,9 @@ impl Keys {
         }
         let branch = &mut self.branches[index];
         branch.count -= 1;
-        if let Some(old_ms) = old.due_ms.filter(|&at| at == branch.next_expiry_ms) {
-            branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
-            if old_ms == self.next_expiry_ms && old_ms != branch.next_expiry_ms {
+        if let Some(old_ms) = old.due_ms.filter(|&at| at <= branch.next_final_ms) {
+            branch.index_again(pager)?;
+            if old_ms == self.next_expiry_ms && old_ms != branch.next_expiry_ms() {
                 self.next_expiry_ms = earliest_expiry_ms(&self.branches);
             }
         }
@@ -243,13 +282,13 @@ impl Keys {
     fn split(&mut self, index: usize, pager: &mut Pager) -> Result<(), Damage> {
         let branch = &mut self.branches[index];
         let (start, upper) = branch.leaf.edit(pager, Leaf::split)?;
-        branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
+        branch.index_again(pager)?;
         pager.ledger.memory += start.len();
-        let (next_expiry_ms, count) = (upper.next_expiry_ms(), upper.len() as u32);
+        let count = upper.len() as u32;
         branch.count -= count;
         let leaf = Paged::new(upper, pager.ledger);
-        self.branches.insert(index + 1, Branch { start, next_expiry_ms, count, leaf });
-        Ok(())
+        self.branches.insert(index + 1, Branch { start, count, leaf, ..Branch::default() });
+        self.branches[index + 1].index_again(pager)
     }
 
     /// It leaves a neighbour alone that is not in memory, so a command needs only its own leaves.
@@ -270,7 +309,8 @@ impl Keys {
             }
             let sparse = from.leaf.load(pager)?;
             into.leaf.edit(pager, |leaf| leaf.absorb(sparse))?;
-            into.next_expiry_ms = into.next_expiry_ms.min(from.next_expiry_ms);
+            into.next_final_ms = into.next_final_ms.min(from.next_final_ms);
+            into.has_provisional |= from.has_provisional;
             into.count += from.count;
         }
         self.remove_branch(index, pager.ledger);
@@ -298,7 +338,7 @@ impl Keys {
         self.branches.iter_mut().for_each(|branch| branch.leaf.shed(ledger));
     }
 
-    pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
+    pub(crate) fn seal(&mut self, level: Level, sealer: &mut Sealer) {
         // A leaf that was emptied beside a stored neighbour is still here.
         for index in (0..self.branches.len()).rev() {
             let leaf = &self.branches[index].leaf;
@@ -312,8 +352,12 @@ impl Keys {
         let alone = self.branches.len() == 1;
         for branch in &mut self.branches {
             sealer.head.string(&branch.start);
-            sealer.head.number(branch.next_expiry_ms.wrapping_add(1)); // "Never" takes one byte.
-            sealer.head.number(branch.count.into());
+            let (next_ms, flag) = match branch.has_provisional && level >= Level::FOURTH {
+                true => (branch.next_final_ms, HAS_PROVISIONAL),
+                false => (branch.next_expiry_ms(), 0),
+            };
+            sealer.head.number(next_ms.wrapping_add(1)); // "Never" takes one byte.
+            sealer.head.number(u64::from(branch.count) | flag);
             branch.leaf.seal(sealer, alone);
         }
         self.large.seal(sealer);
@@ -324,9 +368,11 @@ impl Keys {
         let branches: SmallVec<_> = head.list(|head| {
             let start: Box<[u8]> = head.string()?.into();
             ledger.memory += start.len();
-            let next_expiry_ms = head.number()?.wrapping_sub(1);
-            let count = head.number()?.try_into().ok()?;
-            Some(Branch { start, next_expiry_ms, count, leaf: Paged::open(head, ledger)? })
+            let (next_final_ms, count) = (head.number()?.wrapping_sub(1), head.number()?);
+            let has_provisional = next_final_ms == 0 || count & HAS_PROVISIONAL != 0;
+            let count = (count & !HAS_PROVISIONAL).try_into().ok()?;
+            let leaf = Paged::open(head, ledger)?;
+            Some(Branch { start, next_final_ms, has_provisional, count, leaf })
         })?;
         let (large, next_expiry_ms) = (LargeValues::open(head)?, earliest_expiry_ms(&branches));
         (!branches.is_empty()).then_some(Self {
@@ -341,7 +387,7 @@ impl Keys {
 }
 
 fn earliest_expiry_ms(branches: &[Branch]) -> u64 {
-    branches.iter().map(|branch| branch.next_expiry_ms).min().unwrap_or(NEVER)
+    branches.iter().map(Branch::next_expiry_ms).min().unwrap_or(NEVER)
 }
 
 fn item(record: &Record, large: &LargeValues, pager: &mut Pager) -> Result<Item, Damage> {

@@ -2,6 +2,7 @@
 
 use super::Keys;
 use crate::Damage;
+use crate::deadline::Due;
 use crate::key_range::{Direction, KeyRange};
 use crate::leaf::{Record, Value};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_SCAN_BYTES};
@@ -93,17 +94,17 @@ impl Keys {
     /// Follows [`Self::due`], for one step of expiry. A leaf that is not at hand is taken to have one such key.
     pub(crate) fn preload_due(
         &mut self,
-        now_ms: u64,
+        due: Due,
         ranges: &[KeyRange],
         pager: &mut Pager,
     ) -> Result<(), Damage> {
         let mut keys = 0;
         for &range in ranges {
             let span = self.span(range);
-            for branch in self.branches[span].iter_mut().filter(|it| it.next_expiry_ms <= now_ms) {
+            for branch in self.branches[span].iter_mut().filter(|it| it.may_have(due)) {
                 keys += branch.leaf.preload(pager)?.map_or(1, |leaf| {
                     let records = leaf.range(range.start, range.end);
-                    records.filter(|it| it.due_ms().is_some_and(|at| at <= now_ms)).count()
+                    records.filter(|it| it.due_ms().is_some_and(|at| due.takes(at))).count()
                 });
                 if keys >= MAX_EXPIRED_PER_STEP {
                     return Ok(());

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::{Keys, item};
+use crate::deadline::Due;
 use crate::key_range::{Direction, KeyRange};
 use crate::limits::MAX_SCAN_BYTES;
 use crate::paged::Pager;
@@ -23,7 +24,7 @@ impl Keys {
     /// which is the same on every replica however its leaves are cut.
     pub(crate) fn due(
         &mut self,
-        now_ms: u64,
+        due: Due,
         ranges: &[KeyRange],
         limit: usize,
         pager: &mut Pager,
@@ -31,10 +32,13 @@ impl Keys {
         let mut keys = Vec::new();
         for &range in ranges {
             let span = self.span(range);
-            for branch in self.branches[span].iter_mut().filter(|it| it.next_expiry_ms <= now_ms) {
+            for branch in self.branches[span].iter_mut().filter(|it| it.may_have(due)) {
+                if branch.next_final_ms == 0 {
+                    branch.index_again(pager)?;
+                }
                 let records = branch.leaf.load(pager)?.range(range.start, range.end);
-                let due = records.filter(|record| record.due_ms().is_some_and(|at| at <= now_ms));
-                keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
+                let taken = records.filter(|it| it.due_ms().is_some_and(|at| due.takes(at)));
+                keys.extend(taken.take(limit - keys.len()).map(|record| record.key.to_vec()));
                 if keys.len() == limit {
                     return Ok(keys);
                 }
@@ -48,7 +52,7 @@ impl Keys {
         if self.next_expiry_ms() > now_ms {
             return 0;
         }
-        self.branches.iter().filter(|it| it.next_expiry_ms <= now_ms).take(limit).count()
+        self.branches.iter().filter(|it| it.next_expiry_ms() <= now_ms).take(limit).count()
     }
 
     /// Whether any key of the range is due. It loads no leaf but the first and the last.
@@ -61,13 +65,13 @@ impl Keys {
         let span = self.span(range);
         let mut branches = self.branches[span].iter_mut();
         let ends = [branches.next(), branches.next_back()].into_iter().flatten();
-        for branch in ends.filter(|it| it.next_expiry_ms <= now_ms) {
+        for branch in ends.filter(|it| it.next_expiry_ms() <= now_ms) {
             let mut records = branch.leaf.load(pager)?.range(range.start, range.end);
             if records.any(|record| record.due_ms().is_some_and(|at| at <= now_ms)) {
                 return Ok(true);
             }
         }
-        Ok(branches.any(|it| it.next_expiry_ms <= now_ms))
+        Ok(branches.any(|it| it.next_expiry_ms() <= now_ms))
     }
 
     pub(crate) fn scan(

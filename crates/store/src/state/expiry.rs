@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use super::{Contents, State};
 use crate::body::{WriteView, own_part};
-use crate::deadline::{Deadline, NEVER};
+use crate::deadline::{Deadline, Due, NEVER};
 use crate::holds::{Claim, Holds};
 use crate::key_range::KeyRange;
 use crate::limits::MAX_EXPIRED_PER_STEP;
@@ -27,6 +27,20 @@ impl State {
     pub fn end_ms(&self) -> Option<u64> {
         let is_open = self.contents.stage == super::Stage::Open && !self.is_sealed();
         Some(self.contents.deletion_ms()).filter(|it| *it != NEVER && is_open)
+    }
+
+    /// Like [`Self::next_expiry_ms`], for [`crate::Command::Lapse`]. What is due may be held.
+    #[inline]
+    pub fn next_lapse_ms(&self) -> Option<u64> {
+        let Self { contents, .. } = self;
+        let at_ms = contents.final_deletion_ms().min(contents.keys.next_final_ms());
+        Some(at_ms).filter(|it| *it != NEVER && contents.stage == super::Stage::Open)
+    }
+
+    /// Whether any trade holds keys here.
+    #[inline]
+    pub fn holds_any(&self) -> bool {
+        self.contents.holds_any()
     }
 
     /// Whether only its holds keep the partition from expiring at this time.
@@ -70,19 +84,22 @@ impl State {
 impl Contents {
     /// Deletes what is due, except that a provisional deadline is only made final.
     #[cold]
-    pub(super) fn expire(&mut self, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
-        let (now_ms, shuts_out) = (self.now_ms, self.level >= Level::THIRD);
-        self.deadline = self.deadline.map(|it| it.confirm(now_ms, self.level).unwrap_or(it));
-        if self.deletion_ms() <= now_ms && !self.holds_any() {
+    pub(super) fn expire(&mut self, by: Due, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
+        let (Due::Agreed(now_ms) | Due::Counted(now_ms)) = by;
+        let (level, shuts_out) = (self.level, self.level >= Level::THIRD);
+        if let Some(deadline) = self.deadline.as_mut().filter(|it| by.takes(it.due_ms())) {
+            *deadline = deadline.confirm(now_ms, level).unwrap_or(*deadline);
+        }
+        if self.final_deletion_ms() <= now_ms && !self.holds_any() {
             return self.delete_partition(true, pager);
         }
         let (mut expired, named) = (Vec::new(), Claim::of_write(own_part(body)));
         let ranges = searched(self.holds.as_deref(), self.level);
         let first = searched_first(&named, &ranges, self.level);
         let mut due =
-            BTreeSet::from_iter(self.keys.due(now_ms, &first, MAX_EXPIRED_PER_STEP, pager)?);
+            BTreeSet::from_iter(self.keys.due(by, &first, MAX_EXPIRED_PER_STEP, pager)?);
         if let room @ 1.. = MAX_EXPIRED_PER_STEP - due.len() {
-            let others = self.keys.due(now_ms, &ranges, MAX_EXPIRED_PER_STEP, pager)?.into_iter();
+            let others = self.keys.due(by, &ranges, MAX_EXPIRED_PER_STEP, pager)?.into_iter();
             due.extend(Vec::from_iter(others.filter(|it| !due.contains(it)).take(room)));
         }
         for key in due {
@@ -108,7 +125,7 @@ impl Contents {
     /// For [`Self::expire`], in a command with this clock.
     pub(super) fn preload_expiry(
         &mut self,
-        clock: Clock,
+        (clock, by): (Clock, Due),
         body: &[u8],
         pager: &mut Pager,
     ) -> Result<(), Damage> {
@@ -118,8 +135,8 @@ impl Contents {
         let (level, named) = (self.level.max(clock.level), Claim::of_write(own_part(body)));
         let ranges = searched(self.holds.as_deref(), level);
         named.iter().try_for_each(|it| self.keys.preload_count(it.keys(), pager))?;
-        self.keys.preload_due(clock.now_ms, &searched_first(&named, &ranges, level), pager)?;
-        self.keys.preload_due(clock.now_ms, &ranges, pager)
+        self.keys.preload_due(by, &searched_first(&named, &ranges, level), pager)?;
+        self.keys.preload_due(by, &ranges, pager)
     }
 
     /// Whether a write names a key that is still due after its own step of expiry.
@@ -150,9 +167,12 @@ impl Contents {
 
     /// Whether only its holds keep the partition from being deleted, with whatever is written meanwhile.
     pub(super) fn is_end_put_off(&self, now_ms: u64) -> bool {
+        self.holds_any() && self.final_deletion_ms() <= now_ms
+    }
+
+    fn final_deletion_ms(&self) -> u64 {
         let deadline = self.deadline.filter(|it| it.provisional_ttl_ms().is_none());
-        self.holds_any()
-            && deadline.map_or(NEVER, Deadline::at_ms).min(self.lifetime_end_ms()) <= now_ms
+        deadline.map_or(NEVER, Deadline::at_ms).min(self.lifetime_end_ms())
     }
 }
 

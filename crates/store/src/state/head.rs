@@ -77,7 +77,7 @@ impl Contents {
         }
         head.string(&self.note);
         self.read_budget.seal(head);
-        self.keys.seal(sealer);
+        self.keys.seal(self.level, sealer);
         self.results.seal(self.retention.kept_from_ms(), sealer);
         sealer.head.push(self.history.is_some().into());
         if let Some(history) = &mut self.history {

@@ -9,6 +9,7 @@
 use super::{Contents, State, direction};
 use crate::body::{ActionView, PutView, TestView, WriteView, is_trade, own_part};
 use crate::command::CommandView;
+use crate::deadline::Due;
 use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
@@ -58,7 +59,7 @@ impl State {
                 contents.results.preload(id, sender, &mut pager)
             }
             Some(CommandView::Write { id, sender, body, clock }) => {
-                contents.preload_for_clock(clock, body, &mut pager)?;
+                contents.preload_for_clock((clock, Due::Agreed(clock.now_ms)), body, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)?;
                 contents.preload_other_results(id, body, &mut pager)?;
                 // A commit reads no value.
@@ -70,7 +71,10 @@ impl State {
                 contents.preload_for_write(own_part(body), turn, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
-                contents.preload_for_clock(clock, &[], &mut pager)
+                contents.preload_for_clock((clock, Due::Agreed(clock.now_ms)), &[], &mut pager)
+            }
+            Some(CommandView::Lapse(clock)) => {
+                contents.preload_for_clock((clock, Due::Counted(clock.now_ms)), &[], &mut pager)
             }
             Some(
                 CommandView::Annotate { .. }
@@ -129,12 +133,12 @@ impl Contents {
     /// For the keys that expire at this time, and for the record of any change.
     fn preload_for_clock(
         &mut self,
-        clock: Clock,
+        time: (Clock, Due),
         body: &[u8],
         pager: &mut Pager,
     ) -> Result<(), Damage> {
         self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
-        self.preload_expiry(clock, body, pager)
+        self.preload_expiry(time, body, pager)
     }
 
     /// A decision looks for a result under its attempt's ID too, and its end and a preparation for those under the client's.

@@ -35,7 +35,7 @@ macro_rules! kinds {
     };
 }
 
-kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish);
+kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish, Lapse);
 kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Seal, Drop);
 kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
@@ -102,6 +102,7 @@ impl Dice {
         let clock =
             Clock { level, is_agreed: self.below(10) > 0, ..Clock::agreed(now_ms, RETENTION_MS) };
         let command = match self.below(40) {
+            1 if now_ms.is_multiple_of(2) => Command::Lapse(clock),
             0 | 1 => Command::Tick(clock),
             2 => Command::Retire(clock),
             3 if now_ms.is_multiple_of(2) => Command::Establish(Version(0)),

@@ -97,6 +97,20 @@ fn late_copies_of_its_steps_do_not_apply_a_part_again() {
 }
 
 #[test]
+fn a_held_key_lapses_only_after_the_commit() {
+    let mut replica = Replica::new();
+    let lapse = Clock { now_ms: START_MS + 10, level: Level::FOURTH, ..Clock::default() };
+    replica.act([put_for("held", 10), put_for("free", 10)]);
+    let attempt = replica.hold(add("held", 1));
+    replica.apply(&Command::Lapse(lapse));
+    assert_eq!(replica.value("free"), None);
+    replica.end(attempt, TradeStep::Commit);
+    assert_eq!(replica.value("held"), Some(text("2")));
+    replica.apply(&Command::Lapse(lapse));
+    assert_eq!(replica.value("held"), None);
+}
+
+#[test]
 fn a_held_key_expires_and_a_match_ends_only_after_the_commit() {
     let mut replica = Replica::new();
     replica.state = replica.state.ending_at(Some(START_MS + 50));

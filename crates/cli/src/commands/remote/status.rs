@@ -342,7 +342,7 @@ fn lacking_time(reports: &[Report]) -> Option<String> {
     let nodes = Vec::from_iter(statuses.filter(|it| it.lacks_time).map(|it| it.node));
     (!nodes.is_empty()).then(|| {
         format!(
-            "{}: too few zones have confirmed the time since the start, so nothing expires there. If \
+            "{}: too few zones have confirmed the time since the start, so keys expire late there. If \
              that lasts, and you know their clocks to be right, run `edgeward cluster accept-time`.",
             names(&nodes)
         )
