@@ -18,7 +18,9 @@ mod questions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use edgeward_schema::{Catalog, Header, Level, LogRecord, PeerMessage, PeerRuns, SYSTEM_KEYSPACE};
+use edgeward_schema::{
+    Catalog, Header, Level, LogRecord, PeerMessage, PeerRuns, Position, SYSTEM_KEYSPACE,
+};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -167,19 +169,30 @@ impl Runs {
         self.peers.get(&header.from.node).is_some_and(|it| it.runs.has_ended(header.run_id))
     }
 
-    /// What to tell the sender of a frame that is not read, unless it has just been told. `watermark` is for
-    /// when this node cannot say that the run is superseded.
+    /// What to tell the sender of a frame that is not read, unless it has just been told.
+    ///
+    /// Below level 4 a run exits only for a second watermark with a later boot. A successor on another disk
+    /// leaves none, so one follows the true `watermark`, by which alone the run judges its disk.
     pub(crate) fn dismissal(
         &mut self,
         header: &Header,
         watermark: PeerMessage,
         now: Instant,
-    ) -> Option<PeerMessage> {
-        let (may_say, run) = (self.records_ends && self.has_ended(header), header.run_id);
-        let peer = self.peers.entry(header.from.node).or_default();
-        (now >= peer.dismiss_at).then(|| peer.dismiss_at = now + timeouts::ASK_AGAIN)?;
-        let peers = vec![(header.from.node, run)];
-        Some(if may_say { PeerMessage::Superseded { peers, own: Vec::new() } } else { watermark })
+    ) -> Vec<PeerMessage> {
+        let (has_ended, node, run_id) = (self.has_ended(header), header.from.node, header.run_id);
+        let peer = self.peers.entry(node).or_default();
+        if now < peer.dismiss_at {
+            return Vec::new();
+        }
+        peer.dismiss_at = now + timeouts::ASK_AGAIN;
+        let position = Position { boot: header.position.boot.saturating_add(1), ..header.position };
+        match (has_ended, self.records_ends) {
+            (false, _) => vec![watermark],
+            (true, false) => vec![watermark, PeerMessage::Watermark { run_id, position }],
+            (true, true) => {
+                vec![PeerMessage::Superseded { peers: vec![(node, run_id)], own: Vec::new() }]
+            }
+        }
     }
 
     /// A peer has been heard from, by a frame that may be read.

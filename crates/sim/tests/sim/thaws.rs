@@ -98,6 +98,23 @@ fn nor_does_it_count_with_a_mate_that_has_restarted_since() -> Result<(), Violat
     Ok(())
 }
 
+/// No boot of its own disk is later, and no mate will read it again.
+#[test]
+fn a_run_that_thaws_after_an_empty_disk_took_its_place_exits() -> Result<(), Violation> {
+    for level in [Level::THIRD, Level::FOURTH] {
+        let (mut cluster, nodes) = settled(CLUSTERS[1], level)?;
+        cluster.freeze_and_copy(nodes[1]);
+        cluster.wipe(nodes[1]);
+        catch_up(&mut cluster)?;
+        write_through(&mut cluster, nodes[0])?;
+        cluster.thaw(nodes[1]);
+        cluster.wait(3000)?;
+        assert_eq!(cluster.tally().get(Rare::Superseded), 1, "the thawed process must exit");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// `c` has never met the run that freezes.
 #[test]
 fn a_report_from_before_the_freeze_does_not_count_with_one_from_after() -> Result<(), Violation> {
