@@ -92,7 +92,11 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
 }
 
 fn adopt(data: &Path, accepts_loss: bool) -> anyhow::Result<()> {
-    match Letterbox::of(data)?.post(accepts_loss)? {
+    let letterbox = Letterbox::of(data)?;
+    // Another command would take this one's word out of the box, which is also how a node says yes.
+    let turn = std::fs::File::open(data).and_then(|folder| folder.lock().map(|()| folder));
+    let _turn = turn.with_context(|| format!("cannot lock {}", data.display()))?;
+    match letterbox.post(accepts_loss)? {
         Reply::Taken => announce!("The files in {} now count as the latest.", data.display()),
         Reply::Refused => bail!(GONE_BACK),
         Reply::Unread => bail!(

@@ -109,6 +109,16 @@ fn a_word_for_a_stopped_node_is_refused_and_holds_for_no_start() {
 }
 
 #[test]
+fn two_words_at_once_for_a_stopped_node_are_both_refused() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.kill_all().unwrap();
+    let posted = "until compgen -G \"/dev/shm/edgeward-word-*-$lock\"; do sleep 0.05; done";
+    let lock = "lock=$(printf %x $(stat -c %i $OUT/n0/data/lock))";
+    let text = run(&cluster, 1, &format!("{lock}; edgeward {ADOPT} & {posted}; edgeward {ADOPT}"));
+    assert_eq!(text.matches("start the node first").count(), 2, "{text}");
+}
+
+#[test]
 fn the_wait_of_a_node_that_hears_no_peer_is_ended_on_its_host_with_no_restart() {
     let cluster = TestCluster::running(1, &[]);
     run(&cluster, 0, "edgeward keyspace create solo --f-d 0");
