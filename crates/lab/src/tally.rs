@@ -159,7 +159,7 @@ pub(crate) enum Count {
     Leading,
     LiveIntents,
     ShortOfReplicas,
-    /// The partitions that still have a group in a lost zone, as the nodes outside it count them.
+    /// The partitions that lack a leader or still have a group in a lost zone, as the nodes outside it count them.
     Unrepaired,
 }
 

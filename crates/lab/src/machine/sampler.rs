@@ -173,8 +173,8 @@ impl Sampler {
             |it: &Outage| it.scope.lost_zone().is_some() && it.takes(node, &plan.topology);
         if !plan.outages.iter().any(is_lost) {
             // A node that runs and does not say must not pass for none.
-            let short = text.as_ref().and_then(|text| total(text, IN_DARK_ZONES));
-            self.level(Count::Unrepaired, short.unwrap_or(1));
+            let read = |name| text.as_ref().and_then(|text| total(text, name)).unwrap_or(1);
+            self.level(Count::Unrepaired, read(IN_DARK_ZONES) + read(LEADERLESS));
         }
         let Some(text) = text else { return };
         leaders.set(node, total(&text, LEADING).unwrap_or(0));

@@ -52,9 +52,12 @@ impl Recorded {
         recorded
     }
 
-    /// The step that the changelog asks for.
+    /// The step that the changelog asks for. A disk that its release has tied must open unaided.
     fn tie(&self, node: NodeId) {
-        run(self, 0, &format!("edgeward disk tie --data {}", self.data_folder(node).display()));
+        let data = self.data_folder(node);
+        if !data.join("disk/tie").exists() {
+            run(self, 0, &format!("edgeward disk tie --data {}", data.display()));
+        }
     }
 
     /// A file in which the script noted what it did.
