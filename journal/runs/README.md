@@ -41,3 +41,4 @@ What checks and measurements found, each on the commit that it names.
 - [The record of `fa0d5637`](the-record-of-fa0d5637.md), beside `559070fa`: the fixes made trades slower, and on both a zone's loss fails many requests elsewhere.
 - [A second reader of request IDs, clocks, forks and transfers](breaking-ids-clocks-and-forks.md): needless forks, a copy that old nodes dropped, and verdicts on the changed tests.
 - [A second reader of restores](breaking-restores.md): a cut of editions that never served together, repeats that did harm, and verdicts on the changed tests.
+- [A second reader of superseded runs, ties and adoptions](breaking-restarts-and-disks.md): a thawed run that never exited, and verdicts on the changed tests.
