@@ -17,6 +17,11 @@ Options for the hang, dropped on paper:
 - Have a serving run exit when it must outbid. Late gossip about a mistaken start would then stop a sound node.
 - Send only the raised watermark. A run that has had no answer from that neighbour would take its disk for old.
 
+If the two are split over frames and overtake each other, a superseded run can still take its disk for old. That loses nothing.
+
+The fix shifted seed 200000387, which then showed a wrong check: a trade with a part in a replaced edition was answered with the failed condition of a part that still serves.
+That says nothing of the replaced one. The check now fails such an answer only if the condition is the replaced part's.
+
 A process of `871cc16f` understands neither message. If it thaws among newer neighbours, it serves nothing until it is restarted.
 
 ## What held
@@ -51,3 +56,5 @@ These verdicts are by reading.
 | Three expected failures of seeds were dropped | The 300 seeds no longer excuse one, which is stricter. But three open bugs have lost their only test, as their rows say. |
 | `repair_s` counts groups in the lost zone | Weaker: a partition with no leader passed for repaired. **It counts again.** The old sum never came to rest under load, and nobody saw which half did not. The directory, and shortfalls elsewhere, are still left out. |
 | Two stories of a slow receiver | **Not as strict, by design.** An urgent repair has 10 s for 19 MB, where it had 5, and a refill must send 5 MiB in 3 s, where it sent 11. Urgency no longer overrides the receiver. The first also gained an upper bound. |
+| `0907741b`: groups of five have 20 s again, and only a partition that has just ended gets more time for leftovers | Stricter: both only remove excuses. A match whose floor a node first learns in the last moment is not excused, so a false alarm is possible. |
+| `e76e353e`: a mate that restarted before it heard of a predecessor is asked to report again | Safe: it only adds a question, and the mate still counts only once it has answered again. It stops asking once the new run has reported. |

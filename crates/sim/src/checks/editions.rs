@@ -66,6 +66,16 @@ impl Editions {
             _ => false,
         };
         let shows_something = match result {
+            // A failed condition says something only of its own part.
+            Ok(Answer::Written(written))
+                if let (Operation::Trade(trade), Some(failed)) =
+                    (operation, written.failed_condition) =>
+            {
+                let mut owners = trade.parts.iter().flat_map(|part| {
+                    std::iter::repeat_n(&part.address, part.body.step_counts().0 as usize)
+                });
+                owners.nth(failed as usize).is_none_or(is_replaced)
+            }
             Ok(_) => true,
             // Another part may have finished in an edition that still serves.
             Err(_) if matches!(operation, Operation::Trade(_)) => false,
