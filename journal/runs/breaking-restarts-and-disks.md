@@ -50,11 +50,12 @@ These verdicts are by reading.
 | The model of thaws, and the failing disk's story | Stricter. Only a superseded run must restart before it counts as recovered. |
 | The simulator drops a thawed process's answers to requests that were given up | Sound, since no client waits for them. |
 | Tests and the audit adopt after the start. The probation's tests are gone | As strict for what still exists. |
-| Every released disk was tied before it was opened | It would have hidden a tied disk that needs the step. **Now only a disk with no tie gets it.** No archive has disks of `871cc16f` yet. |
+| Every released disk was tied before it was opened | It would have hidden a tied disk that needs the step. **Now only a disk with no tie gets it.** |
 | A zone that goes back under its seals expects only the disks that lost something to be old | As strict: the set is exact, and has at least two. |
 | A fork's slots are traced with their own generation | Sound. They are still compared within that generation, and other replicas are judged as before. |
 | Three expected failures of seeds were dropped | The 300 seeds no longer excuse one, which is stricter. But three open bugs have lost their only test, as their rows say. |
 | `repair_s` counts groups in the lost zone | Weaker: a partition with no leader passed for repaired. **It counts again.** The old sum never came to rest under load, and nobody saw which half did not. The directory, and shortfalls elsewhere, are still left out. |
 | Two stories of a slow receiver | **Not as strict, by design.** An urgent repair has 10 s for 19 MB, where it had 5, and a refill must send 5 MiB in 3 s, where it sent 11. Urgency no longer overrides the receiver. The first also gained an upper bound. |
-| `0907741b`: groups of five have 20 s again, and only a partition that has just ended gets more time for leftovers | Stricter: both only remove excuses. A match whose floor a node first learns in the last moment is not excused, so a false alarm is possible. |
+| `0907741b`: groups of five have 20 s again, and only a partition that has just ended gets more time for leftovers | Stricter: both only remove excuses. It was too strict for a replica that appeared in the last seconds, and failed two sound seeds. |
+| `be4d1400`: such a replica gets that time too | Sound, and still stricter than `871cc16f`. It applies only to a partition that never began, and the pages must still go. |
 | `e76e353e`: a mate that restarted before it heard of a predecessor is asked to report again | Safe: it only adds a question, and the mate still counts only once it has answered again. It stops asking once the new run has reported. |
