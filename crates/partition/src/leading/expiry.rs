@@ -37,11 +37,28 @@ pub(super) struct Expiry {
     /// When something in the state is next due, by the agreed clock.
     next_ms: Option<NonZeroU64>,
     /// The same for a leader with no agreed time, which leaves provisional deadlines alone.
-    next_lapse_ms: Option<NonZeroU64>,
+    next_lapse_ms: ShortTime,
     /// Whether it has had its turn, and waits only for its head. Thousands may be due at one time.
     has_turn: bool,
     /// Steps that were added since the last one that waited for the leader's own commands to apply.
     extra_steps: u8,
+}
+
+/// A time or none, in the six bytes that a leader has to spare. One after the year 10,000 counts as earlier.
+#[derive(Clone, Copy, Default)]
+struct ShortTime([u8; 6]);
+
+impl ShortTime {
+    fn new(at_ms: Option<NonZeroU64>) -> Self {
+        let [low @ .., _, _] = at_ms.map_or(0, NonZeroU64::get).min((1 << 48) - 1).to_le_bytes();
+        Self(low)
+    }
+
+    fn get(self) -> Option<NonZeroU64> {
+        let mut bytes = [0; 8];
+        bytes[..6].copy_from_slice(&self.0);
+        NonZeroU64::new(u64::from_le_bytes(bytes))
+    }
 }
 
 impl Expiry {
@@ -50,7 +67,7 @@ impl Expiry {
     }
 
     fn has_lapsed(&self, view: View) -> bool {
-        self.next_lapse_ms.is_some_and(|at| Some(at.get()) <= lapsed_ms(view))
+        self.next_lapse_ms.get().is_some_and(|at| Some(at.get()) <= lapsed_ms(view))
     }
 
     /// Looks at a state that has changed, and sets the timer for whatever is due next.
@@ -69,7 +86,7 @@ impl Expiry {
         };
         let found = core.with_state(env, |it, _| Ok((look(it), generation.observe(it))));
         let Some(((mut next_ms, lapse_ms, is_deleted), is_news)) = found else { return };
-        self.next_lapse_ms = lapse_ms;
+        self.next_lapse_ms = ShortTime::new(lapse_ms);
         if (is_deleted || is_news) && generation.has_end_to_record(core, env.view()) {
             env.wake_now();
         }
@@ -85,7 +102,8 @@ impl Expiry {
     #[cold]
     fn lapse_ms_of(&self, state: &State, view: View) -> Option<NonZeroU64> {
         let paused_ms = lapsed_ms(view).filter(|_| state.holds_any()).map_or(1, |now_ms| {
-            (now_ms + HELD_LAPSE_PAUSE_MS).min(self.next_lapse_ms.map_or(u64::MAX, NonZeroU64::get))
+            (now_ms + HELD_LAPSE_PAUSE_MS)
+                .min(self.next_lapse_ms.get().map_or(u64::MAX, NonZeroU64::get))
         });
         NonZeroU64::new(state.next_lapse_ms()?.max(paused_ms))
     }
@@ -113,7 +131,7 @@ impl Expiry {
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             (self.has_turn, self.extra_steps) = (false, 0);
             if let Some(now_ms) = lapsed_ms(env.view()) {
-                self.next_lapse_ms = None;
+                self.next_lapse_ms = ShortTime::default();
                 let clock = Clock { now_ms, level: env.view().catalog().level, ..Clock::default() };
                 return generation.propose(&Command::Lapse(clock), core, env);
             }
