@@ -52,7 +52,7 @@ We guessed wrong that a name's binding could go with its last edition. Edition 0
 had that sum too, and went back in place unasked. Each rule was right alone. A name without a sum now begins with a hash of its edition's first version, which also covers a dropped keyspace and a rebuilt directory.
 Saving tombstones in backups would have been exact, but it would carry every deleted name into every edition.
 
-The test was also run with three mistakes planted. They are on the branch `editions-planted-mistakes`.
+The test was also run with three mistakes planted. They are in `78460845`, which [is not shipped](paths-not-taken.md).
 
 | mistake | rounds that failed | how |
 |---|---|---|

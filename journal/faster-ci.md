@@ -36,6 +36,8 @@ That is about eleven minutes of 32 cores. So the target leaves no core idle, and
 
 With these, a run on 24 cores that other work shared passed, though without `paxos`'s tests and most of the simulator's. The lane of real nodes took 269 s for 883 tests, and the audits 196 s.
 
+Two whole runs in fresh clones took 14 min 40 s and 15 min 30 s, on 32 cores that other builds and tests shared. The core's lane ended last, about four minutes after all others.
+
 ## What we did not do
 
 - **Sets of cores,** such as 14 for the core's tests and 18 for real nodes. The core's 9,100 s would take eleven minutes on 14, while real nodes used two fifths of their 18.

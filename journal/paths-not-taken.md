@@ -1,6 +1,6 @@
 # Code that is kept but not shipped
 
-These designs were built, and are not in the product. Their commits are in main's history, as the further parents of one merge that takes none of their changes.
+These designs were built, and are not in the product. Their commits are in main's history, as the further parents of merges that take none of their changes.
 
 | last commit | design | why it is not shipped |
 |---|---|---|
@@ -10,3 +10,7 @@ These designs were built, and are not in the product. Their commits are in main'
 | `14bf0eb8` | [Short turns in an outage, and an earlier cohort](one-promise.md) | It gains in the simulator, and was never timed on real nodes |
 | `db324ea8` | No hints for a new disk | It was never timed |
 | `ccba71db` | Sharing a busy partition's configurations | It was never merged, and has no figures on today's code |
+| `2a321483` | [A sender that grants itself what it sends](granted-snapshots.md), and a switch for fewer handoffs | The first gained nothing. The second gave the best later p99, in one run |
+| `9f473b0f` | No handoff while an election's new members wait for their snapshots | It was never timed |
+| `ba6b54f1` | Joining all nodes' revocations when the directory is rebuilt | A rebuild already needs every node, and takes the newest catalog |
+| `78460845` | [Three mistakes in restores](editions.md) | They are there to be caught |
