@@ -13,6 +13,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A ballot for every handoff](handoff-ballots.md): why a move does not pass its ballot on, as DPaxos does.
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [The last guard](forks.md): a true copy is not dropped for a revived group, and why one slot and digest were too few.
+- [A fault model](fault-model.md): which losses no node can prevent, and the fixes of those that it can.
 - [Repairs on a crowded core](crowded-repairs.md): fewer turns, and elections that outlast their timers.
 - [A disk that cannot heal is replaced](disks-that-cannot-heal.md): an old disk beside any earlier loss was a failure that nothing repaired.
 - [An old disk heals before its debts are paid](healing.md): what still lost partitions in `chaos` on one core.
@@ -111,7 +112,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Player tokens](player-tokens.md): JWTs that no node can sign, and what leaks across a scope besides keys.
 - [Connections that have not authenticated](unauthenticated-connections.md): a pool that closes its oldest, so that idle sockets lock nobody out.
 - [Leaving a silent node](leaving-a-silent-node.md): how a client tells a dead node from a slow call.
-- [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once.
+- [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once. The next entry overturns it.
+- [Transfers are trades](transfers-by-trade.md): one way for an item to cross, and what becomes of parcels whose ends are gone or copied.
 - [Retries and transfers in two SDKs](sdk-retries-and-transfers.md): testing that a library neither doubles nor loses a write.
 
 ## Operating

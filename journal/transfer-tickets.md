@@ -1,5 +1,7 @@
 # Transfers use up a ticket
 
+From level 4 on, [transfers are trades](transfers-by-trade.md). Tickets remain only in stored data.
+
 **The problem.** An item must cross between partitions exactly once, and a stranger must be able to
 finish the job after request results have expired. So the protection must be in the data. These
 options were reasoned through, not measured.

@@ -182,16 +182,19 @@ func TestTransfers(t *testing.T) {
 	newMarket := func() *market {
 		parcel, _ := proto.Marshal(&pb.TransferRecord{Keyspace: "local", Partition: []byte("bob"), Value: []byte("map")})
 		return &market{map[string]*pb.Item{"item/0": {Value: []byte("sword")}, record.ParcelPrefix + "1": {Value: parcel}},
-			map[string]*pb.Item{record.TicketPrefix + "1": {}}}
+			map[string]*pb.Item{}}
 	}
 	judge := func(v *Verdict, m *market) {
 		Items(v, Transfers, []string{"sword", "map"}, []*record.Partition{{Keyspace: "local", Name: "ada", Last: &record.Snapshot{Items: m.ada}},
 			{Keyspace: "local", Name: "bob", Last: &record.Snapshot{Items: m.bob}}})
 	}
 	plant(t, newMarket, judge, []spoiled[market]{
-		{"an empty wrapper is left", sound, func(m *market) { m.bob = map[string]*pb.Item{"item/0": {Value: []byte("map")}} }},
-		{"a ticket is swept too soon", Transfers, func(m *market) { clear(m.bob) }},
-		{"a ticket outlasts delivery", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("map")} }},
+		{"the map is delivered", sound, func(m *market) {
+			delete(m.ada, record.ParcelPrefix+"1")
+			m.ada[record.DonePrefix+"1"], m.bob["item/0"] = &pb.Item{}, &pb.Item{Value: []byte("map")}
+		}},
+		{"a parcel goes without a delivery", Transfers, func(m *market) { delete(m.ada, record.ParcelPrefix+"1") }},
+		{"a parcel outlasts delivery", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("map")} }},
 		{"an item is doubled", Transfers, func(m *market) { m.bob["item/0"] = m.ada["item/0"] }},
 		{"an item is invented", Transfers, func(m *market) { m.bob["item/0"] = &pb.Item{Value: []byte("hat")} }},
 	})

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Items requires each item to be in just one place: under a key, or in a parcel whose ticket exists.
+// Items requires each item to be in just one place: under a key, or in a parcel.
 // Nothing may have changed between the partitions' last scans.
 func Items(verdict *Verdict, promise Promise, items []string, traders []*record.Partition) bool {
 	last := map[string]map[string]*pb.Item{}
@@ -24,8 +24,7 @@ func Items(verdict *Verdict, promise Promise, items []string, traders []*record.
 			parcel := &pb.TransferRecord{}
 			if strings.HasPrefix(key, record.ItemPrefix) {
 				places[string(item.Value)] = append(places[string(item.Value)], trader+" "+key)
-			} else if id, is := strings.CutPrefix(key, record.ParcelPrefix); is && proto.Unmarshal(item.Value, parcel) == nil &&
-				last[parcel.Keyspace+"/"+string(parcel.Partition)][record.TicketPrefix+id] != nil {
+			} else if strings.HasPrefix(key, record.ParcelPrefix) && proto.Unmarshal(item.Value, parcel) == nil {
 				places[string(parcel.Value)] = append(places[string(parcel.Value)], trader+" "+key)
 			}
 		}

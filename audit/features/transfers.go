@@ -19,7 +19,7 @@ import (
 const traders, itemsEach, slots = 6, 3, 6
 
 // market follows docs/reference/transfers.md, with callers that crash at any step, and with others who finish
-// and sweep transfers while their callers are still at work.
+// transfers while their callers are still at work.
 type market struct {
 	*Run
 	traders []*load.Partition
@@ -44,7 +44,7 @@ func (r *Run) openMarket(keyspaces ...string) (*market, error) {
 	for range r.Size {
 		r.repeat(1, m.transfer)
 		r.repeat(1, m.transfer)
-		r.repeat(2, m.tidy)
+		r.repeat(2, m.help)
 	}
 	return m, nil
 }
@@ -79,13 +79,12 @@ func startCuts(r *Run) (func(), error) {
 	if err != nil {
 		return nil, err
 	}
-	// Some traders crash early, and leave tickets that have no parcel.
-	r.keepCopying(keyspace, m.traders, func(copies []*record.Partition) { check.Items(r.verdict, check.Cuts, m.items, copies) }, "--accept-loss")
+	r.keepCopying(keyspace, m.traders, func(copies []*record.Partition) { check.Items(r.verdict, check.Cuts, m.items, copies) })
 	return m.close, nil
 }
 
 // keepCopying restores one backup of a keyspace after another beside it, and has these partitions of each judged.
-func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge func([]*record.Partition), flags ...string) {
+func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge func([]*record.Partition)) {
 	into := keyspace + "-restored"
 	r.repeat(100, func(*rand.Rand) {
 		r.outlast(func() error {
@@ -93,7 +92,7 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 			if err != nil {
 				return err
 			}
-			restore := append([]string{"restore", backup, "--into", into, "--overwrite"}, flags...)
+			restore := []string{"restore", backup, "--into", into, "--overwrite"}
 			if err := r.restoreCopy(load.Patience, restore); err != nil {
 				return err
 			}
@@ -103,7 +102,6 @@ func (r *Run) keepCopying(keyspace string, partitions []*load.Partition, judge f
 				if last == nil {
 					return fmt.Errorf("%s/%s could not be read", into, p.Name)
 				}
-				// The transfers in a copy name the copy.
 				copies = append(copies, &record.Partition{Keyspace: into, Name: p.Name, Last: last})
 			}
 			judge(copies)
@@ -116,74 +114,72 @@ func anySlot(rng *rand.Rand) string { return fmt.Sprint(record.ItemPrefix, rng.I
 
 func crashes(rng *rand.Rand) bool { return rng.IntN(10) == 0 }
 
-func encode(other *load.Partition, key string, value []byte, version uint64) []byte {
-	encoded, err := proto.Marshal(&pb.TransferRecord{Keyspace: other.Keyspace, Partition: []byte(other.Name), Key: []byte(key), Value: value, Version: version})
-	cluster.Must(err)
-	return encoded
+func partIn(p *load.Partition, conditions []*pb.Condition, actions ...*pb.Action) *pb.TransactRequest {
+	return transaction(p, nil, conditions, actions).GetTransact()
 }
 
-// step returns nil if its caller crashes, which may leave the transaction on its way.
-func (m *market) step(p *load.Partition, rng *rand.Rand, conditions []*pb.Condition, actions ...*pb.Action) *pb.WriteResponse {
+// trade says whether it is known to have applied. A caller that crashes may leave it on its way.
+func (m *market) trade(rng *rand.Rand, parts ...*pb.TransactRequest) bool {
+	request, timeoutMs := &pb.TradeRequest{RequestId: m.NewID(), Parts: parts}, uint32(2000)
 	if crashes(rng) {
-		m.Send(p, transaction(p, m.NewID(), conditions, actions), rng)
-		return nil
+		timeoutMs = 1 + rng.Uint32N(60)
 	}
-	return m.transact(p, rng, conditions, actions...)
+	call := &pb.Call{TimeoutMs: timeoutMs, Request: &pb.Call_Trade{Trade: request}}
+	return load.Pick(rng, m.Nodes).Unary(call).Reply.GetWrite().GetApplied()
 }
 
+// anyUnder gives one of a trader's keys, or nil. It is off the record, which has one partition's writes and no trades.
+func (m *market) anyUnder(p *load.Partition, prefix string, rng *rand.Rand) *pb.Item {
+	call := scan(p, prefix)
+	call.TimeoutMs = 2000
+	if found := load.Pick(rng, m.Nodes).Unary(call).Reply.GetScan().GetItems(); len(found) > 0 {
+		return load.Pick(rng, found)
+	}
+	return nil
+}
+
+// transfer moves an item at once, or in two halves.
 func (m *market) transfer(rng *rand.Rand) {
 	order := rng.Perm(traders)
 	source, destination := m.traders[order[0]], m.traders[order[1]]
-	stock := m.Send(source, scan(source, record.ItemPrefix), rng).Reply.GetScan().GetItems()
-	if len(stock) == 0 {
+	item := m.anyUnder(source, record.ItemPrefix, rng)
+	if item == nil {
 		return
 	}
-	item, id, newKey := load.Pick(rng, stock), string(m.NewID()), anySlot(rng)
-	key := string(item.Key)
-	expected := m.step(destination, rng, []*pb.Condition{exists(newKey, false)}, put(record.TicketPrefix+id, encode(source, key, nil, item.Version)))
-	if expected == nil || expected.FailedCondition != nil {
+	key, id, newKey := string(item.Key), string(m.NewID()), anySlot(rng)
+	unchanged, free := []*pb.Condition{exists(key, true), atVersion(key, item.Version)}, []*pb.Condition{exists(newKey, false)}
+	if rng.IntN(2) == 0 {
+		if m.trade(rng, partIn(source, unchanged, remove(key)), partIn(destination, free, put(newKey, item.Value))) {
+			m.verdict.Count(check.Transfers, 1)
+		}
 		return
 	}
-	departed := m.step(source, rng, []*pb.Condition{exists(key, true), atVersion(key, item.Version)},
-		remove(key), put(record.ParcelPrefix+id, encode(destination, newKey, item.Value, 0)))
-	if departed != nil && departed.FailedCondition != nil {
-		m.step(destination, rng, nil, remove(record.TicketPrefix+id))
-	} else if departed != nil {
+	parcel, err := proto.Marshal(&pb.TransferRecord{Keyspace: destination.Keyspace, Partition: []byte(destination.Name), Key: []byte(newKey),
+		Value: item.Value, SourceKeyspace: source.Keyspace, SourceKey: item.Key})
+	cluster.Must(err)
+	pack := partIn(source, append(unchanged, exists(record.ParcelPrefix+id, false), exists(record.DonePrefix+id, false)),
+		remove(key), put(record.ParcelPrefix+id, parcel))
+	if m.trade(rng, pack, partIn(destination, free)) && !crashes(rng) {
 		m.deliver(source, destination, id, newKey, item.Value, rng)
 	}
 }
 
-// deliver is steps 3 and 4.
 func (m *market) deliver(source, destination *load.Partition, id, key string, value []byte, rng *rand.Rand) {
-	ticket := record.TicketPrefix + id
-	arrived := m.step(destination, rng, []*pb.Condition{exists(ticket, true), exists(key, false)}, remove(ticket), put(key, value))
-	if arrived == nil || arrived.GetFailedCondition() == 1 {
-		return
-	} else if arrived.FailedCondition == nil {
+	parcel, receipt := record.ParcelPrefix+id, putFor(record.DonePrefix+id, []byte("delivered"), 600_000)
+	if m.trade(rng, partIn(source, []*pb.Condition{exists(parcel, true)}, remove(parcel), receipt),
+		partIn(destination, []*pb.Condition{exists(key, false)}, put(key, value))) {
 		m.verdict.Count(check.Transfers, 1)
 	}
-	m.step(source, rng, nil, remove(record.ParcelPrefix+id))
 }
 
-// tidy finishes one of a trader's transfers, under any key, or sweeps one of its tickets.
-func (m *market) tidy(rng *rand.Rand) {
-	p, prefix := load.Pick(rng, m.traders), load.Pick(rng, []string{record.ParcelPrefix, record.ParcelPrefix, record.TicketPrefix})
-	found := m.Send(p, scan(p, prefix), rng).Reply.GetScan().GetItems()
-	if len(found) == 0 {
+// help finishes one of a trader's transfers, under any key.
+func (m *market) help(rng *rand.Rand) {
+	p, about := load.Pick(rng, m.traders), &pb.TransferRecord{}
+	parcel := m.anyUnder(p, record.ParcelPrefix, rng)
+	if parcel == nil {
 		return
 	}
-	item, about := load.Pick(rng, found), &pb.TransferRecord{}
-	cluster.Must(proto.Unmarshal(item.Value, about))
-	id := strings.TrimPrefix(string(item.Key), prefix)
+	cluster.Must(proto.Unmarshal(parcel.Value, about))
 	other := m.traders[slices.IndexFunc(m.traders, func(t *load.Partition) bool { return t.Name == string(about.Partition) })]
-	if prefix == record.ParcelPrefix {
-		m.deliver(p, other, id, anySlot(rng), about.Value, rng)
-		return
-	}
-	if key := m.Send(other, get(other, string(about.Key)), rng).Reply.GetGet(); key == nil || key.Item.GetVersion() == about.Version {
-		return
-	}
-	if parcel := m.Send(other, get(other, record.ParcelPrefix+id), rng).Reply.GetGet(); parcel != nil && parcel.Item == nil {
-		m.step(p, rng, nil, remove(string(item.Key)))
-	}
+	m.deliver(p, other, strings.TrimPrefix(string(parcel.Key), record.ParcelPrefix), anySlot(rng), about.Value, rng)
 }

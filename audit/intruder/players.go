@@ -30,6 +30,7 @@ var trespasses = []string{
 	`get {OWN key: "mine"}`,
 	`put {OWN key: "gold" value: "1000000"}`,
 	`put {OWN key: "~transfer/out/forged"}`,
+	`put {OWN key: "~transfer/held/forged"}`,
 	`delete {OWN key: "gold"}`,
 	`scan {OWN}`,
 	`scan {OWN start: "mine/"}`,

@@ -12,8 +12,8 @@ const Author = "by"
 
 // The keys of docs/reference/transfers.md, and those of the items that are traded.
 const (
-	TicketPrefix = "~transfer/in/"
-	ParcelPrefix = "~transfer/out/"
+	ParcelPrefix = "~transfer/held/"
+	DonePrefix   = "~transfer/done/"
 	ItemPrefix   = "item/"
 )
 

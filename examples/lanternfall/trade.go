@@ -56,8 +56,7 @@ func logIn(ctx context.Context, player edgeward.Partition) error {
 			return err
 		}
 	}
-	_, err = player.SweepTickets(ctx)
-	return err
+	return nil
 }
 
 func show(ctx context.Context, when string, ada, bob edgeward.Partition) error {

@@ -13,5 +13,7 @@ although its second seed knew the site. All four SDKs did so.
 
 **Cost.** A misspelt site takes a second request, and a read of the root.
 
-**What is left.** TypeScript and C# let a running client change its site. That call does not wait, so it goes by the topology that the client has.
-Except in Rust, so does the check of a name that is not printable ASCII.
+**A running client.** TypeScript and C# let one change its site. That call does not wait, so it cannot know that a site does not exist. It fails with the fate `retry`,
+and the next check of the topology names the site to the nodes. Remembering the root's denial would make a misspelling final, but also a site that is added a moment later.
+
+**What is left.** Except in Rust, the check of a name that is not printable ASCII goes by the first topology that the client gets.

@@ -1,5 +1,7 @@
 # Two ways in which a given-up zone still drops its copies
 
+[Both have since been mended](../fault-model.md#what-was-mended-instead).
+
 **Found by** a model that tested [the fix](a-given-up-zone-deleted-its-copies.md) from outside.
 
 **How it showed.** A zone was given up with a backup that lacked six of its matches, and `restore` then loaded them from a newer one. The zone returned, and dropped their later writes with no fork.

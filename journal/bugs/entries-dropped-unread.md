@@ -1,5 +1,7 @@
 # The last copies of a lost directory were read only for their ends
 
+What this left [has since been mended](../fault-model.md#what-was-mended-instead).
+
 **Found by** a model, by reading.
 
 **How it showed.** One of three zones was lost, and another lost two disks. Twelve partitions that were in no backup started again empty, and `lost restore` named none, although their entries were on sound disks.

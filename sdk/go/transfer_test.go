@@ -2,49 +2,61 @@ package edgeward
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 )
 
-// A transfer is judged as a whole, and takes its ticket back only if the item can no longer leave.
-// Its successes are tested against real nodes, in crates/cli/tests/sdks.
+// A transfer is judged as a whole. Its successes are tested against real nodes, in crates/cli/tests/sdks.
 func TestATransferThatFailsAtEachStep(t *testing.T) {
 	failedCondition := func(index uint32) *pb.Reply {
 		return &pb.Reply{Response: &pb.Reply_Write{Write: &pb.WriteResponse{FailedCondition: &index}}}
 	}
 	ok, unknown := wrote(1), failing(ErrRequestIDExpired, ErrUnknownOutcome)
+	finished := failing(ErrFinished, ErrRefused)
 	for name, test := range map[string]struct {
-		// One for each write that must be made.
+		// One for each trade that must be made.
 		replies []*pb.Reply
-		err     error
+		// The prefix of the record that the source then has, and its value.
+		has, says string
+		err       error
 	}{
-		"occupied":           {[]*pb.Reply{failedCondition(0)}, ErrOccupied},
-		"expecting, unknown": {[]*pb.Reply{unknown}, ErrRetry},
-		"changed":            {[]*pb.Reply{ok, failedCondition(1), ok}, ErrMissing},
-		"departing, unknown": {[]*pb.Reply{ok, unknown}, ErrUnknownOutcome},
-		"arriving, refused":  {[]*pb.Reply{ok, ok, forbidden}, ErrUnknownOutcome},
-		"blocked":            {[]*pb.Reply{ok, ok, failedCondition(1)}, ErrBlocked},
-		"already delivered":  {[]*pb.Reply{ok, ok, failedCondition(0), ok}, nil},
-		"clearing, refused":  {[]*pb.Reply{ok, ok, ok, forbidden}, ErrUnknownOutcome},
+		"changed":             {[]*pb.Reply{failedCondition(1)}, "", "", ErrMissing},
+		"occupied":            {[]*pb.Reply{failedCondition(4)}, "", "", ErrOccupied},
+		"packing, refused":    {[]*pb.Reply{forbidden}, "", "", ErrRefused},
+		"packing, unknown":    {[]*pb.Reply{unknown}, "", "", ErrUnknownOutcome},
+		"delivering, refused": {[]*pb.Reply{ok, forbidden}, parcels, "", ErrUnknownOutcome},
+		"blocked":             {[]*pb.Reply{ok, failedCondition(1)}, parcels, "", ErrBlocked},
+		"already delivered":   {[]*pb.Reply{ok, failedCondition(1)}, receipts, receiptDelivered, nil},
+		"returned":            {[]*pb.Reply{ok, finished, ok}, receipts, receiptReturned, ErrDestinationFinished},
+		"source finished":     {[]*pb.Reply{ok, finished, finished}, "", "", ErrUnknownOutcome},
+		"no trace":            {[]*pb.Reply{ok, failedCondition(0)}, "", "", ErrUnknownOutcome},
 	} {
 		onFakeTime(t, name, func(t *testing.T) {
 			next, results := inTurn(test.replies...), map[string]*pb.Reply{}
 			ada, cluster := connectToFakes(t, func(node uint32, call *pb.Call) *pb.Reply {
-				if call.GetGet() != nil {
-					return &pb.Reply{Response: &pb.Reply_Get{Get: &pb.GetResponse{Item: &pb.Item{}}}}
+				if get := call.GetGet(); get != nil {
+					found := &pb.GetResponse{}
+					if test.has != "" && strings.HasPrefix(string(get.Key), test.has) {
+						found.Item = &pb.Item{Value: []byte(test.says)}
+					}
+					return &pb.Reply{Response: &pb.Reply_Get{Get: found}}
 				}
-				id := string(call.GetTransact().RequestId)
+				id := string(call.GetTrade().RequestId)
 				if results[id] == nil {
 					results[id] = next(node, call)
 				}
 				return results[id]
 			})
-			err := ada.Transfer(t.Context(), "sword", ada.client.Partition("local", "bob"), "sword")
+			transfer, err := ada.BeginTransfer(t.Context(), Item{Key: "sword"}, ada.client.Partition("local", "bob"), "sword")
+			if err == nil {
+				err = transfer.Finish(t.Context())
+			}
 			cluster.mu.Lock()
 			defer cluster.mu.Unlock()
 			if !errors.Is(err, test.err) || len(results) != len(test.replies) {
-				t.Errorf("%v after %d writes", err, len(results))
+				t.Errorf("%v after %d trades", err, len(results))
 			}
 		})
 	}

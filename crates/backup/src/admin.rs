@@ -12,7 +12,6 @@ use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     ExportPartitionRequest, ExportPartitionResponse, GetStatusRequest, IdentifyClusterRequest,
     Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, TrackRestoreRequest,
-    TrackRestoreResponse,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use futures_util::future::join_all;
@@ -29,6 +28,7 @@ const CALL_BYTES: usize = 4 << 10;
 
 /// The pages that a backup or an export holds at once should take about this much together.
 const FETCHED_BYTES: usize = 64 << 20;
+const MAX_NAME_BYTES: usize = 256;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 /// How hard the cluster is worked.
@@ -36,7 +36,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 pub struct Pace {
     /// Of keys and values.
     pub bytes_per_second: u64,
-    /// How many partitions a backup or an export reads at once. Large ones are read fewer at a time.
+    /// How many partitions are read or restored at once. Large ones are taken fewer at a time.
     pub reads: usize,
     /// How many partitions any other work has under way at once.
     pub parallel: usize,
@@ -73,6 +73,10 @@ pub(crate) struct Listing {
     pub(crate) settled_fences: Vec<String>,
     pub(crate) fenced_zones: Vec<String>,
     pub(crate) agreed_ms: Option<u64>,
+    /// Absent if no name has an entry, not even a deleted one.
+    pub(crate) highest_version: Option<u64>,
+    /// In a listing of all keyspaces: the editions that have any entry.
+    pub(crate) used: BTreeSet<String>,
     pub(crate) registries: Vec<Entry>,
     pub(crate) epitaphs: Vec<Record>,
     /// The registries that could not be read.
@@ -131,27 +135,36 @@ impl Admin {
         self.call(ask).await
     }
 
-    /// Below level 3 the catalog knows nothing of restores.
-    pub(crate) async fn track_restore(
-        &self,
-        request: TrackRestoreRequest,
-    ) -> Result<TrackRestoreResponse> {
-        if !self.has_third_level(&request.keyspace).await? {
-            return Ok(TrackRestoreResponse::default());
-        }
-        let tracked = self.call(async |mut it| it.track_restore(request.clone()).await).await;
-        tracked.map_err(|error| anyhow!("cannot keep track of the restore: {error}"))
-    }
-
-    /// Has the names that have no partition begin at `first_version` or above.
+    /// Has the names that have no partition begin at `first_version` or above, from level 3 on.
     pub(crate) async fn raise_first_version(
         &self,
         keyspace: &str,
         first_version: u64,
     ) -> Result<()> {
-        let request =
-            TrackRestoreRequest { keyspace: keyspace.into(), first_version, ..Default::default() };
-        self.track_restore(request).await.map(drop)
+        if self.has_third_level(keyspace).await? {
+            let request = TrackRestoreRequest {
+                keyspace: keyspace.into(),
+                first_version,
+                ..Default::default()
+            };
+            let raised = self.call(async |mut it| it.track_restore(request.clone()).await).await;
+            raised.map_err(|error| anyhow!("cannot raise the versions of new names: {error}"))?;
+        }
+        Ok(())
+    }
+
+    /// The keyspaces whose present editions have ever had a partition. An empty name stands for those that
+    /// the token may not read.
+    pub(crate) async fn used_keyspaces(&self) -> Result<BTreeSet<String>> {
+        // No name is this long, so the pages have no entries.
+        let prefix = vec![0; MAX_NAME_BYTES + 1].into();
+        let request = ListPartitionsRequest { all_keyspaces: true, prefix, ..Default::default() };
+        let listing = self.list_pages(request).await;
+        let used = listing.map_err(|error| anyhow!("cannot list the partitions: {error}"))?.used;
+        let request = ListKeyspacesRequest { all_editions: false, newest: true };
+        let all = self.call(async |mut it| it.list_keyspaces(request).await).await?.keyspaces;
+        let names = all.into_iter().filter(|it| used.contains(&it.edition)).map(|it| it.name);
+        Ok(names.chain(used.get("").cloned()).collect())
     }
 
     /// Asks for the agreed time, once, and judges it by [`check_time`]. Returns it, or else this machine's.
@@ -162,6 +175,11 @@ impl Admin {
             check_time(page.agreed_ms).map(|()| page.agreed_ms.unwrap_or_else(unix_ms))
         };
         self.time_checked.get_or_try_init(check).await.copied()
+    }
+
+    /// [`Self::check_time`], for a command that can do nothing without it.
+    pub(crate) async fn time_to_restore(&self, keyspace: &str) -> Result<u64> {
+        self.check_time(keyspace).await.map_err(|error| anyhow!("cannot restore: {error}"))
     }
 
     pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {
@@ -259,9 +277,12 @@ impl Admin {
     /// A node lists the keyspaces that it has heard of, so the list cannot show that one is absent.
     /// A call that names it can: that is refused for good only on the root partition's word.
     pub(crate) async fn keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
+        let request = ListKeyspacesRequest { all_editions: true, newest: false };
         let find = async |mut node: ClusterClient| {
-            let listed = node.list_keyspaces(ListKeyspacesRequest {}).await?.into_inner();
-            if let Some(keyspace) = listed.keyspaces.into_iter().find(|it| it.name == name) {
+            let listed = node.list_keyspaces(request).await?.into_inner();
+            if let Some(keyspace) =
+                listed.keyspaces.into_iter().find(|it| it.name == name || it.edition == name)
+            {
                 return Ok(tonic::Response::new(keyspace));
             }
             let request = ListPartitionsRequest { keyspace: name.into(), ..Default::default() };
@@ -272,6 +293,24 @@ impl Admin {
             Err(error) if error.reason() == Reason::NoSuchKeyspace => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    /// Like [`Self::keyspace`], in the edition that the root partition has, if that can be reached.
+    pub(crate) async fn newest_keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
+        let request = ListKeyspacesRequest { all_editions: true, newest: true };
+        let listed = self.attempt(async |mut it| it.list_keyspaces(request).await).await;
+        let mut listed = listed.unwrap_or_default().keyspaces.into_iter();
+        match listed.find(|it| it.name == name || it.edition == name) {
+            Some(keyspace) => Ok(Some(keyspace)),
+            None => self.keyspace(name).await,
+        }
+    }
+
+    /// The name that means the keyspace's present edition whichever is published later. It is the keyspace's
+    /// own below level 4, or if there is no such keyspace.
+    pub async fn edition(&self, keyspace: &str) -> Result<String> {
+        let edition = self.newest_keyspace(keyspace).await?.map(|it| it.edition);
+        Ok(edition.filter(|it| !it.is_empty()).unwrap_or_else(|| keyspace.into()))
     }
 
     /// The partitions whose names begin with `prefix`, in order, and the registries that could not be
@@ -350,6 +389,8 @@ impl Admin {
             listing.entries.extend(page.entries);
             listing.registries.extend(page.registries);
             listing.epitaphs.extend(page.epitaphs);
+            listing.highest_version = listing.highest_version.max(page.highest_version);
+            listing.used.extend(page.used_editions);
             listing.settled_fences = page.settled_fences;
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
             (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);

@@ -3,20 +3,23 @@
 //! With fewer than three zones each of them lives in one. They begin again on surviving nodes, closed,
 //! and are filled like a registry. A name that the directory lacks is free, so none may open before it
 //! has the names of every keyspace: those that a node, a backup or what is left of the directory has.
-//! What is left of the old ones is dropped when they begin again, so [`ends`] first takes what only that knows.
+//! What is left of the old ones is dropped when they begin again, so [`ends`] first takes the ends that only that
+//! knows, and a salvage must have [the names](crate::listed).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use edgeward_client::api::export_partition_request::Part;
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::restore_partition_request::Replaces;
-use edgeward_client::api::{Member, RebuiltEntry, RefoundDirectoryRequest, registry_of};
+use edgeward_client::api::{Keyspace, Member, RebuiltEntry, RefoundDirectoryRequest, registry_of};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::clock::unix_ms;
-use crate::evidence::{Cause, Copies, Errand, Findings, Inquiry, is_closed, nodes};
-use crate::image::Image;
+use crate::evidence::{Cause, Copies, Errand, Evidence, Findings, Inquiry, is_closed, nodes};
+use crate::image::{Image, public_name};
 use crate::listed::Listed;
 use crate::loader::Loader;
 use crate::own_copy::Source;
@@ -35,6 +38,8 @@ pub(crate) struct Ruins {
     copies: BTreeMap<String, Copies>,
     /// The names that they are known to have listed.
     listed: Listed,
+    /// Those of them that a salvage has.
+    salvaged: Listed,
     /// Those that an earlier run began again, and did not fill.
     closed: BTreeMap<String, u32>,
     /// Each node's incarnation.
@@ -48,6 +53,8 @@ pub(crate) struct Name {
     pub(crate) entry: RebuiltEntry,
     /// Whether its own partition is lost too, and then what is left of it.
     pub(crate) loss: Option<Copies>,
+    /// Whether nothing would know of its last generation once the directory's last copies were dropped.
+    is_unsaved: bool,
 }
 
 impl Ruins {
@@ -101,14 +108,32 @@ impl Ruins {
     }
 
     /// Finds out which names they listed, as far as anything is left to tell.
-    pub(crate) async fn read_listed(&mut self, admin: &Admin) -> Result<()> {
-        for name in self.lost.keys().filter(|name| *name != ROOT) {
-            if let Some(copy) = self.copies.get(name).and_then(|it| it.remnant) {
+    pub(crate) async fn read_listed(
+        &mut self,
+        admin: &Admin,
+        holdings: &Holdings<'_>,
+    ) -> Result<()> {
+        if self.numbers().is_empty() {
+            return Ok(());
+        }
+        self.salvaged = Listed::salvaged(holdings.all).await?;
+        self.listed.merge(&self.salvaged);
+        for (name, copies) in
+            self.copies.iter().filter(|it| self.lost.contains_key(it.0) && it.0 != ROOT)
+        {
+            let sound = copies.remnant.map(|it| (it.node, Part::Whole));
+            for (node, part) in
+                copies.damaged.iter().map(|it| (it.node, Part::Fragment)).chain(sound)
+            {
                 let (keyspace, partition) = (SYSTEM_KEYSPACE, &name.clone().into());
-                self.listed.read(Source { admin, keyspace, partition, node: copy.node }).await?;
+                self.listed.read(Source { admin, keyspace, partition, node }, part).await?;
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn listed(&self) -> &Listed {
+        &self.listed
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -147,7 +172,12 @@ impl Ruins {
         .await?;
         let name = |partition: Bytes| {
             let home = *findings.homes.get(&partition).filter(|home| numbers.contains(home))?;
-            let saved = holdings.get(&partition).map_or(0, |saved| saved.generation);
+            let listed = self.listed.generation(&inquiry.keyspace, &partition);
+            let backed_up = holdings.get(&partition).map(|saved| saved.generation);
+            let elsewhere = backed_up
+                .max(findings.partitions.get(&partition).map(Evidence::generation))
+                .max(self.salvaged.generation(&inquiry.keyspace, &partition));
+            let (saved, is_unsaved) = (backed_up.max(listed).unwrap_or(0), listed > elsewhere);
             let mut entry =
                 RebuiltEntry { keyspace: inquiry.keyspace.clone(), ..Default::default() };
             // One that is lost keeps its floor if any node has that, and is written off like any other.
@@ -167,13 +197,17 @@ impl Ruins {
                     }
                 };
             let expects_trades = holdings.has_trades(&partition);
-            Some(Name { home, entry: RebuiltEntry { partition, expects_trades, ..entry }, loss })
+            Some(Name {
+                home,
+                entry: RebuiltEntry { partition, expects_trades, ..entry },
+                loss,
+                is_unsaved,
+            })
         };
         Ok(names.into_iter().filter_map(name).collect())
     }
 
-    /// Changes nothing unless `holdings` has a backup of every keyspace that the zone may have held, or
-    /// names that are in none may start again empty.
+    /// Changes nothing unless names that nothing knows of may start again empty, and no others would.
     pub(crate) async fn rebuild(
         &self,
         admin: &Admin,
@@ -181,33 +215,36 @@ impl Ruins {
         holdings: &Holdings<'_>,
         empty_if_missing: bool,
     ) -> Result<()> {
-        let (topology, mut keyspaces) = (admin.client.topology(), Vec::new());
-        let zones = topology.zones.iter().filter(|zone| !nodes(zone).is_empty()).count();
-        for keyspace in admin.client.keyspaces().await? {
+        let mut keyspaces = Vec::new();
+        for mut keyspace in admin.client.editions().await? {
+            if !keyspace.edition.is_empty() {
+                keyspace.name.clone_from(&keyspace.edition);
+            }
             let its = holdings.of(admin, &keyspace.name).await?;
-            let may_be_here = keyspace.zones.is_empty() || keyspace.zones.contains(&inquiry.zone);
-            let can_exist = 2 * keyspace.f_z < zones as u32;
-            if its.backups.is_empty()
-                && may_be_here
-                && can_exist
-                && !empty_if_missing
-                && !self.numbers().is_empty()
-            {
-                let name = &keyspace.name;
+            keyspaces.push((keyspace, its));
+        }
+        if !empty_if_missing && !self.numbers().is_empty() {
+            return Err(unknown_names(admin, &inquiry.zone, &keyspaces));
+        }
+        for (keyspace, holdings) in keyspaces.iter().filter(|_| !self.copies.is_empty()) {
+            let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
+            let names = self.names(admin, &inquiry, holdings).await?;
+            if let Some(Name { entry, .. }) = names.iter().find(|it| it.is_unsaved) {
                 bail!(
-                    "the directory is rebuilt for all keyspaces at once, and no backup is of {name}. \
-                     Nothing was changed: give one with another --from. If there is none, `edgeward \
-                     lost salvage` with --keyspace {name} makes one of what is left"
+                    "only the last copies of the directory know of {}/{}, and rebuilding drops them. \
+                     Nothing was changed: save them with `edgeward lost salvage`, and give that backup \
+                     too, with another --from",
+                    public_name(&entry.keyspace),
+                    entry.partition.escape_ascii()
                 );
             }
-            keyspaces.push((keyspace, its));
         }
         let left =
             self.copies.iter().filter(|(name, _)| self.lost.contains_key(*name) && *name != ROOT);
         let mut ends = ends::read(admin, SYSTEM_KEYSPACE, left).await?;
         for (keyspace, holdings) in &keyspaces {
             let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
-            let its = ends.remove(&keyspace.name).unwrap_or_default();
+            let its = ends.remove(ends::stored_name(&keyspace.name)).unwrap_or_default();
             ends::hand_on(admin, &inquiry, holdings, its).await?;
         }
         let catalog_version = self.refound(admin, inquiry).await?;
@@ -294,6 +331,29 @@ impl Ruins {
         });
         answering.collect()
     }
+}
+
+/// The refusal to rebuild a directory without leave to forget the names that only it had.
+fn unknown_names(admin: &Admin, zone: &str, keyspaces: &[(Keyspace, Holdings)]) -> anyhow::Error {
+    let zones = admin.client.topology().zones.iter().filter(|it| !nodes(it).is_empty()).count();
+    let may_be_here = |it: &Keyspace| {
+        (it.zones.is_empty() || it.zones.iter().any(|it| it == zone)) && 2 * it.f_z < zones as u32
+    };
+    let unsaved = keyspaces.iter().filter(|(it, its)| {
+        its.backups.is_empty() && may_be_here(it) && it.state() == State::Published
+    });
+    let unsaved = Vec::from_iter(unsaved.map(|(it, _)| public_name(&it.name))).join(", ");
+    let advice = (!unsaved.is_empty()).then(|| {
+        format!(
+            " It is rebuilt for all keyspaces at once, and no backup is of {unsaved}: first give one of \
+             each that has any, with another --from."
+        )
+    });
+    anyhow!(
+        "part of the directory is lost, so a lost partition that no backup or node knows of cannot be \
+         named, and starts again with no keys.{} Nothing was changed: add --empty-if-missing to go on",
+        advice.unwrap_or_default()
+    )
 }
 
 fn directory(number: u32) -> String {

@@ -1,7 +1,7 @@
-//! Drops a keyspace: close it, delete its partitions and then its registries, and free its name.
+//! Drops an edition of a keyspace: close it, delete its partitions and then its registries, and purge the directory.
 //!
-//! Each partition retires as if a client had deleted it. So its tombstone is what keeps an old replica out
-//! of a later keyspace of the same name.
+//! Each partition retires as if a client had deleted it. Below level 4 its tombstone stays, and keeps an old replica
+//! out of a later keyspace of the same name.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use edgeward_client::Reason;
 use edgeward_client::api::DropKeyspaceRequest;
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +25,11 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// Takes as long as the keyspace keeps results, or twice that if it has issued names. `progress` is told how
 /// many partitions are yet to retire.
 pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usize)) -> Result<()> {
+    let found = admin.newest_keyspace(keyspace).await?.filter(|it| !it.edition.is_empty());
+    let keyspace = found.as_ref().map_or(keyspace, |it| &it.edition);
+    // Nothing that no client reaches is restored after a loss.
+    let awaits_restores = found.as_ref().is_none_or(|it| it.state() == State::Published);
+    let next_to_go = || next_to_go(admin, keyspace, awaits_restores);
     let blank = || DropKeyspaceRequest { keyspace: keyspace.into(), ..Default::default() };
     let step = async |request: DropKeyspaceRequest| {
         admin.change(async |mut it| it.drop_keyspace(request.clone()).await).await
@@ -47,13 +53,13 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     };
     records(&inquiry).await?;
     check_unforked(admin, keyspace).await?;
-    next_to_go(admin, keyspace).await?;
+    next_to_go().await?;
     inquiry.catalog_version =
         step(DropKeyspaceRequest { close: true, ..blank() }).await?.catalog_version;
     records(&inquiry).await?;
 
     loop {
-        let (began, left) = (Instant::now(), next_to_go(admin, keyspace).await?);
+        let (began, left) = (Instant::now(), next_to_go().await?);
         if left.is_empty() {
             break;
         }
@@ -67,17 +73,21 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     let held = records(&inquiry).await?.into_iter().map(|name| (name, u32::MAX));
     announce_end(admin, &inquiry, held.collect()).await?;
     check_unforked(admin, keyspace).await?;
+    let mut purge = found.is_some().then(Bytes::new);
+    while purge.is_some() {
+        purge = step(DropKeyspaceRequest { purge, ..blank() }).await?.next_purge;
+    }
     step(DropKeyspaceRequest { remove: true, ..blank() }).await?;
     Ok(())
 }
 
 /// The partitions that have yet to retire. Matches need their registries for that, so those come last.
-async fn next_to_go(admin: &Admin, keyspace: &str) -> Result<Vec<Entry>> {
+async fn next_to_go(admin: &Admin, keyspace: &str, awaits_restores: bool) -> Result<Vec<Entry>> {
     let mut listing = list(admin, keyspace, Bytes::new()).await?;
     for registry in listing.registries.iter().filter(|it| !it.zones.is_empty()) {
         listing.entries.extend(list(admin, keyspace, registry.partition.clone()).await?.entries);
     }
-    listing.entries.retain(|it| !it.abandoned);
+    listing.entries.retain(|it| !it.abandoned && (awaits_restores || !it.zones.is_empty()));
     if let Some(lost) =
         listing.entries.iter().chain(&listing.registries).find(|it| it.zones.is_empty())
     {

@@ -89,8 +89,14 @@ pub(crate) async fn read_registry(
     Ok(ends)
 }
 
+/// What the directory's entries call an edition.
+pub(crate) fn stored_name(edition: &str) -> &str {
+    edition.strip_suffix("@0").unwrap_or(edition)
+}
+
 /// A partition's ID, which is stored, and so never changes.
-pub(crate) fn entry_key(keyspace: &str, name: &[u8]) -> [u8; 16] {
+pub(crate) fn entry_key(edition: &str, name: &[u8]) -> [u8; 16] {
+    let keyspace = stored_name(edition);
     let length = (keyspace.len() as u32).to_le_bytes();
     let hash = blake3::hash(&[&length, keyspace.as_bytes(), name].concat());
     let (words, _) = hash.as_bytes().as_chunks();

@@ -65,8 +65,8 @@ impl Forks {
     pub async fn save(&self, admin: &Admin, root: &Place) -> Result<Option<Backup>> {
         let Self { keyspace, copies } = self;
         let whole = copies.iter().filter_map(|((name, _), copy)| Some((name, (*copy)?)));
-        let mut whole = Vec::from_iter(whole.filter(|(name, _)| !is_registry(name)));
-        if whole.is_empty() || keyspace == SYSTEM_KEYSPACE {
+        let mut whole = Vec::from_iter(whole.filter(|(name, _)| is_clients(keyspace, name)));
+        if whole.is_empty() {
             return Ok(None);
         }
         whole.sort_by_key(|(_, it)| (it.stamp, it.version, it.committed));
@@ -87,6 +87,15 @@ impl Forks {
         }
         writer.manifest.finished_ms = unix_ms();
         writer.finish().await.map(Some)
+    }
+
+    /// Leaves out the copies that [`Self::save`] does not stand for, and returns their partitions and nodes.
+    /// Those are the unreadable ones, and the cluster's own, whose entries no restore could use.
+    pub fn spare_unsaved(&mut self) -> Vec<(Bytes, u32)> {
+        let Self { keyspace, copies } = self;
+        let unsaved =
+            copies.extract_if(.., |(name, _), it| it.is_none() || !is_clients(keyspace, name));
+        unsaved.map(|(key, _)| key).collect()
     }
 
     /// Has each replica drop its copy, and follow the other history. One that has forked anew keeps that copy.
@@ -110,6 +119,10 @@ pub(crate) async fn check_unforked(admin: &Admin, keyspace: &str) -> Result<()> 
         );
     }
     Ok(())
+}
+
+fn is_clients(keyspace: &str, name: &[u8]) -> bool {
+    keyspace != SYSTEM_KEYSPACE && !is_registry(name)
 }
 
 /// Those of the nodes that answer.

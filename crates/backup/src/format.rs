@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +16,15 @@ use crate::amendment::{Amendment, Base};
 use crate::image::{Image, Moment, OldImage};
 use crate::{Damaged, Place};
 
-/// Format 4 has no moments. Format 3 has no amendments either, and is no consistent cut.
-pub(crate) const FORMAT: u32 = 5;
+/// Format 5 has no edition and no trade sums, and format 4 no moments. Format 3 has no amendments either, and is no consistent cut.
+pub(crate) const FORMAT: u32 = 6;
+/// It is written below level 4, where the cluster may yet go back to a release that reads no later one.
+pub(crate) const FORMAT_WITHOUT_EDITIONS: u32 = 5;
 const FIRST_FORMAT_WITH_MOMENTS: u32 = 5;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
 const OLD_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
+const LISTED: &str = "directory.jsonl";
 /// A segment ends with the partition that takes it past this.
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -36,6 +40,9 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_id: Option<String>,
     pub keyspace: String,
+    /// The keyspace's, such as `local@17`. A backup from below level 4 names none, and is of the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<String>,
     pub f_d: u32,
     pub f_z: u32,
     pub result_ttl_ms: u64,
@@ -58,6 +65,9 @@ pub struct Manifest {
     /// What a salvage has saved of damaged replicas, apart from the segments.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fragments: Vec<Fragment>,
+    /// The BLAKE3 hash of the file in which a salvage has the names that a lost directory's last copies list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed: Option<String>,
     /// The BLAKE3 hash of each file of amendments, in order, with the segments that it amends.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<(String, BTreeSet<usize>)>,
@@ -143,11 +153,9 @@ impl Manifest {
         self.missing.is_empty() && self.unsettled.is_empty() && self.without_expiry.is_empty()
     }
 
-    /// Whether a backup of `keyspace` makes one cut with this one.
-    pub(crate) fn is_cut_with(&self, keyspace: &str) -> bool {
-        // The names of a cut have the same fields after their keyspaces.
-        let fields = self.name.get(self.keyspace.len()..).unwrap_or_default().matches('-').count();
-        self.cut_with.iter().any(|it| it.rsplitn(fields + 1, '-').last() == Some(keyspace))
+    /// What to call its keyspace in requests, so that they reach no other edition.
+    pub(crate) fn address(&self) -> &str {
+        self.edition.as_ref().unwrap_or(&self.keyspace)
     }
 }
 
@@ -168,17 +176,25 @@ impl Backup {
         Self::find(place).await?.context(absent)
     }
 
-    /// The backup of `keyspace` that makes one cut with this one, from the same folder.
-    pub(crate) async fn of_same_cut(&self, keyspace: &str) -> Result<Self> {
-        for place in self.place.siblings().await? {
-            if self.manifest.cut_with.iter().any(|it| it == place.file_name())
-                && let Some(other) = Self::find(place).await?
-                && other.manifest.keyspace == keyspace
-            {
-                return Ok(other);
+    /// The backups in the same folder that make one cut with this one, and why the others cannot be had.
+    pub(crate) async fn rest_of_cut(&self) -> (Vec<Self>, Vec<String>) {
+        let (mut found, mut absent) = (Vec::new(), Vec::new());
+        for name in &self.manifest.cut_with {
+            match self.beside(name).await {
+                Ok(backup) => found.push(backup),
+                Err(error) => absent.push(format!("{error:#}")),
             }
         }
-        bail!("its backup is not beside this one")
+        (found, absent)
+    }
+
+    async fn beside(&self, name: &str) -> Result<Self> {
+        let place = self.place.siblings().await?.into_iter().find(|it| it.file_name() == name);
+        let other =
+            Self::open(place.with_context(|| format!("{name} is not beside {}", self.place))?)
+                .await?;
+        ensure!(other.manifest.name == name, "{} holds another backup", other.place);
+        Ok(other)
     }
 
     /// The salvages of `zone` in the same folder as one of `given`, of its keyspace and cluster, and
@@ -235,20 +251,40 @@ impl Backup {
     }
 
     pub(crate) async fn verify_each(&self, mut visit: impl FnMut(&Image)) -> Result<()> {
-        let (mut partitions, mut keys) = (0, 0);
-        for number in 0..self.manifest.segments.len() {
-            for image in self.segment(number).await? {
-                (partitions, keys) = (partitions + 1, keys + image.keys.len() as u64);
-                visit(&image);
+        self.read_all().map_ok(|image| visit(&image)).try_collect().await
+    }
+
+    /// Holds one segment at a time. It ends with an error unless every byte is as the manifest says.
+    pub(crate) fn read_all(&self) -> impl Stream<Item = Result<Image>> {
+        let next = move |(number, partitions, keys): (usize, u64, u64)| async move {
+            if number == self.manifest.segments.len() {
+                return self.check_rest(partitions, keys).await.map(|()| None);
             }
-        }
+            let images = self.segment(number).await?;
+            let keys = keys + images.iter().map(|it| it.keys.len() as u64).sum::<u64>();
+            let counts = (number + 1, partitions + images.len() as u64, keys);
+            Ok(Some((stream::iter(images).map(Ok), counts)))
+        };
+        stream::try_unfold((0, 0, 0), next).try_flatten()
+    }
+
+    /// Checks what the segments added up to, and the files that are no segments.
+    async fn check_rest(&self, partitions: u64, keys: u64) -> Result<()> {
         let has_keys = keys == self.manifest.keys || !self.manifest.amendments.is_empty();
         let is_whole = partitions == self.manifest.partitions && has_keys;
         ensure!(is_whole, "{} is damaged: it does not hold what its manifest says", self.place);
         for (file, hash) in self.manifest.fragments.iter().flat_map(|it| &it.files) {
             self.read(file, hash).await?;
         }
-        Ok(())
+        self.listed().await.map(drop)
+    }
+
+    /// The file of [`Manifest::listed`], or nothing.
+    pub(crate) async fn listed(&self) -> Result<Bytes> {
+        match &self.manifest.listed {
+            Some(hash) => self.read(LISTED, hash).await,
+            None => Ok(Bytes::new()),
+        }
     }
 
     /// With its amendments made. It checks the hashes each time, since a file may have changed since
@@ -295,8 +331,12 @@ impl Backup {
             let mut one;
             (one, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
             if self.manifest.format >= FIRST_FORMAT_WITH_MOMENTS {
-                let moment;
+                let mut moment: Moment;
                 (moment, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
+                if self.manifest.format > FORMAT_WITHOUT_EDITIONS {
+                    (moment.trades, rest) =
+                        postcard::take_from_bytes(rest).with_context(unreadable)?;
+                }
                 set_moment(&mut one, moment);
             }
             all.push(one);
@@ -321,7 +361,7 @@ impl Writer {
     }
 
     pub(crate) async fn add(&mut self, image: &Image) -> Result<()> {
-        postcard::to_io(&(image, &image.moment), &mut self.segment)?;
+        encode(image, &image.moment, self.manifest.format, &mut self.segment)?;
         self.homes.insert(image.name.clone(), (self.manifest.segments.len(), false));
         self.manifest.partitions += 1;
         self.manifest.keys += image.keys.len() as u64;
@@ -342,7 +382,7 @@ impl Writer {
         self.manifest.partitions -= u64::from(image.is_deleted);
         let (bytes, segments) = &mut self.amendments;
         segments.insert(*segment);
-        postcard::to_io(&(&amendment, &image.moment), &mut *bytes)?;
+        encode(&amendment, &image.moment, self.manifest.format, bytes)?;
         if bytes.len() >= SEGMENT_BYTES { self.end_amendments().await } else { Ok(()) }
     }
 
@@ -356,6 +396,11 @@ impl Writer {
         let file = format!("fragment-{:06}-{kind}.jsonl", self.manifest.fragments.len());
         let hash = hash(&bytes);
         self.place.write(&file, bytes.into()).await.map(|()| (file, hash))
+    }
+
+    pub(crate) async fn add_listed(&mut self, bytes: Vec<u8>) -> Result<()> {
+        self.manifest.listed = Some(hash(&bytes));
+        self.place.write(LISTED, bytes.into()).await
     }
 
     pub(crate) async fn finish(self) -> Result<Backup> {
@@ -390,6 +435,14 @@ impl Writer {
         self.manifest.segments.push(hash(&bytes));
         self.place.write(&file, bytes).await
     }
+}
+
+fn encode(one: &impl Serialize, moment: &Moment, format: u32, bytes: &mut Vec<u8>) -> Result<()> {
+    postcard::to_io(&(one, moment), &mut *bytes)?;
+    if format > FORMAT_WITHOUT_EDITIONS {
+        postcard::to_io(&moment.trades, bytes)?;
+    }
+    Ok(())
 }
 
 /// The name of a backup that begins at `unix_ms`.
@@ -435,7 +488,7 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
-    use crate::image::{Expiry, Held};
+    use crate::image::{Expiry, Held, Trades};
 
     #[tokio::test]
     async fn amendments_are_made_in_order_and_checked() -> Result<()> {
@@ -471,6 +524,39 @@ mod tests {
         fs::write(folder.path().join("b/amendments-000000"), "")?;
         assert!(backup.verify().await.is_err());
         Ok(())
+    }
+
+    #[tokio::test]
+    async fn only_the_format_with_editions_keeps_an_images_trades() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        let trades = |sum| Some(Trades { sum, ..Trades::default() });
+        let image = |name: &'static str, sum| Image {
+            name: name.into(),
+            moment: Moment { trades: trades(sum), ..Moment::default() },
+            ..Image::default()
+        };
+        for (format, expected) in
+            [(FORMAT, [trades(1), trades(3)]), (FORMAT_WITHOUT_EDITIONS, [None, None])]
+        {
+            let manifest = Manifest { format, name: format.to_string(), ..Manifest::default() };
+            let mut writer = Writer::new(&root, manifest);
+            writer.add(&image("still", 1)).await?;
+            writer.add(&image("rolled", 2)).await?;
+            writer
+                .amend(Amendment { image: image("rolled", 3), base: Base::AllBut(Vec::new()) })
+                .await?;
+            let images = writer.finish().await?.segment(0).await?;
+            assert_eq!(Vec::from_iter(images.into_iter().map(|it| it.moment.trades)), expected);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_backup_that_lacks_an_expiry_is_not_complete() {
+        assert!(
+            !Manifest { without_expiry: vec!["guest".into()], ..Manifest::default() }.is_complete()
+        );
     }
 
     #[tokio::test]

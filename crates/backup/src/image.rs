@@ -1,5 +1,6 @@
 //! One partition in a backup. These types are stored, and positional: a change needs a new format.
 
+use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -43,6 +44,28 @@ pub(crate) struct Moment {
     pub(crate) is_exact: bool,
     /// Its holds and decisions, as a node encodes them. Only a salvaged image has any.
     pub(crate) unsettled: Bytes,
+    /// It is stored after the rest, from format 6 on. Without it, a node goes by the version.
+    #[serde(skip)]
+    pub(crate) trades: Option<Trades>,
+}
+
+/// The trades that have changed a partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trades {
+    pub(crate) sum: u64,
+    /// The last few. They are only for messages.
+    pub(crate) partners: Vec<Partner>,
+    /// The partners of trades up to this time may be missing.
+    pub(crate) forgotten_until_ms: u64,
+}
+
+/// Another partition, and the time of the last trade with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Partner {
+    /// It may be an edition. It is empty if the token could not read it.
+    pub(crate) keyspace: String,
+    pub(crate) partition: Bytes,
+    pub(crate) at_ms: u64,
 }
 
 /// What a key holds.
@@ -82,8 +105,13 @@ impl Image {
 
     /// From one page of the partition, whose keys alone it has.
     pub(crate) fn of(name: Bytes, read_at_ms: u64, mut page: api::ExportPartitionResponse) -> Self {
-        let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
-            page.summary.take().unwrap_or_default();
+        let api::PartitionSummary {
+            version,
+            expires_at_ms,
+            provisional_ttl_ms,
+            issue_times,
+            trades,
+        } = page.summary.take().unwrap_or_default();
         let key = |(at, item): (u32, api::Item)| {
             let expiry =
                 Expiry::new(item.expires_at_ms, page.provisional_ttls_ms.get(&at).copied());
@@ -103,7 +131,12 @@ impl Image {
             zone: page.zone,
             pinned: page.pinned,
             keys: (0..).zip(page.items).map(key).collect(),
-            moment: Moment { slot: page.slot, is_exact: true, unsettled: page.unsettled },
+            moment: Moment {
+                slot: page.slot,
+                is_exact: true,
+                unsettled: page.unsettled,
+                trades: trades.map(Trades::from),
+            },
         }
     }
 }
@@ -127,6 +160,50 @@ impl From<OldImage> for Image {
             ..Self::default()
         }
     }
+}
+
+impl From<api::TradeRecord> for Trades {
+    fn from(api::TradeRecord { sum, partners, forgotten_until_ms }: api::TradeRecord) -> Self {
+        let partner = |api::trade_record::Partner { keyspace, partition, at_ms }| Partner {
+            keyspace,
+            partition,
+            at_ms,
+        };
+        Self { sum, partners: partners.into_iter().map(partner).collect(), forgotten_until_ms }
+    }
+}
+
+impl From<Trades> for api::TradeRecord {
+    fn from(Trades { sum, partners, forgotten_until_ms }: Trades) -> Self {
+        let partner = |Partner { keyspace, partition, at_ms }| api::trade_record::Partner {
+            keyspace,
+            partition,
+            at_ms,
+        };
+        Self { sum, partners: partners.into_iter().map(partner).collect(), forgotten_until_ms }
+    }
+}
+
+impl Partner {
+    /// Whether it is the same partition, in any edition, with that trade or a later one.
+    pub(crate) fn is_as_late_as(&self, other: &Self) -> bool {
+        public_name(&self.keyspace) == public_name(&other.keyspace)
+            && (self.partition == other.partition && self.at_ms >= other.at_ms)
+    }
+}
+
+impl fmt::Display for Partner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match public_name(&self.keyspace) {
+            "" => write!(formatter, "a partition that your token may not read"),
+            keyspace => write!(formatter, "{keyspace}/{}", self.partition.escape_ascii()),
+        }
+    }
+}
+
+/// A keyspace's name, from that of any of its editions.
+pub(crate) fn public_name(edition: &str) -> &str {
+    edition.split_once('@').map_or(edition, |(name, _)| name)
 }
 
 impl Expiry {

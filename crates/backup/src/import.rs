@@ -22,15 +22,15 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::unix_ms;
-use crate::doubt::refuse_losses;
+use crate::cut::Name;
 use crate::image::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
 use crate::loader::{Loader, PART_BYTES, hash, usable_sites};
-use crate::rejoin::Mended;
 use crate::sites::Sites;
-use crate::stand_ins;
-use crate::transfers::Records;
-use crate::{Admin, Copied, transfers};
+use crate::source::has_ended;
+use crate::target::refuse_losses;
+use crate::transfers::{self, Delivery, End, Records};
+use crate::{Admin, Copied};
 
 /// An import reads this much, and writes it all before it reads on.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -64,7 +64,7 @@ pub async fn import(
     let (lives, left_out, sites, copied) = Default::default();
     let mut importer = Importer { admin, keyspace, lives, left_out, sites, copied };
     // Only the end of the input shows which transfers have both their records in it.
-    let (mut lines, mut records) = (parse(input).peekable(), Records::new());
+    let (mut lines, mut records) = (parse(input).peekable(), Records::default());
     while lines.peek().is_some() {
         let (mut window, mut bytes) = (BTreeMap::<Bytes, Batch>::new(), 0);
         while let Some(parsed) = lines.next_if(|_| bytes < WINDOW_BYTES) {
@@ -72,44 +72,36 @@ pub async fn import(
             bytes += size;
             window.entry(line.partition.0.clone()).or_default().add(line);
         }
-        window.iter_mut().for_each(|(name, batch)| batch.hold_back((keyspace, name), &mut records));
+        window.iter_mut().for_each(|(name, batch)| batch.hold_back(name, &mut records));
         if lines.peek().is_none() && !accept_loss {
-            let risks = transfers::risks_of_copy(&records, |_, _| true);
-            refuse_losses("no record of a transfer was copied", &risks)?;
+            refuse_lone("no record of a transfer was copied", &records)?;
         }
         importer.write(window).await?;
     }
-    let stray_transfers = transfers::redirect(&mut records, keyspace, |_, _| true);
-    let (parcels, mut tickets) = (transfers::take_parcels(&mut records), records);
-    let (stand_ins, Copied { keys, expired, .. }) =
-        (stand_ins::of(&parcels, keyspace), &importer.copied);
-    let counts = (*keys, *expired);
-    importer.write_records(stand_ins.clone()).await?;
-    (importer.copied.keys, importer.copied.expired) = counts;
-    stand_ins::name_in(&mut tickets, admin, keyspace).await?;
-    importer.write_records(tickets).await?;
-    importer.write_records(parcels).await?;
-    stand_ins::delete(stand_ins, admin, keyspace).await?;
+    importer.write_records(pair(&records)).await?;
     let Importer { left_out, sites, copied, .. } = importer;
-    Ok(Copied {
-        left_out: Vec::from_iter(left_out),
-        unpinned: sites.finish(),
-        stray_transfers,
-        ..copied
-    })
+    Ok(Copied { left_out: Vec::from_iter(left_out), unpinned: sites.finish(), ..copied })
 }
 
 /// Reads all of `input`, and fails where [`import`] would. It needs no cluster.
-pub fn check_import(keyspace: &str, input: impl BufRead, accept_loss: bool) -> Result<()> {
-    let mut records = Records::new();
+pub fn check_import(input: impl BufRead, accept_loss: bool) -> Result<()> {
+    let mut records = Records::default();
     for parsed in parse(input) {
         let (line, mut batch) = (parsed?.0, Batch::default());
         let name = line.partition.0.clone();
         batch.add(line);
-        batch.hold_back((keyspace, &name), &mut records);
+        batch.hold_back(&name, &mut records);
     }
-    let risks = transfers::risks_of_copy(&records, |_, _| true);
-    if accept_loss { Ok(()) } else { refuse_losses("nothing was changed", &risks) }
+    if accept_loss { Ok(()) } else { refuse_lone("nothing was changed", &records) }
+}
+
+/// Each item stays in a parcel. A second run could not tell one that the first had delivered from a key in its way.
+fn pair(records: &Records) -> Delivery {
+    records.deliver(&BTreeSet::new(), |_| false)
+}
+
+fn refuse_lone(state: &str, records: &Records) -> Result<()> {
+    refuse_losses(state, &Vec::from_iter(pair(records).lone.iter().map(End::to_string)))
 }
 
 struct Importer<'a> {
@@ -123,9 +115,42 @@ struct Importer<'a> {
 }
 
 impl Importer<'_> {
-    async fn write_records(&mut self, records: Records) -> Result<()> {
-        let batch = |(name, keys)| (name, Batch { keys, ..Batch::default() });
-        self.write(records.into_iter().map(batch).collect()).await
+    async fn write_records(&mut self, Delivery { edits, lone }: Delivery) -> Result<()> {
+        let mut window = BTreeMap::<Bytes, Batch>::new();
+        let mut put = |name: &Name, key, value| {
+            window
+                .entry(name.partition.clone())
+                .or_default()
+                .keys
+                .insert(key, Held { value, expiry: None });
+        };
+        for End { at, key, record } in lone {
+            let item = key.item(&record);
+            put(&at, item.key, item.value);
+            if record.keyspace != self.keyspace {
+                *self.copied.stray_transfers.entry(record.keyspace).or_default() += 1;
+            }
+        }
+        for (at, edits) in edits {
+            let partition = self.admin.client.partition(self.keyspace, at.partition.clone());
+            for (key, value) in edits {
+                match value {
+                    Some(value) => put(&at, key, value),
+                    // The keyspace that was exported may still have the pair.
+                    None if *at.keyspace == *self.keyspace => {
+                        let delete = Transaction::new().if_exists(key.clone()).delete(key);
+                        match apply(self.admin, &partition, delete).await {
+                            Err(error) if !has_ended(&error) => {
+                                bail!("cannot write to {partition:?}: {error}")
+                            }
+                            _ => {}
+                        }
+                    }
+                    None => {}
+                }
+            }
+        }
+        self.write(window).await
     }
 
     async fn write(&mut self, mut window: BTreeMap<Bytes, Batch>) -> Result<()> {
@@ -176,12 +201,14 @@ impl Batch {
         }
     }
 
-    /// Moves the tickets and parcels that name another keyspace to `records`.
-    fn hold_back(&mut self, (keyspace, name): (&str, &Bytes), records: &mut Records) {
-        let mut own = records.remove(name).unwrap_or_default();
-        own.retain(|key, _| !self.keys.contains_key(key));
-        own.extend(self.keys.extract_if(.., |key, it| transfers::names_another(keyspace, key, it)));
-        records.extend((!own.is_empty()).then(|| (name.clone(), own)));
+    /// Moves the tickets and parcels to `records`. No line names its keyspace, but both halves of a pair do.
+    fn hold_back(&mut self, name: &Bytes, records: &mut Records) {
+        self.keys.retain(|key, held| {
+            let Some((key, record)) = transfers::parse(key, held) else { return true };
+            let at = Name { keyspace: record.keyspace.as_str().into(), partition: name.clone() };
+            records.add(at, key, record);
+            false
+        });
     }
 
     /// Returns how many keys it wrote. The rest came too late.
@@ -310,7 +337,7 @@ async fn copy_issued_name(admin: &Admin, partition: &Partition, line: &Line) -> 
     loader.mark = hash(b"import");
     let (name, site) = (partition.name().clone(), line.site.clone().unwrap_or_default());
     let image = Image { name, site, ..Image::default() };
-    loader.load(&Mended { image, ..Mended::default() }).await.map(drop)
+    loader.load(&image).await.map(drop)
 }
 
 /// A partition that has just been restored refuses the IDs of a clock that is a little behind its own.

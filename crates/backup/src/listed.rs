@@ -1,37 +1,109 @@
 //! What is left to tell which names the lost partitions of the directory listed.
 //!
 //! A lost partition that is in no backup may be known by nothing else. Without an entry it would start again empty.
+//! The directory's last copies are dropped when it begins again, so a salvage keeps what they list.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::ExportPartitionResponse;
 use edgeward_client::api::export_partition_request::Part;
+use serde::{Deserialize, Serialize};
 
+use crate::Backup;
 use crate::ends::entry_key;
+use crate::lines::Text;
 use crate::own_copy::Source;
 
-/// Names of all keyspaces, by their partitions' IDs. A copy may be old, so some may have ended.
+/// The latest that any copy says of each name, by its partition's ID. A copy may be old, so some may have ended.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Listed(BTreeMap<[u8; 16], Bytes>);
+pub(crate) struct Listed(BTreeMap<[u8; 16], Entry>);
+
+/// Of two, the greater is the later.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    generation: u32,
+    has_ended: bool,
+    name: Bytes,
+}
+
+/// One line of a salvage's file.
+#[derive(Serialize, Deserialize)]
+struct Line {
+    id: String,
+    partition: Text,
+    generation: u32,
+    ended: bool,
+}
 
 impl Listed {
     /// Adds those in a node's own copy of a partition of the directory.
-    pub(crate) async fn read(&mut self, copy: Source<'_>) -> Result<()> {
+    pub(crate) async fn read(&mut self, copy: Source<'_>, part: Part) -> Result<()> {
         let take = |page: ExportPartitionResponse| {
             let ids = page.items.iter().filter_map(|it| <[u8; 16]>::try_from(&it.key[..]).ok());
-            self.0.extend(ids.zip(page.listed));
+            for (at, (id, name)) in ids.zip(page.listed).enumerate() {
+                let generation = page.listed_generations.get(at).copied().unwrap_or(0);
+                self.add(id, Entry { generation, has_ended: false, name });
+            }
             for end in page.ends {
-                self.0.remove(&entry_key(&end.keyspace, &end.partition));
+                let id = entry_key(&end.keyspace, &end.partition);
+                self.add(
+                    id,
+                    Entry { generation: end.generation, has_ended: true, name: end.partition },
+                );
             }
             Ok(())
         };
-        copy.read(Part::Whole, take).await
+        copy.read(part, take).await
     }
 
+    /// What the salvages among `backups` have kept.
+    pub(crate) async fn salvaged(backups: &[Backup]) -> Result<Self> {
+        let mut all = Self::default();
+        for backup in backups {
+            for line in serde_json::Deserializer::from_slice(&backup.listed().await?).into_iter() {
+                let Line { id, partition: Text(name), generation, ended: has_ended } = line?;
+                let id = u128::from_str_radix(&id, 16)?.to_be_bytes();
+                all.add(id, Entry { generation, has_ended, name });
+            }
+        }
+        Ok(all)
+    }
+
+    /// As a salvage keeps it.
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let mut lines = Vec::new();
+        for (id, Entry { generation, has_ended, name }) in &self.0 {
+            let (id, partition) =
+                (format!("{:032x}", u128::from_be_bytes(*id)), Text(name.clone()));
+            let line = Line { id, partition, generation: *generation, ended: *has_ended };
+            serde_json::to_writer(&mut lines, &line)?;
+            writeln!(lines)?;
+        }
+        Ok(lines)
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(id, entry)| self.add(*id, entry.clone()));
+    }
+
+    /// The names in an edition that have not ended.
     pub(crate) fn of(&self, keyspace: &str) -> Vec<Bytes> {
-        let its = self.0.iter().filter(|(id, name)| **id == entry_key(keyspace, name));
-        its.map(|(_, name)| name.clone()).collect()
+        let its =
+            self.0.iter().filter(|(id, it)| !it.has_ended && **id == entry_key(keyspace, &it.name));
+        its.map(|(_, it)| it.name.clone()).collect()
+    }
+
+    /// `None` unless the name is listed, and has not ended.
+    pub(crate) fn generation(&self, keyspace: &str, name: &[u8]) -> Option<u32> {
+        self.0.get(&entry_key(keyspace, name)).filter(|it| !it.has_ended).map(|it| it.generation)
+    }
+
+    fn add(&mut self, id: [u8; 16], entry: Entry) {
+        if self.0.get(&id).is_none_or(|it| *it < entry) {
+            self.0.insert(id, entry);
+        }
     }
 }

@@ -1,36 +1,35 @@
 //! Sends images to a keyspace, each in parts.
 //!
-//! **The rule: the backup alone says which part has which key.** A partition skips the parts that an earlier
-//! run has loaded, and that run may have known more or less of the transfers. So each of the backup's tickets,
-//! or what takes its place, has a part to itself, and new tickets go in the last.
+//! **The rule: an image alone says which part has which key,** since a partition skips the parts that an earlier
+//! run has loaded.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::restore_partition_request::{Guard, Replaces};
 use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::topology::{Site, Zone};
 use edgeward_client::api::{
-    Item, PartitionSummary, RebuiltEntry, RestorePartitionRequest, TimeRange, registry_of,
+    Item, PartitionSummary, RebuiltEntry, RestorePartitionRequest, RestorePartitionResponse,
+    TimeRange,
 };
-use edgeward_client::{Error, Reason, TransferKey};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use edgeward_client::{Error, Reason};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use crate::Admin;
 use crate::admin::size;
-use crate::image::{Expiry, Held, Image};
-use crate::rejoin::Mended;
+use crate::image::{Expiry, Held, Image, public_name};
 use crate::sites::{Sites, Unpinned};
-use crate::source::has_ended;
-use crate::transfers::Records;
 
 /// A part ends with the key that takes it past this. Small parts keep other commits flowing.
 pub(crate) const PART_BYTES: usize = 256 << 10;
 /// What a key counts toward that, besides its bytes and its value's.
 const KEY_OVERHEAD_BYTES: usize = 32;
+
+/// The images that are being loaded take about this much together, or else there is only one.
+const LOADING_BYTES: usize = 64 << 20;
 
 /// An entry takes a few hundred bytes.
 const ENTRIES_PER_PART: usize = 500;
@@ -42,40 +41,40 @@ pub struct Tally {
     pub loaded: u64,
     /// Those that an earlier run had.
     pub done_before: u64,
-    /// Those with issued names whose lifetime is over, which were left out.
+    /// The matches that were left out, since their lifetime is over, or since they have finished here.
     pub finished: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
+    /// Those that have made other trades than their images, and were left alone.
+    pub traded: Vec<Bytes>,
     /// Those whose sites were down.
     pub unpinned: Unpinned,
     pub(crate) dropped_trades: Vec<Bytes>,
 }
 
-/// How far the runs of a restore have come with one partition.
-pub(crate) enum Stage {
-    Due,
-    Closed,
-    Done,
+impl Tally {
+    /// For another keyspace of a whole restore, which leaves nothing alone.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.loaded += other.loaded;
+        self.done_before += other.done_before;
+        self.finished += other.finished;
+        self.unpinned.extend(other.unpinned);
+    }
 }
 
 /// Sends images to one keyspace.
 pub(crate) struct Loader<'a> {
     admin: &'a Admin,
-    pub(crate) keyspace: &'a str,
+    keyspace: &'a str,
     replaces: Replaces,
     sites: Vec<String>,
     pub(crate) mark: u64,
     /// Clients may have seen later versions than the backup's, in a cluster that is gone. But no partition
     /// outruns the count of microseconds.
     pub(crate) least_version: u64,
-    /// What a copy has in place of the backup's values.
-    pub(crate) redirected: Records,
-    pub(crate) is_copy: bool,
-    pub(crate) keyspace_birth: Option<u64>,
-    /// Whether a first part is never the last, so that it can [`Self::close`] its partition.
-    pub(crate) closes_first: bool,
-    /// Those that this run has closed, and not yet loaded.
-    closed: RefCell<BTreeSet<Bytes>>,
+    /// Whether the images are of this very keyspace, so that their versions compare with its own.
+    pub(crate) is_at_home: bool,
+    pub(crate) guard: Guard,
     pins: Sites,
     done: Cell<u64>,
     total: u64,
@@ -90,12 +89,9 @@ impl<'a> Loader<'a> {
         sites: Vec<String>,
         total: u64,
     ) -> Result<Self> {
-        let known = usable_sites(&admin.client.topology().zones);
-        if let Some(site) = sites.iter().find(|site| !known.contains(site)) {
-            bail!("there is no site named {site:?} that takes partitions");
-        }
-        ensure!(!known.is_empty(), "no site takes partitions");
-        let (mark, least_version, redirected, pins, done, restored) = Default::default();
+        check_sites(admin, &sites)?;
+        let (mark, least_version, is_at_home, pins, done, restored) = Default::default();
+        let guard = Guard::None;
         Ok(Self {
             admin,
             keyspace,
@@ -103,11 +99,8 @@ impl<'a> Loader<'a> {
             sites,
             mark,
             least_version,
-            redirected,
-            is_copy: false,
-            keyspace_birth: None,
-            closes_first: false,
-            closed: RefCell::default(),
+            is_at_home,
+            guard,
             pins,
             done,
             total,
@@ -115,15 +108,29 @@ impl<'a> Loader<'a> {
         })
     }
 
-    pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Mended>) -> Result<()> {
-        let load = async |mended: Mended| {
-            let name = format!("{}/{}", self.keyspace, mended.image.name.escape_ascii());
-            let outcome = self.load(&mended).await;
+    pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Image>) -> Result<()> {
+        self.load_stream(stream::iter(images).map(Ok)).await
+    }
+
+    pub(crate) async fn load_stream(
+        &self,
+        images: impl Stream<Item = Result<Image>>,
+    ) -> Result<()> {
+        let room = Semaphore::new(LOADING_BYTES);
+        let admit = async |image: Image| {
+            let bytes: usize = image.keys.iter().map(weight).sum();
+            Ok((room.acquire_many(bytes.min(LOADING_BYTES) as u32).await?, image))
+        };
+        let load = async |(_room, image): (_, Image)| {
+            let name = format!("{}/{}", public_name(self.keyspace), image.name.escape_ascii());
+            let outcome = self.load(&image).await;
             let mut restored = self.restored.borrow_mut();
             match outcome {
                 Ok(Outcome::Loaded) => restored.loaded += 1,
                 Ok(Outcome::Done) => restored.done_before += 1,
-                Ok(Outcome::Occupied) => restored.occupied.push(mended.image.name),
+                Ok(Outcome::Occupied) => restored.occupied.push(image.name),
+                Ok(Outcome::Traded) => restored.traded.push(image.name),
+                Ok(Outcome::Finished) => restored.finished += 1,
                 Ok(Outcome::Overtaken) => bail!("somebody else is restoring {name}"),
                 Err(error) if error.reason() == Reason::Finished => restored.finished += 1,
                 Err(error) => {
@@ -133,8 +140,7 @@ impl<'a> Loader<'a> {
             self.admin.count(&self.done, self.total);
             Ok(())
         };
-        let images = stream::iter(images).map(Ok);
-        images.try_for_each_concurrent(self.admin.pace.parallel, &load).await
+        images.and_then(&admit).try_for_each_concurrent(self.admin.pace.reads, &load).await
     }
 
     /// Loads a registry that has been written off. Two runs may find different entries, so each has a
@@ -160,71 +166,31 @@ impl<'a> Loader<'a> {
     /// Whether a restore with this mark was the last to load any of these. It changes none of them.
     pub(crate) async fn has_loaded_any(&self, names: &[Bytes]) -> Result<bool> {
         let ask = async |name: &Bytes| -> Result<bool, Error> {
-            let image = &Image { name: name.clone(), ..Image::default() };
-            Ok(self.is_done(image, self.mark).await?
-                || self.is_done(image, self.mark_with_tickets()).await?)
+            let image = Image { name: name.clone(), ..Image::default() };
+            Ok(self.probe(&image).await?.outcome() == Outcome::Done)
         };
         let answers = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.parallel);
         let any = answers.try_any(async |is_done| is_done).await;
         any.map_err(|error| anyhow!("cannot tell what an earlier run restored: {error}"))
     }
 
-    /// Below level 3, one that is closed counts as due.
-    pub(crate) async fn stage(&self, name: &Bytes) -> Result<Stage, Error> {
-        let image = &Image { name: name.clone(), ..Image::default() };
-        for mark in [self.mark, self.mark_with_tickets()] {
-            match self.probe(image, mark).await? {
-                Outcome::Done => return Ok(Stage::Done),
-                Outcome::Loaded => return Ok(Stage::Closed),
-                Outcome::Occupied | Outcome::Overtaken => {}
-            }
-        }
-        Ok(Stage::Due)
-    }
-
-    /// Fails if no part could get to that name.
-    pub(crate) async fn reach(&self, name: &Bytes) -> Result<(), Error> {
-        self.probe(&Image { name: name.clone(), ..Image::default() }, self.mark).await.map(drop)
-    }
-
-    async fn is_done(&self, image: &Image, mark: u64) -> Result<bool, Error> {
-        Ok(self.probe(image, mark).await? == Outcome::Done)
-    }
-
-    /// Sends a part that is never loaded. A restore that is done says so, and one under way says `Loaded`.
-    async fn probe(&self, image: &Image, mark: u64) -> Result<Outcome, Error> {
-        let part = RestorePartitionRequest { mark, number: u32::MAX, ..self.first_part(image) };
+    /// Sends a part that is never loaded. A restore that is done says so, one under way says `Loaded`, and
+    /// the guard says what it would to the first part.
+    pub(crate) async fn probe(&self, image: &Image) -> Result<RestorePartitionResponse, Error> {
+        let part = RestorePartitionRequest { number: u32::MAX, ..self.first_part(image) };
         self.admin.pay(0).await;
         match self.admin.call(async |mut it| it.restore_partition(part.clone()).await).await {
-            Err(error) if error.reason() == Reason::Finished => Ok(Outcome::Overtaken),
-            response => Ok(response?.outcome()),
-        }
-    }
-
-    /// A mark stands for one way to divide an image, and 559070fa gave tickets no parts of their own.
-    fn mark_with_tickets(&self) -> u64 {
-        hash(&self.mark.to_le_bytes())
-    }
-
-    /// Deletes a partition, unless an earlier run has. Returns whether this one did.
-    pub(crate) async fn delete(&self, name: &Bytes) -> Result<bool, Error> {
-        // A match needs no mark, since no client can revive it. But only a restore ends one that is half loaded.
-        if registry_of(name).is_some() {
-            let game = self.admin.client.partition(self.keyspace, name.clone());
-            match game.delete_partition().await {
-                Err(error) if error.reason() == Reason::Unavailable => {}
-                Err(error) if !has_ended(&error) => return Err(error),
-                _ => return Ok(true),
+            Err(error) if error.reason() == Reason::Finished => {
+                Ok(RestorePartitionResponse { outcome: Outcome::Finished.into(), trades: None })
             }
+            response => response,
         }
-        let image = Image { name: name.clone(), is_deleted: true, ..Image::default() };
-        let whole = RestorePartitionRequest { last: true, ..self.first_part(&image) };
-        Ok(self.send(&whole).await? == Outcome::Loaded)
     }
 
     pub(crate) fn finish(self) -> Tally {
         let mut restored = self.restored.into_inner();
         restored.occupied.sort();
+        restored.traded.sort();
         Tally { unpinned: self.pins.finish(), ..restored }
     }
 
@@ -233,8 +199,11 @@ impl<'a> Loader<'a> {
         // An empty partition whose time is up is deleted before it takes any write.
         let is_over = image.is_deleted && !image.has_trades();
         let expiry = image.expiry.or(Expiry::new(is_over.then_some(1), None));
-        let (version, expires_at_ms) =
-            (image.version.max(self.least_version), expiry.map(|it| it.at_ms));
+        // The version of an image with no sum stands for one, which must match no other keyspace's by chance.
+        let is_sum =
+            image.moment.trades.is_none() && self.is_at_home && self.guard == Guard::SameTrades;
+        let version = image.version.max(if is_sum { 0 } else { self.least_version });
+        let expires_at_ms = expiry.map(|it| it.at_ms);
         let provisional_ttl_ms = expiry.and_then(|it| it.provisional_ttl_ms);
         let issue_times = image.issue_times.iter();
         let issue_times =
@@ -244,57 +213,25 @@ impl<'a> Loader<'a> {
             partition: image.name.clone(),
             site: self.site_for(image),
             mark: self.mark,
-            keyspace_birth: self.keyspace_birth,
+            guard: self.guard.into(),
             replaces: self.replaces.into(),
             source: Some(PartitionSummary {
                 version,
                 expires_at_ms,
                 provisional_ttl_ms,
                 issue_times,
+                trades: image.moment.trades.clone().map(Into::into),
             }),
             ..RestorePartitionRequest::default()
         }
     }
 
-    /// Sends only an image's first part, after which its partition refuses clients.
-    pub(crate) async fn close(&self, mended: &Mended) -> Result<Outcome, Error> {
-        assert!(self.closes_first, "its first part could open it again");
-        let outcome = self.send_parts(mended, 0..=0).await?;
-        if outcome == Outcome::Loaded {
-            self.closed.borrow_mut().insert(mended.image.name.clone());
-        }
-        Ok(outcome)
-    }
-
-    pub(crate) async fn load(&self, mended: &Mended) -> Result<Outcome, Error> {
-        let is_closed = self.closed.borrow_mut().remove(&mended.image.name);
-        self.send_parts(mended, u32::from(is_closed)..=u32::MAX).await
-    }
-
-    async fn send_parts(
-        &self,
-        mended: &Mended,
-        numbers: RangeInclusive<u32>,
-    ) -> Result<Outcome, Error> {
-        let (Mended { image, arrivals, tickets }, mut part) =
-            (mended, self.first_part(&mended.image));
-        let has_parcels = || image.keys.iter().any(|(key, _)| TransferKey::parse(key).is_some());
-        // Which of a copy's records are redirected is known only once all its partitions are closed.
-        let has_records = !arrivals.is_empty() || self.is_copy && has_parcels();
-        if has_records {
-            if numbers.contains(&0) && self.is_done(image, self.mark).await? {
-                return Ok(Outcome::Done);
-            }
-            part.mark = self.mark_with_tickets();
-        }
-        let closing =
-            (image.has_trades() || self.is_copy && has_records).then_some(&[][..]).into_iter();
-        let chunks = closing.chain(arrivals.iter().map(Vec::as_slice)).chain(divide(&image.keys));
-        let (mut chunks, redirected) = (chunks.peekable(), self.redirected.get(&image.name));
+    pub(crate) async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+        let closing = image.has_trades().then_some(&[][..]).into_iter();
+        let (mut part, mut chunks) =
+            (self.first_part(image), closing.chain(divide(&image.keys)).peekable());
         loop {
-            for (key, held) in chunks.next().into_iter().flatten().cloned() {
-                let Held { value, expiry } =
-                    redirected.and_then(|it| it.get(&key).cloned()).unwrap_or(held);
+            for (key, Held { value, expiry }) in chunks.next().into_iter().flatten().cloned() {
                 let ttl_ms = expiry.and_then(|it| it.provisional_ttl_ms);
                 part.provisional_ttls_ms.extend(ttl_ms.map(|ms| (part.items.len() as u32, ms)));
                 let expires_at_ms = expiry.map(|it| it.at_ms);
@@ -302,10 +239,7 @@ impl<'a> Loader<'a> {
             }
             // The pin is set before the last part, so that a later run cannot undo a later pin.
             let pin = image.pinned.as_ref().filter(|_| part.number == 0);
-            part.last = chunks.peek().is_none()
-                && pin.is_none()
-                && !(self.closes_first && part.number == 0);
-            part.items.extend(tickets.iter().filter(|_| part.last).cloned());
+            part.last = chunks.peek().is_none() && pin.is_none();
             // The first part announces them, so that the partition does not deny them meanwhile.
             if (part.last || part.number == 0) && image.has_trades() {
                 match self.admin.has_third_level(self.keyspace).await? {
@@ -314,11 +248,9 @@ impl<'a> Loader<'a> {
                     false => self.restored.borrow_mut().dropped_trades.push(image.name.clone()),
                 }
             }
-            if numbers.contains(&part.number) {
-                let outcome = self.send(&part).await?;
-                if part.last || part.number == *numbers.end() || outcome != Outcome::Loaded {
-                    return Ok(outcome);
-                }
+            let outcome = self.send(&part).await?;
+            if part.last || outcome != Outcome::Loaded {
+                return Ok(outcome);
             }
             if pin == Some(&part.site) {
                 let partition = self.admin.client.partition(self.keyspace, image.name.clone());
@@ -355,12 +287,26 @@ impl<'a> Loader<'a> {
 
 fn divide(keys: &[(Bytes, Held)]) -> impl Iterator<Item = &[(Bytes, Held)]> {
     let mut bytes = 0;
-    keys.split_inclusive(move |(key, held)| {
-        bytes += key.len() + held.value.len() + KEY_OVERHEAD_BYTES;
+    keys.split_inclusive(move |key| {
+        bytes += weight(key);
         let is_full = bytes >= PART_BYTES;
         bytes = if is_full { 0 } else { bytes };
         is_full
     })
+}
+
+fn weight((key, held): &(Bytes, Held)) -> usize {
+    key.len() + held.value.len() + KEY_OVERHEAD_BYTES
+}
+
+/// Fails unless the cluster takes partitions, and at each of these sites.
+pub(crate) fn check_sites(admin: &Admin, sites: &[String]) -> Result<()> {
+    let known = usable_sites(&admin.client.topology().zones);
+    if let Some(site) = sites.iter().find(|site| !known.contains(site)) {
+        bail!("there is no site named {site:?} that takes partitions");
+    }
+    ensure!(!known.is_empty(), "no site takes partitions");
+    Ok(())
 }
 
 /// The names of the sites that take partitions.

@@ -24,10 +24,10 @@ use crate::evidence::{Errand, Inquiry};
 use crate::image::{Expiry, Image};
 use crate::loader::{Loader, hash, usable_sites};
 use crate::own_copy::Source;
-use crate::rejoin::{Extent, Mended, Rejoin};
+use crate::partners::Partners;
 use crate::sites::Unpinned;
 use crate::survey::{judge, list};
-use crate::{Admin, Cause, Copies, Holdings, LooseEnds, Loss, Remnant, Saved, Survey, ends};
+use crate::{Admin, Cause, Copies, Holdings, Loss, Remnant, Saved, Survey, ends};
 
 const RESUME: &str = "Run the same command again to resume";
 const PAUSE: Duration = Duration::from_millis(200);
@@ -53,11 +53,12 @@ pub struct Replacement {
 }
 
 /// Gives up what `survey` found lost, and restores it. It changes nothing if the backups will not do.
+/// It also returns warnings of the items that may be lost or doubled, and the pins that it could not set.
 pub async fn replace(
     admin: &Admin,
     recovery: &Recovery<'_>,
     mut survey: Survey,
-) -> Result<(Vec<Replacement>, LooseEnds, Unpinned)> {
+) -> Result<(Vec<Replacement>, Vec<String>, Unpinned)> {
     let check_time = |survey: &Survey| {
         check_time(survey.agreed_ms).map_err(|error| anyhow!("cannot restore: {error}"))
     };
@@ -99,8 +100,7 @@ pub async fn replace(
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
     let load = async |images| loader.load_all(images).await;
-    let mut loose_ends =
-        mend(admin, recovery.holdings, &survey, &names, load).await?.finish(&[]).await;
+    let partners = mend(recovery.holdings, &survey, &names, load).await?;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
     if is_repeat
@@ -112,14 +112,17 @@ pub async fn replace(
         return Err(not_gone(&survey));
     }
     let tally = loader.finish();
-    loose_ends.dropped_trades = tally.dropped_trades;
+    let mut risks = partners.ask(admin, gone_zone(&survey)).await;
+    risks.extend(tally.dropped_trades.iter().map(|it| it.escape_ascii()).map(|name| {
+        format!("{name} had trades under way, which below level 3 may be left half applied")
+    }));
     tally.occupied.iter().for_each(|name| _ = names.remove(name));
     let replacement = |partition: Bytes| {
         let saved =
             recovery.holdings.get(&partition).filter(|_| !recovery.holdings.abandons(&partition));
         Replacement { partition, saved }
     };
-    Ok((names.into_iter().map(replacement).collect(), loose_ends, tally.unpinned))
+    Ok((names.into_iter().map(replacement).collect(), risks, tally.unpinned))
 }
 
 /// It names what was given up before, lest it read as if nothing ever had been.
@@ -370,32 +373,30 @@ impl Recovery<'_> {
     }
 }
 
-/// The transfers that [`replace`] would leave in doubt. It changes nothing.
-pub async fn foresee(admin: &Admin, holdings: &Holdings<'_>, survey: &Survey) -> Result<LooseEnds> {
+/// The items that [`replace`] may lose or double. It changes nothing.
+pub async fn foresee(
+    admin: &Admin,
+    holdings: &Holdings<'_>,
+    survey: &Survey,
+) -> Result<Vec<String>> {
     let names =
         survey.lost.iter().map(|it| &it.partition).chain(&survey.awaiting).cloned().collect();
-    Ok(mend(admin, holdings, survey, &names, async |_| Ok(())).await?.foresee().await)
+    let partners = mend(holdings, survey, &names, async |_| Ok(())).await?;
+    Ok(partners.ask(admin, gone_zone(survey)).await)
+}
+
+fn gone_zone(survey: &Survey) -> Option<&str> {
+    (survey.cause() == Cause::Zone).then_some(survey.zone())
 }
 
 /// Has it `load` all of `names` but the registries, and the issued names that have just finished.
 async fn mend<'a>(
-    admin: &'a Admin,
     holdings: &Holdings<'_>,
     survey: &'a Survey,
-    names: &'a BTreeSet<Bytes>,
-    load: impl AsyncFn(Vec<Mended>) -> Result<()>,
-) -> Result<Rejoin<'a>> {
-    let gone_zone = (survey.cause() == Cause::Zone).then_some(survey.zone());
-    let extent = Extent {
-        names,
-        closed: names,
-        are_replaced: true,
-        is_whole: false,
-        deletes_others: false,
-        gone_zone,
-    };
-    let saved = (&holdings.backups[..], holdings.parcels.clone());
-    let mut rejoin = Rejoin::survey(admin, survey.keyspace(), saved, extent).await;
+    names: &BTreeSet<Bytes>,
+    load: impl AsyncFn(Vec<Image>) -> Result<()>,
+) -> Result<Partners<'a>> {
+    let mut partners = Partners::new(survey.keyspace(), names);
     let names = names.iter().filter(|name| !is_registry(name));
     let (lacking, held): (BTreeSet<_>, BTreeSet<_>) =
         names.partition(|name| holdings.get(name).is_none() || holdings.abandons(name));
@@ -405,7 +406,7 @@ async fn mend<'a>(
         };
         for number in 0..backup.manifest.segments.len() {
             let images = backup.segment(number).await?.into_iter().filter(is_best);
-            load(images.map(|it| rejoin.mend(it, Some(&backup.manifest))).collect()).await?;
+            load(images.inspect(|it| partners.note(it)).collect()).await?;
         }
     }
     let blank = |name: &Bytes| {
@@ -416,8 +417,8 @@ async fn mend<'a>(
     let is_wanted =
         |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
     let blanks = lacking.into_iter().filter(is_wanted).map(blank);
-    load(blanks.map(|it| rejoin.mend(it, None)).collect()).await?;
-    Ok(rejoin)
+    load(blanks.collect()).await?;
+    Ok(partners)
 }
 
 /// Returns the generation that it ended: none if the directory's entry has changed since the partition was judged.

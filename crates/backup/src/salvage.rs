@@ -35,6 +35,9 @@ pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Bac
     for loss in &survey.lost {
         save(admin, survey, loss, &mut writer).await?;
     }
+    if !survey.ruins.numbers().is_empty() {
+        writer.add_listed(survey.ruins.listed().encode()?).await?;
+    }
     writer.manifest.finished_ms = unix_ms();
     writer.finish().await
 }

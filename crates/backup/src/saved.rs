@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use edgeward_client::api::{is_registry, registry_of};
+use edgeward_client::api::keyspace::State;
+use edgeward_client::api::{Keyspace, is_registry, registry_of};
 
 use crate::evidence::Rank;
-use crate::image::Image;
+use crate::image::{Image, public_name};
 use crate::loader::hash;
-use crate::parcels::Parcels;
 use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 
 /// What some backups of one keyspace hold.
@@ -17,11 +17,10 @@ use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 pub struct Holdings<'a> {
     pub(crate) backups: Vec<&'a Backup>,
     /// With those of other keyspaces, which a lost directory needs.
-    all: &'a [Backup],
+    pub(crate) all: &'a [Backup],
     pub(crate) partitions: BTreeMap<Bytes, Saved>,
     /// For each match that a backup has read beside its registry: that registry, in the first to do so.
     listed_by: BTreeMap<Bytes, Saved>,
-    pub(crate) parcels: Parcels,
     /// By their partitions' escaped names. Nothing is restored from them.
     fragments: BTreeMap<String, Vec<(&'a Backup, &'a Fragment)>>,
 }
@@ -133,27 +132,32 @@ impl<'a> Holdings<'a> {
     pub async fn read(admin: &Admin, keyspace: &str, all: &'a [Backup]) -> Result<Self> {
         let holdings = Self { all, ..Self::default() }.of(admin, keyspace).await?;
         if let Some(other) = all.first().filter(|_| holdings.backups.is_empty()) {
-            check_origin(admin, keyspace, other).await?;
+            let found = admin.keyspace(keyspace).await?.unwrap_or_default();
+            check_origin(admin, &found, keyspace, other).await?;
         }
         Ok(holdings)
     }
 
     /// What the same backups hold of another keyspace.
     pub(crate) async fn of(&self, admin: &Admin, keyspace: &str) -> Result<Self> {
-        let backups: Vec<_> =
-            self.all.iter().filter(|it| it.manifest.keyspace == keyspace).collect();
+        let mut backups = Vec::from_iter(
+            self.all.iter().filter(|it| it.manifest.keyspace == public_name(keyspace)),
+        );
+        let found = admin.keyspace(keyspace).await?.unwrap_or_default();
+        if matches!(found.state(), State::Replaced | State::Hidden | State::Abandoned) {
+            backups.retain(|it| is_of_edition(&it.manifest, &found));
+        }
         for backup in &backups {
-            check_origin(admin, keyspace, backup).await?;
+            check_origin(admin, &found, keyspace, backup).await?;
         }
         let mut partitions = BTreeMap::<Bytes, Saved>::new();
-        let (mut parcels, mut listed_by) = (Parcels::default(), BTreeMap::new());
+        let mut listed_by = BTreeMap::new();
         let mut oldest_first: Vec<_> = backups.iter().enumerate().collect();
         oldest_first.sort_by_key(|(_, backup)| backup.manifest.started_ms);
         for (at, backup) in oldest_first {
             let mut older = std::mem::take(&mut partitions);
             let mut registries = BTreeMap::new();
             let note = |image: &Image| {
-                parcels.note(&backup.manifest, image);
                 let this = Saved { backup: at, ..Saved::of_image(image) };
                 if is_registry(&image.name) && backup.manifest.salvaged.is_none() {
                     registries.insert(image.name.clone(), this);
@@ -167,7 +171,6 @@ impl<'a> Holdings<'a> {
                 partitions.insert(image.name.clone(), best);
             };
             backup.verify_each(note).await?;
-            parcels.complete(&backup.manifest);
             for name in partitions.keys().filter(|_| backup.manifest.cluster_id.is_some()) {
                 if let Some(registry) = registry_of(name).and_then(|it| registries.get(&it[..])) {
                     listed_by.entry(name.clone()).or_insert(*registry);
@@ -184,7 +187,7 @@ impl<'a> Holdings<'a> {
                 fragments.entry(fragment.partition.clone()).or_default().push((*backup, fragment));
             }
         }
-        Ok(Self { backups, all: self.all, partitions, listed_by, parcels, fragments })
+        Ok(Self { backups, all: self.all, partitions, listed_by, fragments })
     }
 
     /// `None` if no backup has the partition.
@@ -235,7 +238,19 @@ fn has_finished(name: &[u8], earlier: &Manifest, later: &Manifest) -> bool {
         && later.missing.is_empty()
 }
 
-async fn check_origin(admin: &Admin, keyspace: &str, backup: &Backup) -> Result<()> {
+/// Whether it is of this edition, or is what that was filled from. Its images then rank lowest, by their versions.
+fn is_of_edition(backup: &Manifest, it: &Keyspace) -> bool {
+    let edition = backup.edition.clone().unwrap_or_else(|| format!("{}@0", backup.keyspace));
+    it.edition.is_empty() || it.edition == edition || it.source == backup.name
+}
+
+async fn check_origin(
+    admin: &Admin,
+    found: &Keyspace,
+    keyspace: &str,
+    backup: &Backup,
+) -> Result<()> {
+    let keyspace = public_name(keyspace);
     let (cluster, place) = (&admin.client.topology().cluster, &backup.place);
     let Manifest { cluster: its_cluster, keyspace: its_keyspace, cluster_id, .. } =
         &backup.manifest;
@@ -248,6 +263,11 @@ async fn check_origin(admin: &Admin, keyspace: &str, backup: &Backup) -> Result<
         let id = admin.cluster_id(keyspace).await.context("cannot identify the cluster")?;
         ensure!(id == *its_id, "{place} is a backup of another cluster that is named {cluster}");
     }
+    ensure!(
+        is_of_edition(&backup.manifest, found),
+        "{place} is of another edition of {keyspace} than {}, and so of another history",
+        found.edition
+    );
     Ok(())
 }
 

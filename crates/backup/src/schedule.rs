@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 
 use crate::clock::unix_ms;
-use crate::take::{describe, take_as};
+use crate::take::{describe_cut, take_as};
 use crate::{Admin, Backup, Manifest, Place};
 
 /// What follows the keyspace in a backup's name: a time and a random number.
@@ -32,6 +32,10 @@ impl<'a> Series<'a> {
     /// Leaves out another cluster's backups, those whose manifests cannot be read, and those that a
     /// wrong clock dated in the future, which would pass for the newest until that time came.
     pub async fn open(root: &'a Place, cluster_id: &'a str, keyspace: &'a str) -> Result<Self> {
+        ensure!(
+            !keyspace.contains('@'),
+            "a schedule follows a keyspace, and {keyspace} is an edition"
+        );
         let suffix = suffix(cluster_id);
         let is_member = |place: &Place| {
             let stamp =
@@ -75,13 +79,12 @@ impl<'a> Series<'a> {
         admin: &Admin,
         partial: bool,
     ) -> Result<Vec<&'s Backup>> {
-        let (root, mut manifests) = (all[0].root, Vec::new());
-        for series in &*all {
-            let mut manifest = describe(admin, series.keyspace).await?;
+        let (root, names) = (all[0].root, Vec::from_iter(all.iter().map(|it| it.keyspace)));
+        let mut manifests = describe_cut(admin, &names).await?;
+        for (manifest, series) in manifests.iter_mut().zip(&*all) {
             let is_ours = manifest.cluster_id.as_deref() == Some(series.cluster_id);
             ensure!(is_ours, "the cluster does not confirm its ID");
             manifest.name += &suffix(series.cluster_id);
-            manifests.push(manifest);
         }
         let places: Vec<_> = manifests.iter().map(|it| root.child(&it.name)).collect();
         let verified = async {

@@ -17,7 +17,7 @@ use edgeward_client::api::{
     Change, ExportChangesRequest, ExportChangesResponse, ExportPartitionRequest,
     ExportPartitionResponse, WatchResponse,
 };
-use edgeward_client::{Error, Reason, Watch};
+use edgeward_client::{Error, Reason, TransferKey, Watch};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -25,7 +25,7 @@ use crate::Admin;
 use crate::admin::ATTEMPT;
 use crate::amendment::{Amendment, Base};
 use crate::clock::unix_ms;
-use crate::image::{Expiry, Held, Image};
+use crate::image::{Expiry, Held, Image, Trades};
 
 /// How often a large partition is begun, if its watch falls too far behind.
 const LARGE_ATTEMPTS: usize = 3;
@@ -128,7 +128,11 @@ impl<'a> Source<'a> {
                 return Ok(None);
             }
         }
+        let later = versions.end..version_of(&last);
         let mut amendment = overlay.finish(self.name, last, None);
+        if let Some(trades) = amendment.image.moment.trades.take() {
+            amendment.image.moment.trades = self.trades_before(later, trades, keep_ms).await?;
+        }
         match summary {
             Some(it) => {
                 amendment.image.expiry = Expiry::new(it.expires_at_ms, it.provisional_ttl_ms);
@@ -144,6 +148,38 @@ impl<'a> Source<'a> {
             image.expiry = None;
         }
         Ok(Some((amendment, permit)))
+    }
+
+    /// What `trades` were before the changes that led from one of these versions to the other.
+    /// `None` if that cannot be told: with a later sum, a restore in place would undo a trade unasked.
+    async fn trades_before(
+        &self,
+        versions: Range<u64>,
+        mut trades: Trades,
+        keep_ms: u32,
+    ) -> Result<Option<Trades>, Error> {
+        let mut after = versions.start;
+        while after < versions.end {
+            let page = self.changes(after, TransferKey::PREFIX, keep_ms).await?;
+            let first_sum = page.sums.first();
+            let has_ticket =
+                |it: &&Change| it.edits.iter().any(|it| TransferKey::parse(&it.key).is_some());
+            let tickets = page.changes.iter().filter(has_ticket).map(|it| it.version);
+            let first_trade = page.trades.iter().map(|it| it.version).chain(tickets).min();
+            // One from below level 4 has no sum.
+            let is_summed =
+                first_trade.is_none_or(|it| first_sum.is_some_and(|sum| sum.version <= it));
+            if page.after != after || page.through <= after || !is_summed {
+                return Ok(None);
+            }
+            if let Some(first) = first_sum {
+                // Its partners cannot be told apart by version, so it has a few too many.
+                trades.sum = first.before;
+                break;
+            }
+            after = page.through;
+        }
+        Ok(Some(trades))
     }
 
     /// Reads a partition that has more than one page.

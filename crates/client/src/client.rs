@@ -270,9 +270,16 @@ impl Client {
 
     /// The keyspaces that the token may read.
     pub async fn keyspaces(&self) -> Result<Vec<Keyspace>, Error> {
-        let ask =
-            self.ask(ListKeyspacesRequest {}, async |mut node, it| node.list_keyspaces(it).await);
-        Ok(ask.await?.keyspaces)
+        self.list_keyspaces(ListKeyspacesRequest::default()).await
+    }
+
+    /// The same, and their editions that restores have replaced or are filling.
+    pub async fn editions(&self) -> Result<Vec<Keyspace>, Error> {
+        self.list_keyspaces(ListKeyspacesRequest { all_editions: true, newest: false }).await
+    }
+
+    async fn list_keyspaces(&self, request: ListKeyspacesRequest) -> Result<Vec<Keyspace>, Error> {
+        Ok(self.ask(request, async |mut node, it| node.list_keyspaces(it).await).await?.keyspaces)
     }
 
     /// Adds a keyspace. Repeating it with the same settings is harmless.

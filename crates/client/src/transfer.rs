@@ -1,31 +1,35 @@
 //! Moves an item from one partition to another, exactly once. `docs/reference/transfers.md` is the
 //! specification, which every SDK shares.
 //!
-//! 1. *Expect*: put a ticket in the destination.
-//! 2. *Depart*: in the source, swap the item for a parcel that holds it.
-//! 3. *Arrive*: in the destination, swap the ticket for the item.
-//! 4. *Clear*: delete the parcel.
-//!
-//! Anyone may do the last two, any number of times and however late, because there is only ever
-//! one ticket. Marking the arrival instead would be the tempting mistake: the mark could never be
-//! removed, since a slow helper might then deliver the item again.
+//! **The rule: an item is always in exactly one partition, and leaves it only by a trade.** Between the two
+//! halves of a transfer it waits in its source, in a parcel. The trade that delivers it uses the parcel up,
+//! so anyone may try that, any number of times and however late.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{Compare, Error, Fate, Item, Reason, RequestId, TransferRecord};
 use prost::Message;
 
+use crate::tickets::{self, Redeemed};
 use crate::{Partition, Transaction};
 
-const PARCELS: &str = "~transfer/out/";
-const TICKETS: &str = "~transfer/in/";
+const PARCELS: &str = "~transfer/held/";
+const RECEIPTS: &str = "~transfer/done/";
+const RECEIPT_LIFE: Duration = Duration::from_secs(600);
+/// What a receipt says.
+const DELIVERED: &str = "delivered";
+const RETURNED: &str = "returned";
 
-/// An item that has left its source, and that may not have arrived yet.
+/// An item that was put in a parcel, and that may not have arrived yet.
 #[derive(Clone, Debug)]
 pub struct Transfer {
     /// Unique among transfers.
     pub id: String,
-    /// Where it left.
+    /// Where its parcel is.
     pub source: Partition,
+    /// The key that it had. A parcel that has a ticket does not say.
+    pub source_key: Option<Bytes>,
     /// Where it is going.
     pub destination: Partition,
     /// The key that it will have. Change it to get past [`TransferError::Blocked`].
@@ -34,7 +38,7 @@ pub struct Transfer {
     pub value: Bytes,
 }
 
-/// Why a transfer did not finish. The item is in exactly one place, unless that has finished.
+/// Why a transfer did not finish. The item is in exactly one partition, unless it has ended with that.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum TransferError {
     /// Nothing was moved.
@@ -46,11 +50,11 @@ pub enum TransferError {
     /// Nothing was moved.
     #[error("the transfer did not begin: {0}")]
     NotBegun(Error),
-    /// The item has left, and waits among the source's unfinished transfers.
+    /// The item waits among the source's unfinished transfers.
     #[error("the destination's key came into use: free it, or finish the transfer with another")]
     Blocked,
-    /// The item has left, and has ended with its destination unless it had moved on from there.
-    #[error("the destination has finished, so the item may never have arrived")]
+    /// The item is back at its old key. While that is in use, it stays among the unfinished transfers.
+    #[error("the destination has finished, and takes no item")]
     DestinationFinished,
     /// The item is still in the source, among its unfinished transfers, or in the destination.
     #[error("the transfer was interrupted, so finish the source's unfinished transfers: {0}")]
@@ -58,7 +62,7 @@ pub enum TransferError {
 }
 
 impl Partition {
-    /// Moves the value of `key` to `new_key` in `destination`. It arrives without its expiry.
+    /// Moves the value of `key` to `new_key` in `destination`, by one trade. It arrives without its expiry.
     pub async fn transfer(
         &self,
         key: impl Into<Bytes>,
@@ -66,182 +70,158 @@ impl Partition {
         new_key: impl Into<Bytes>,
     ) -> Result<(), TransferError> {
         let found = self.get(key).await.map_err(TransferError::NotBegun)?;
-        let item = found.item.ok_or(TransferError::Missing)?;
-        self.begin_transfer(item, destination, new_key).await?.finish().await
+        let (item, new_key) = (found.item.ok_or(TransferError::Missing)?, new_key.into());
+        let arrive = Transaction::new().if_absent(new_key.clone()).put(new_key, item.value.clone());
+        self.send(take(&item), destination, arrive).await
     }
 
-    /// The first half of [`Self::transfer`], for an item that was read from this partition. It
-    /// leaves only if it is unchanged since, so the caller can check it first.
+    /// Puts an item that was read from this partition in a parcel, for [`Transfer::finish`]. It does so only
+    /// if the item is unchanged since, so the caller can check it first.
     pub async fn begin_transfer(
         &self,
         item: Item,
         destination: &Partition,
         new_key: impl Into<Bytes>,
     ) -> Result<Transfer, TransferError> {
-        let (id, new_key) = (RequestId::generate().to_string(), new_key.into());
-        let ticket = TransferRecord { version: item.version, ..record(self, &item.key) };
-        let expect = Transaction::new().if_absent(new_key.clone());
-        let expect = expect.put(format!("{TICKETS}{id}"), ticket.encode_to_vec());
-        let expected = destination.transact(expect).await.map_err(TransferError::NotBegun)?;
-        if expected.failed_condition.is_some() {
-            return Err(TransferError::Occupied);
-        }
-
-        let parcel = TransferRecord { value: item.value.clone(), ..record(destination, &new_key) };
-        let depart = Transaction::new()
-            .if_exists(item.key.clone())
-            .if_version(item.key.clone(), Compare::Equal, item.version)
-            .delete(item.key)
-            .put(format!("{PARCELS}{id}"), parcel.encode_to_vec());
-        let failure = match self.transact(depart).await {
-            Ok(departed) if departed.failed_condition.is_none() => {
-                let (source, destination) = (self.clone(), destination.clone());
-                return Ok(Transfer { id, source, destination, key: new_key, value: item.value });
-            }
-            Ok(_) => TransferError::Missing,
-            // The item may yet leave, so its ticket must stay.
-            Err(error) if error.fate() == Fate::Unknown => {
-                return Err(TransferError::Interrupted(error));
-            }
-            Err(error) => TransferError::NotBegun(error),
+        let (id, key) = (RequestId::generate().to_string(), new_key.into());
+        let record = TransferRecord {
+            keyspace: destination.keyspace().into(),
+            partition: destination.name().clone(),
+            key: key.clone(),
+            value: item.value.clone(),
+            source_keyspace: self.keyspace().into(),
+            source_key: item.key.clone(),
+            ..TransferRecord::default()
         };
-        // If this fails, the unused ticket is harmless, and `sweep_tickets` removes it.
-        let _ = destination.delete(format!("{TICKETS}{id}")).await;
-        Err(failure)
+        // It is a trade, and no smaller than the one that will deliver. So what would refuse that refuses this.
+        let (parcel, receipt) = (Transfer::parcel_key(&id), format!("{RECEIPTS}{id}"));
+        let pack = take(&item).if_absent(parcel.clone()).if_absent(receipt);
+        let pack = pack.put(parcel, record.encode_to_vec());
+        self.send(pack, destination, Transaction::new().if_absent(key.clone())).await?;
+        let (source, destination) = (self.clone(), destination.clone());
+        Ok(Transfer { id, source, source_key: Some(item.key), destination, key, value: item.value })
     }
 
-    /// The transfers that have left this partition, and that nobody has seen to the end.
+    /// The transfers whose parcels are in this partition.
     pub async fn unfinished_transfers(&self) -> Result<Vec<Transfer>, Error> {
-        let transfer = |(id, parcel): (String, TransferRecord)| Transfer {
-            id,
-            source: self.clone(),
-            destination: self.client().partition(parcel.keyspace, parcel.partition),
-            key: parcel.key,
-            value: parcel.value,
+        let mut all = self.records(tickets::PARCELS).await?;
+        all.extend(self.records(PARCELS).await?);
+        Ok(all.into_iter().map(|(id, parcel)| self.transfer_of(id, parcel)).collect())
+    }
+
+    fn transfer_of(&self, id: String, parcel: TransferRecord) -> Transfer {
+        let TransferRecord { keyspace, partition, key, value, source_keyspace, source_key, .. } =
+            parcel;
+        // A parcel that was copied to another keyspace must not deliver a second item outside the copy.
+        let (destination, key) = if source_key.is_empty() || source_keyspace == self.keyspace() {
+            (self.client().partition(keyspace, partition), key)
+        } else if keyspace == source_keyspace {
+            (self.client().partition(self.keyspace(), partition), key)
+        } else {
+            (self.clone(), source_key.clone())
         };
-        Ok(self.records(PARCELS).await?.into_iter().map(transfer).collect())
+        let source_key = Some(source_key).filter(|it| !it.is_empty());
+        Transfer { id, source: self.clone(), source_key, destination, key, value }
     }
 
-    /// Removes this partition's tickets for items that can no longer leave their sources, and
-    /// counts them. They are left by callers that crashed early, and cost only their few bytes.
-    pub async fn sweep_tickets(&self) -> Result<usize, Error> {
-        let mut swept = 0;
-        for (id, ticket) in self.records(TICKETS).await? {
-            let source = self.client().partition(ticket.keyspace, ticket.partition);
-            // In this order: once the version is gone no parcel can appear, as it never comes back.
-            let item = unless_finished(source.get(ticket.key).await)?.and_then(|it| it.item);
-            // A source that has finished may have had the parcel, and its reader can still deliver it.
-            if item.is_none_or(|item| item.version != ticket.version)
-                && unless_finished(source.get(format!("{PARCELS}{id}")).await)?
-                    .is_some_and(|it| it.item.is_none())
-            {
-                self.delete(format!("{TICKETS}{id}")).await?;
-                swept += 1;
-            }
+    /// The trade that takes an item from its key.
+    async fn send(
+        &self,
+        own: Transaction,
+        destination: &Partition,
+        theirs: Transaction,
+    ) -> Result<(), TransferError> {
+        let own_conditions = own.conditions.len() as u32;
+        match self.trade_with(own, destination, theirs).await {
+            Ok(None) => Ok(()),
+            Ok(Some(failed)) if failed < own_conditions => Err(TransferError::Missing),
+            Ok(Some(_)) => Err(TransferError::Occupied),
+            Err(error) if error.fate() == Fate::Unknown => Err(TransferError::Interrupted(error)),
+            Err(error) => Err(TransferError::NotBegun(error)),
         }
-        Ok(swept)
     }
 
-    /// Its tickets and parcels, for tools that repair transfers. Keys that hold no record are left out.
-    pub async fn transfer_records(&self) -> Result<Vec<(TransferKey, TransferRecord)>, Error> {
-        let parse = |it: &Item| TransferKey::parse(&it.key).zip(TransferKey::record(&it.value));
-        Ok(self.all_under(TransferKey::PREFIX).await?.iter().filter_map(parse).collect())
-    }
-
-    async fn all_under(&self, prefix: &'static str) -> Result<Vec<Item>, Error> {
-        let (mut items, mut next) = (Vec::new(), Some(Bytes::new()));
-        while let Some(start) = next {
-            let page = self.scan(prefix).start(start).await?;
-            items.extend(page.items);
-            next = page.next;
-        }
-        Ok(items)
-    }
-
-    async fn records(&self, prefix: &'static str) -> Result<Vec<(String, TransferRecord)>, Error> {
-        let mut records = Vec::new();
-        for item in self.all_under(prefix).await? {
-            let id = String::from_utf8_lossy(&item.key[prefix.len()..]).into_owned();
-            let record = TransferRecord::decode(item.value).map_err(|_| {
-                let message = format!("{prefix}{id} in {self:?} is not a transfer's record");
-                Error::new(Reason::Malformed, message)
-            })?;
-            records.push((id, record));
-        }
-        Ok(records)
+    /// Gives the condition that failed, if one did. `other` may be this partition.
+    async fn trade_with(
+        &self,
+        mut own: Transaction,
+        other: &Partition,
+        theirs: Transaction,
+    ) -> Result<Option<u32>, Error> {
+        let parts = if (self.keyspace(), self.name()) == (other.keyspace(), other.name()) {
+            own.conditions.extend(theirs.conditions);
+            own.actions.extend(theirs.actions);
+            vec![(self, own)]
+        } else {
+            vec![(self, own), (other, theirs)]
+        };
+        Ok(self.client().trade(parts).await?.failed_condition)
     }
 }
 
 impl Transfer {
-    /// Delivers the item, unless somebody has, and clears up. Safe to repeat and to race.
+    /// The key of a transfer's parcel, whose value is a [`TransferRecord`].
+    pub fn parcel_key(id: &str) -> String {
+        format!("{PARCELS}{id}")
+    }
+
+    /// Delivers the item, unless somebody has. It is safe to repeat and to race. Ten minutes after somebody
+    /// else has finished, or once the source is gone, it can only say [`TransferError::Interrupted`].
     pub async fn finish(&self) -> Result<(), TransferError> {
-        let ticket = format!("{TICKETS}{}", self.id);
-        let arrive = Transaction::new()
-            .if_exists(ticket.clone())
-            .if_absent(self.key.clone())
-            .delete(ticket)
-            .put(self.key.clone(), self.value.clone());
-        let arrived = unless_finished(self.destination.transact(arrive).await);
-        let arrived = arrived.map_err(TransferError::Interrupted)?;
-        if arrived.as_ref().is_some_and(|it| it.failed_condition == Some(1)) {
-            return Err(TransferError::Blocked);
+        let verdict = match &self.source_key {
+            Some(source_key) => self.deliver(source_key).await,
+            None => self.redeem().await,
+        };
+        verdict.map_err(TransferError::Interrupted)?
+    }
+
+    async fn deliver(&self, source_key: &Bytes) -> Result<Result<(), TransferError>, Error> {
+        let obstacle = match self.unpack(&self.destination, &self.key, DELIVERED).await {
+            Ok(true) => return Ok(Ok(())),
+            Ok(false) => TransferError::Blocked,
+            // If it is the source that has finished, this fails too.
+            Err(error) if error.reason() == Reason::Finished => {
+                self.unpack(&self.source, source_key, RETURNED).await?;
+                TransferError::DestinationFinished
+            }
+            Err(error) => return Err(error),
+        };
+        // The failed condition does not tell, since a key in use may be this item's. The receipt is read
+        // second, as it replaces the parcel.
+        if self.source.get(Self::parcel_key(&self.id)).await?.item.is_some() {
+            return Ok(Err(obstacle));
         }
-        // The parcel goes even if the destination has finished. Somebody else may have delivered the
-        // item before that, so giving it back could double it.
-        let clear = self.source.delete(format!("{PARCELS}{}", self.id));
-        unless_finished(clear.await).map_err(TransferError::Interrupted)?;
-        arrived.map(drop).ok_or(TransferError::DestinationFinished)
+        match self.source.get(format!("{RECEIPTS}{}", self.id)).await?.item {
+            Some(it) if it.value == DELIVERED => Ok(Ok(())),
+            Some(_) => Ok(Err(TransferError::DestinationFinished)),
+            None => Err(Error::new(
+                Reason::RequestIdExpired,
+                "the source has neither the parcel nor its receipt, so the outcome is unknown",
+            )),
+        }
+    }
+
+    /// Swaps the parcel for a receipt and the item, if the parcel is there and the key is free.
+    async fn unpack(&self, to: &Partition, key: &Bytes, says: &'static str) -> Result<bool, Error> {
+        let (parcel, receipt) = (Self::parcel_key(&self.id), format!("{RECEIPTS}{}", self.id));
+        let leave = Transaction::new().if_exists(parcel.clone()).delete(parcel);
+        let leave = leave.put_for(receipt, says, RECEIPT_LIFE);
+        let arrive = Transaction::new().if_absent(key.clone()).put(key.clone(), self.value.clone());
+        Ok(self.source.trade_with(leave, to, arrive).await?.is_none())
+    }
+
+    async fn redeem(&self) -> Result<Result<(), TransferError>, Error> {
+        let item = (self.key.clone(), self.value.clone());
+        Ok(match self.source.redeem(&self.id, &self.destination, item).await? {
+            Redeemed::Arrived => Ok(()),
+            Redeemed::Blocked => Err(TransferError::Blocked),
+            Redeemed::DestinationFinished => Err(TransferError::DestinationFinished),
+        })
     }
 }
 
-/// A partition that has finished holds no ticket and no parcel, and never will.
-fn unless_finished<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    match result {
-        Err(error) if error.reason() == Reason::Finished => Ok(None),
-        result => result.map(Some),
-    }
-}
-
-/// If this key is a ticket or a parcel, the keyspace of the transfer's other end.
-pub fn other_end_of_transfer(key: &[u8], value: &[u8]) -> Option<String> {
-    TransferKey::parse(key)?;
-    TransferKey::record(value).map(|record| record.keyspace)
-}
-
-/// What the key of a ticket or a parcel says, for tools that read partitions whole.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TransferKey {
-    /// The transfer's ID.
-    pub id: Bytes,
-    /// Whether it is the source's parcel, and not the destination's ticket.
-    pub is_parcel: bool,
-}
-
-impl TransferKey {
-    /// How all such keys begin.
-    pub const PREFIX: &str = "~transfer/";
-
-    /// `None` for any other key.
-    pub fn parse(key: &[u8]) -> Option<Self> {
-        let parcel = key.strip_prefix(PARCELS.as_bytes());
-        let id = parcel.or_else(|| key.strip_prefix(TICKETS.as_bytes()))?;
-        Some(Self { id: Bytes::copy_from_slice(id), is_parcel: parcel.is_some() })
-    }
-
-    /// The ticket or parcel with this key.
-    pub fn item(&self, record: &TransferRecord) -> Item {
-        let prefix = if self.is_parcel { PARCELS } else { TICKETS };
-        let key = [prefix.as_bytes(), &self.id].concat().into();
-        Item { key, value: record.encode_to_vec().into(), ..Item::default() }
-    }
-
-    /// Decodes the value of such a key.
-    pub fn record(value: &[u8]) -> Option<TransferRecord> {
-        TransferRecord::decode(value).ok()
-    }
-}
-
-fn record(partition: &Partition, key: &Bytes) -> TransferRecord {
-    let (keyspace, name) = (partition.keyspace().to_owned(), partition.name().clone());
-    TransferRecord { keyspace, partition: name, key: key.clone(), ..TransferRecord::default() }
+/// Deletes an item, if it is as it was read.
+fn take(item: &Item) -> Transaction {
+    let exists = Transaction::new().if_exists(item.key.clone());
+    exists.if_version(item.key.clone(), Compare::Equal, item.version).delete(item.key.clone())
 }

@@ -104,7 +104,7 @@ impl CatalogSync {
         self.newest_heard
     }
 
-    fn may_be_old(&self, own: u64) -> bool {
+    pub(crate) fn may_be_old(&self, own: u64) -> bool {
         self.newest_heard.map_or(self.is_replacement, |newest| newest > own)
     }
 }

@@ -203,6 +203,7 @@ impl Cluster {
             self.outputs.send(from, PeerMessage::CatalogWanted);
         }
         let is_early = self.rollback.is_report_early(from, messages, view);
+        self.known.lifecycle_mut().set_may_lack_catalog(self.catalog_sync.may_be_old(own));
         if is_early {
             self.outputs.send(from, PeerMessage::WatermarkWanted);
         }
@@ -313,6 +314,8 @@ impl Cluster {
             self.outputs.log(LogRecord::Catalog(catalog.encode()));
             self.known.set_catalog(Arc::new(catalog));
             self.catalog_sync.on_adopted();
+            let may_lack = self.catalog_sync.may_be_old(self.view().catalog().version);
+            self.known.lifecycle_mut().set_may_lack_catalog(may_lack);
             self.outputs.push(Output::Event(Event::CatalogChanged));
         }
     }

@@ -80,5 +80,5 @@ pub use sync_waits::vote_wait;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{
     RoomFor, View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late,
-    puts_repairs_first, zone_disks,
+    may_lack_catalog, puts_repairs_first, zone_disks,
 };

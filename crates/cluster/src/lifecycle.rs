@@ -40,6 +40,7 @@ pub(crate) struct Lifecycle {
     led_at: Instant,
     /// Whether it has stopped voting for good.
     is_stopped: bool,
+    may_lack_catalog: bool,
 }
 
 impl Lifecycle {
@@ -53,6 +54,7 @@ impl Lifecycle {
             shared_stall_at: None,
             led_at: Instant::default(),
             is_stopped: false,
+            may_lack_catalog: false,
         }
     }
 
@@ -94,6 +96,14 @@ impl Lifecycle {
             Phase::Leaving => self.health != Health::Unwell && now - self.led_at < LINGER,
             Phase::Checking | Phase::Left | Phase::Untrusted(_) => false,
         }
+    }
+
+    pub(crate) fn may_lack_catalog(&self) -> bool {
+        self.may_lack_catalog
+    }
+
+    pub(crate) fn set_may_lack_catalog(&mut self, may_lack: bool) {
+        self.may_lack_catalog = may_lack;
     }
 
     pub(crate) fn set_room(&mut self, room: Room) {

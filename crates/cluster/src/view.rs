@@ -372,6 +372,11 @@ pub fn may_find_detours_late(view: View) -> bool {
     relays.peek().is_some() && relays.all(|it| view.is_short_of_cpu(it))
 }
 
+/// Whether a peer has shown a newer catalog than this node's, which may have a fence.
+pub fn may_lack_catalog(view: View) -> bool {
+    view.known.lifecycle.may_lack_catalog()
+}
+
 /// What is known of the zones whose disks are all slow.
 #[inline]
 pub fn zone_disks(view: View<'_>) -> &SlowDisks {

@@ -306,11 +306,7 @@ impl Cluster {
 
     /// Deletes the disks that a node has set aside, without asking whether they are needed.
     pub fn prune(&self, node: NodeId) -> Result<()> {
-        let mut command = Command::new(&self.spec.binary);
-        command.args(["disk", "prune", "--force", "--yes", "--data"]).arg(self.data_folder(node));
-        let output = command.stdin(Stdio::null()).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        Ok(edgeward_storage::folder::delete_remains(&self.data_folder(node))?)
     }
 
     /// Replaces the faults in force on this machine's nodes.

@@ -125,7 +125,11 @@ pub(crate) fn export_pieces(core: &mut Core, start: &[u8], env: &mut Env) -> Opt
 }
 
 fn exported(read: (Export, Note, Basis), core: &Core, env: &Env) -> Answer {
-    let (page, Note { pinned, .. }, basis) = read;
+    let (mut page, Note { pinned, .. }, basis) = read;
+    let basis = match (page.trades.take(), basis) {
+        (Some(trades), Basis::Through(slot)) => Basis::Counted(slot, trades),
+        (_, basis) => basis,
+    };
     let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
     let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
     let stamp = core.log().stamp();

@@ -1,16 +1,18 @@
 //! What becomes of a copy whose generation was ended without it.
 //!
-//! **A copy that may hold confirmed writes which its successor lacks is never dropped unsaved.** A zone that was
-//! given up may have had writes that no backup has, and may have confirmed more while it was cut off. So its
-//! replicas are forked when they hear of their replacement. No replica can infer that it has been saved: only the
-//! recovery that read it [says so](Mark::Salvaged).
+//! **Behind a fence that is newer than its generation's last vouching, a copy is kept as a fork, unless it has
+//! retired or been salvaged.** A zone that was given up may have writes that no backup has, and may have confirmed
+//! more while it was cut off. A floor that names the zone as lost stands for such a fence, which may follow it.
+//!
+//! The floor must be taken at once, but the verdict may need the state's head, or a catalog that only a peer has.
+//! The copy is then forked [for now](Mark::MayBeGivenUp), and released if the verdict allows. No replica can infer
+//! that it has been saved: only the recovery that read it [says so](Mark::Salvaged).
 
-use edgeward_cluster::{Event, Phase, View};
+use edgeward_cluster::{Event, View, may_lack_catalog, timeouts};
 use edgeward_paxos::{Floor, Intents, Message, Slot};
-use edgeward_schema::creation::is_spent;
-use edgeward_schema::issued::{IssuedName, is_registry};
-use edgeward_schema::{Descriptor, SYSTEM_KEYSPACE, SnapshotStep, is_directory_tombstone};
-use edgeward_store::Command;
+use edgeward_schema::issued::is_registry;
+use edgeward_schema::{Descriptor, Note, SYSTEM_KEYSPACE, SnapshotStep};
+use edgeward_store::{Stage, State};
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -18,24 +20,51 @@ use crate::env::Env;
 use crate::input::Input;
 use crate::marks::Mark;
 use crate::role::Role;
-use crate::{damage, hearsay};
+use crate::{damage, hearsay, residency};
 
-/// The floor in `input`, if it shows that this replica was written off with its zone.
-#[inline]
-pub(crate) fn replacement<'a>(input: &'a Input, core: &Core, view: View) -> Option<&'a Floor> {
-    let floor = hearsay::floor_in(input).or_else(|| leaders_floor_in(input))?;
-    let is_later = floor.ballot.generation > core.intents().floor().ballot.generation;
-    (is_later && was_given_up(floor, core, view)).then_some(floor)
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Keep,
+    Drop,
+    Unknown,
 }
 
-/// Takes the floor of a later generation, and keeps its copy.
-pub(crate) fn fork_before(floor: &Floor, role: &mut Role, core: &mut Core, env: &mut Env) {
+/// The floor in `input`, if it ends this replica's generation.
+#[inline]
+pub(crate) fn ending<'a>(input: &'a Input, core: &Core) -> Option<&'a Floor> {
+    let floor = hearsay::floor_in(input).or_else(|| leaders_floor_in(input))?;
+    (floor.ballot.generation > core.intents().floor().ballot.generation).then_some(floor)
+}
+
+/// Must come before the replica is given `floor`, with which it would drop its copy.
+#[cold]
+pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &mut Env) {
+    let view = env.view();
+    let names_this_zone =
+        Descriptor::of(floor).lost_with == Some(&view.topology().zone(view.zone()).name);
+    let is_in_question = names_this_zone || may_lack_catalog(view) || fence(core, view).is_some();
+    let is_settled = core.replica().acceptor().is_forked() || core.content().has(Mark::Salvaged);
+    if !is_in_question || is_settled || !is_clients(core) {
+        return;
+    }
     role.apply_committed(core, env);
     // A follower hears of a commit after the client does.
-    if core.log().matched() > Slot(0) {
+    if core.log().matched() == Slot(0) {
+        return;
+    }
+    let verdict = if names_this_zone { Verdict::Keep } else { judge(core, env) };
+    if verdict != Verdict::Drop {
         core.replica_mut().fork(env.outbox());
         role.on_intents(&Intents::new(floor.clone()), core, env);
-        env.push(Effect::Event(Event::GivenUp { address: core.descriptor().address() }));
+        carry_out(verdict, role, core, env);
+    }
+}
+
+/// Judges again a copy that was forked for now. A restart forgets that it was, and so keeps it.
+#[inline]
+pub(crate) fn review(role: &mut Role, core: &mut Core, env: &mut Env) {
+    if core.content().has(Mark::MayBeGivenUp) {
+        carry_out(judge(core, env), role, core, env);
     }
 }
 
@@ -45,48 +74,44 @@ pub(crate) fn on_salvaged(core: &mut Core, env: &mut Env) {
     damage::stop_retrying(core, env);
 }
 
-fn was_given_up(floor: &Floor, core: &Core, view: View) -> bool {
-    let content = core.content();
-    (is_clients(core) && !core.replica().acceptor().is_forked())
-        && !(content.is_damaged() || content.has(Mark::Salvaged))
-        && (was_written_off(floor, core, view) || was_left_out(floor, core, view))
-}
-
-fn was_written_off(floor: &Floor, core: &Core, view: View) -> bool {
-    let zone = &view.topology().zone(view.zone()).name;
-    let (next, own) = (Descriptor::of(floor), core.intents().floor().ballot.generation);
-    // A write-off and a restore take a generation each. A retirement, or another zone's loss, then hides them.
-    let has_ended_since = floor.ballot.generation - own >= 3;
-    let is_fenced =
-        view.catalog().fences.iter().any(|it| it.zone == *zone && it.keyspace == next.keyspace);
-    // The floor may come before the fence. But a node that answered the operator has had the tombstone first.
-    let was_away = is_fenced
-        || !is_directory_tombstone(&floor.configuration)
-        || *view.phase() == Phase::Checking;
-    match next.lost_with {
-        Some(lost_with) => (lost_with == zone || has_ended_since) && was_away,
-        None => has_ended_since && !next.restore_marks.is_empty() && is_fenced,
+fn judge(core: &mut Core, env: &mut Env) -> Verdict {
+    let view = env.view();
+    let fence = fence(core, view);
+    let is_over =
+        core.descriptor().issued_name().is_some_and(|it| it.ends_ms() <= view.surely_past_ms());
+    if is_over || fence.is_none() && !may_lack_catalog(view) {
+        return Verdict::Drop;
+    }
+    let has_head = residency::load_head(core, env);
+    let state = core.content().cached();
+    let vouched = |it: &State| Note::decode(it.note()).map_or(0, |it| it.vouched);
+    match fence {
+        _ if state.is_some_and(|it| it.stage() == Stage::Retired) => Verdict::Drop,
+        _ if !has_head && !core.content().is_damaged() => Verdict::Unknown,
+        Some(fence) if state.map_or(0, vouched) < fence => Verdict::Keep,
+        _ if may_lack_catalog(view) => Verdict::Unknown,
+        _ => Verdict::Drop,
     }
 }
 
-/// Whether it is a match that has ended only because its registry was rebuilt without this zone.
-fn was_left_out(floor: &Floor, core: &Core, view: View) -> bool {
-    let (zone, next) = (&view.topology().zone(view.zone()).name, Descriptor::of(floor));
-    let is_from_before = |name: IssuedName| {
-        let back_ms = view.catalog().given_up_until_ms(zone, next.keyspace);
-        (name.zone == zone && name.id.issued_ms() < back_ms)
-            && name.ends_ms() > view.surely_past_ms()
-    };
-    next.issued_name().is_some_and(is_from_before) && is_spent(floor) && !has_finished(core)
+fn carry_out(verdict: Verdict, role: &mut Role, core: &mut Core, env: &mut Env) {
+    core.content_mut().0.set(Mark::MayBeGivenUp, verdict == Verdict::Unknown);
+    match verdict {
+        Verdict::Keep => {
+            env.push(Effect::Event(Event::GivenUp { address: core.descriptor().address() }));
+        }
+        Verdict::Drop => role.release_fork(core, env),
+        Verdict::Unknown => env.wake(env.now() + timeouts::HEARTBEAT),
+    }
 }
 
-/// As far as it knows without its disk. A follower may hear of the tombstone before the retirement's commit.
-fn has_finished(core: &Core) -> bool {
-    let mut entries = core.log().from(Slot(1));
-    core.content().cached().is_some_and(|it| it.is_finished())
-        || entries.any(|it| {
-            matches!(Command::decode(&it.value.to_vec().into()), Some(Command::Retire(_)))
-        })
+/// The catalog version of the fence that this node is behind, in the partition's keyspace.
+fn fence(core: &Core, view: View) -> Option<u64> {
+    let mut fences = view.catalog().fences.iter();
+    let keyspace = core.descriptor().keyspace;
+    let own =
+        fences.find(|it| it.keyspace == keyspace && it.encloses(view.me().node, view.topology()));
+    own.map(|it| it.catalog_version)
 }
 
 fn is_clients(core: &Core) -> bool {

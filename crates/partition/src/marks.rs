@@ -16,6 +16,8 @@ pub(crate) enum Mark {
     RetryDue = 32,
     /// A recovery has said that its backups have all that this copy has. A restart forgets that.
     Salvaged = 64,
+    /// The copy is forked only until it is known whether it was given up with its zone.
+    MayBeGivenUp = 128,
 }
 
 #[derive(Clone, Copy, Default)]

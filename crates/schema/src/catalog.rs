@@ -58,7 +58,7 @@ pub struct Catalog {
     pub level: Level,
     /// Zones, sites and nodes.
     pub topology: Topology,
-    /// By name.
+    /// Every [edition](crate::edition), by its stored name.
     pub keyspaces: BTreeMap<String, Keyspace>,
     /// What servers want spread with the rest, such as revoked tokens. Nodes look only for
     /// [a zone's return](Self::note_return).
@@ -178,20 +178,9 @@ impl Catalog {
         self.fences.iter().map(|fence| fence.zone.as_str()).filter(|zone| self.is_given_up(zone))
     }
 
-    /// A node of the zone knows of its fences, and runs. The fences stay. From level 3 on, the time is kept.
-    pub fn note_return(&mut self, zone: &str, unix_ms: u64) {
-        let time = (self.level >= Level::THIRD).then(|| unix_ms.to_be_bytes().to_vec().into());
-        self.extras.insert(format!("{RETURNED}{zone}"), time.unwrap_or_default());
-    }
-
-    /// When the zone last came back from being given up, or `u64::MAX` if it has yet to. Zero if that
-    /// was not kept, or if the zone has no fence in this keyspace.
-    pub fn given_up_until_ms(&self, zone: &str, keyspace: &str) -> u64 {
-        if !self.zone_fences().any(|it| it.zone == zone && it.keyspace == keyspace) {
-            return 0;
-        }
-        let time = |it: &Bytes| it[..].try_into().map_or(0, u64::from_be_bytes);
-        self.extras.get(&format!("{RETURNED}{zone}")).map_or(u64::MAX, time)
+    /// A node of the zone knows of its fences, and runs. The fences stay.
+    pub fn note_return(&mut self, zone: &str) {
+        self.extras.insert(format!("{RETURNED}{zone}"), Bytes::new());
     }
 
     /// Takes an amended topology. From level 3 on, its new nodes are [expected](Self::is_expected).
@@ -234,9 +223,10 @@ impl Catalog {
         until_ms.filter(|ms| near.contains(ms)).unwrap_or(0)
     }
 
-    /// Adds a keyspace, as part of the next version.
-    pub fn add_keyspace(&mut self, name: &str, keyspace: Keyspace) {
+    /// Adds an edition, as part of the next version.
+    pub(crate) fn insert_keyspace(&mut self, name: &str, keyspace: Keyspace, first_version: u64) {
         self.keyspaces.insert(name.to_owned(), keyspace);
+        self.raise_first_version(name, first_version);
         if self.level >= Level::THIRD {
             let version = (self.version + 1).to_be_bytes().to_vec();
             self.extras.insert(format!("{BORN}{name}"), version.into());
@@ -281,7 +271,7 @@ impl Catalog {
     }
 
     /// The least version of a chosen name that has no partition. It is above zero if clients may have seen versions
-    /// of which the directory knows nothing. It outlasts a drop, as tombstones do.
+    /// of which the directory knows nothing.
     pub fn first_version(&self, keyspace: &str) -> u64 {
         let bytes = self.extras.get(&format!("{FIRST_VERSION}{keyspace}"));
         bytes.and_then(|it| it.first_chunk().copied()).map_or(0, u64::from_be_bytes)
@@ -311,10 +301,14 @@ impl Catalog {
         self.dropping().any(|it| it == keyspace)
     }
 
-    /// Removes a keyspace whose partitions have all retired. Their tombstones keep them apart from any
-    /// later keyspace of that name, and so do its fences.
+    /// Removes a keyspace whose partitions have all retired. From level 4 on, it must have been
+    /// [bequeathed](Self::bequeath). Below that, its tombstones keep it apart from any later keyspace of that name.
     pub fn finish_drop(&mut self, keyspace: &str) {
+        self.forget_edition(keyspace);
         self.keyspaces.remove(keyspace);
+        if self.is_gone(keyspace) {
+            self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
+        }
         for kind in [DROPPING, KEEP_CHANGES, BORN, CLEARED, CLEARING] {
             self.extras.remove(&format!("{kind}{keyspace}"));
         }

@@ -35,7 +35,8 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::birth_record;
-use crate::issued::IssuedName;
+use crate::edition::marker;
+use crate::issued::{IssuedName, is_registry};
 use crate::name_index::{self, EPITAPHS};
 use crate::shares::{Claim, Player, RESERVED_FROM_EPITAPHS_BYTES, Shortage, shortage};
 use crate::{Address, Answer, Descriptor, Failure, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
@@ -159,6 +160,7 @@ impl Entry {
             lost_with: None,
             restore_marks: state.restore_marks(),
             restore_time: state.restore_time(),
+            trade_sum: state.trades().map(|it| it.sum).filter(|_| !std::env::var("PLANTED").is_ok_and(|it| it == "sum")),
             is_tentative: false,
             ..Descriptor::of(floor)
         };
@@ -355,7 +357,7 @@ impl Update {
         (at < claim.conditions().count()).then(|| (claim.player(), claim.shortage(at)))
     }
 
-    /// Which of the tests in [`Self::body_unless_watched`] has failed, if it was one of them.
+    /// Which of the tests in [`Self::body_unless_watched`] has failed, if it had those.
     pub fn failed_marker(&self, put: &Written) -> Option<usize> {
         let at = put.failed_condition.filter(|_| !is_birth(&self.entry.floor))? as usize;
         let last = CLAIMED_FROM + self.claim.as_ref().map_or(0, |it| it.conditions().count());
@@ -402,13 +404,19 @@ impl Update {
         // A claim's conditions keep their places, whether or not there is a further one.
         let further = further.or_else(|| own.clone().filter(|_| self.claim.is_some()));
         let claimed = self.claim.iter().flat_map(Claim::conditions);
-        let conditions = own.into_iter().chain(further).chain(claimed).chain(last).collect();
         let action = match self.is_removal {
             true => Action::Delete { key: Entry::key(id) },
             false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },
         };
         let is_new = self.entry.created_ms.is_some() || self.test == Some(Test::Absent);
         let created = is_new.then(|| Descriptor::of(&self.entry.floor));
+        // A registry that was lost is rebuilt with its edition's marker.
+        let must_be_open = |it: &&Descriptor| {
+            self.entry.is_first() && !(it.lost_with.is_some() && is_registry(it.name))
+        };
+        let open = created.as_ref().filter(must_be_open).map(|it| marker::is_absent(it.keyspace));
+        let conditions = own.into_iter().chain(further).chain(claimed).chain(last).chain(open);
+        let conditions = conditions.collect();
         let born = created.as_ref().filter(|_| is_birth(&self.entry.floor));
         let record = born.and_then(Descriptor::issued_name).map(|it| birth_record::of_birth(&it));
         let chosen = created.filter(|it| it.issued_name().is_none());

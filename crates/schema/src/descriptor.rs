@@ -4,14 +4,15 @@ use bytes::Bytes;
 use edgeward_paxos::{Blob, Configuration, Floor};
 use edgeward_store::{RequestId, RestoreTime, Retention, State, Version};
 use edgeward_topology::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::issued::IssuedName;
 use crate::request::DIRECTORY_PREFIX;
-use crate::{Address, SYSTEM_KEYSPACE};
+use crate::{Address, SYSTEM_KEYSPACE, added};
 
 /// A partition's names, and where its generation's state begins.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Deserialize)]
 pub struct Descriptor<'a> {
     pub keyspace: &'a str,
     pub name: &'a [u8],
@@ -33,8 +34,11 @@ pub struct Descriptor<'a> {
     /// Whether it was created for a write that might change nothing. It then begins as deleted, so that it
     /// retires with its results unless something does change it. From level 2 on.
     /// A tombstone has no such use for it: see [`Self::expects_trades`].
-    #[serde(with = "crate::added", skip_serializing_if = "std::ops::Not::not")]
+    #[serde(with = "added")]
     pub is_tentative: bool,
+    /// Of the trades of earlier generations, if they counted them. From level 4 on.
+    #[serde(with = "added")]
+    pub trade_sum: Option<u64>,
 }
 
 impl<'a> Descriptor<'a> {
@@ -53,6 +57,7 @@ impl<'a> Descriptor<'a> {
             restore_time: RestoreTime::default(),
             keep_changes_until_ms,
             is_tentative: false,
+            trade_sum: None,
         }
     }
 
@@ -104,7 +109,33 @@ impl<'a> Descriptor<'a> {
             }
             false => State::new(version, retention).keeping_changes(self.keep_changes_until_ms),
         };
-        state.ending_at(ends_ms).restored_by(&self.restore_marks, self.restore_time)
+        let state = state.ending_at(ends_ms).having_traded(self.trade_sum);
+        state.restored_by(&self.restore_marks, self.restore_time)
+    }
+}
+
+/// Replicas compare its bytes, so an added field is left out unless it or a later one is set.
+impl Serialize for Descriptor<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Added<T: Default + PartialEq + Serialize>(#[serde(with = "added")] T);
+        let mut it = serializer.serialize_struct("Descriptor", 11)?;
+        it.serialize_field("keyspace", self.keyspace)?;
+        it.serialize_field("name", self.name)?;
+        it.serialize_field("version", &self.version)?;
+        it.serialize_field("retention", &self.retention)?;
+        it.serialize_field("lost_with", &self.lost_with)?;
+        it.serialize_field("is_abandoned", &self.is_abandoned)?;
+        it.serialize_field("restore_marks", &self.restore_marks)?;
+        it.serialize_field("restore_time", &self.restore_time)?;
+        it.serialize_field("keep_changes_until_ms", &self.keep_changes_until_ms)?;
+        if self.is_tentative || self.trade_sum.is_some() {
+            it.serialize_field("is_tentative", &Added(self.is_tentative))?;
+        }
+        if self.trade_sum.is_some() {
+            it.serialize_field("trade_sum", &Added(self.trade_sum))?;
+        }
+        it.end()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The second key of each chosen name in the directory, by which a listing finds it.
 //!
 //! Entries are keyed by hashes, so they are in no useful order. The write that creates a name also puts
-//! a key that holds the name, and neither key is ever deleted. So a partition of the directory has a whole index
+//! a key that holds the name, and only a drop deletes them, together. So a partition of the directory has a whole index
 //! exactly if it has as many of the one as of the other. One that is older than the index, or was rebuilt, has not.
 
 use bytes::Bytes;
@@ -20,8 +20,10 @@ pub const RECEIPTS: &[u8] = b"player/";
 pub const OWN_MARKERS: &[u8] = b"await/";
 /// Begins the key of a watch marker that is for many.
 pub const SHARED_MARKERS: &[u8] = b"watched/";
+/// Begins the keys that close an edition. It is as long as the key of an entry.
+pub const SEALS: &[u8; size_of::<PartitionId>()] = b"sealed-editions/";
 /// Every key before [`START`] is an entry's, or begins with one of these.
-pub const OTHER_KEYS: [&[u8]; 4] = [EPITAPHS, RECEIPTS, OWN_MARKERS, SHARED_MARKERS];
+pub const OTHER_KEYS: [&[u8]; 5] = [EPITAPHS, RECEIPTS, OWN_MARKERS, SHARED_MARKERS, SEALS];
 /// A name is cut after so many bytes, and then its ID follows.
 const NAME_BYTES: usize = 32;
 
@@ -32,11 +34,16 @@ pub fn prefix(keyspace: &str, prefix: &[u8]) -> Vec<u8> {
 
 /// Adds a name to the index.
 pub fn put(address: &Address) -> Action {
+    Action::Put { key: key(address), value: Bytes::new(), ttl_ms: None }
+}
+
+/// A name's key in the index.
+pub fn key(address: &Address) -> Bytes {
     let mut key = prefix(address.keyspace(), address.name());
     if address.name().len() >= NAME_BYTES {
         key.extend(address.id().to_bytes());
     }
-    Action::Put { key: key.into(), value: Bytes::new(), ttl_ms: None }
+    key.into()
 }
 
 /// The key of the entry that a key in this keyspace's part of the index stands for.

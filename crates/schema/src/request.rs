@@ -7,7 +7,8 @@ use bytes::Bytes;
 use edgeward_paxos::{Ballot, Digest, Floor, Member, PartitionId, Slot};
 use edgeward_prefetch::Step;
 use edgeward_store::{
-    Body, Changes, Export, Found, Gap, Read, Rejection, RequestId, Sender, Version, Written,
+    Body, Changes, Export, Found, Gap, Read, Rejection, RequestId, Sender, TradeRecord, Version,
+    Written,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -283,6 +284,8 @@ pub enum Basis {
     Damaged(Fragment),
     /// The sound one after this slot. It is sent only from level 3 on.
     Through(Slot),
+    /// Likewise, of a state that counts its trades.
+    Counted(Slot, TradeRecord),
 }
 
 impl Exported {
@@ -493,7 +496,8 @@ impl Failure {
             | Self::Unavailable(_)
             | Self::NotPlaced(_)
             | Self::NoRoom
-            | Self::RequestIdFromFuture => Fate::Retry,
+            | Self::RequestIdFromFuture
+            | Self::Rejected(Rejection::Sealed) => Fate::Retry,
             Self::TimedOut
             | Self::InDoubt(_)
             | Self::Rejected(Rejection::RequestIdExpired | Rejection::MadeByAnother) => {

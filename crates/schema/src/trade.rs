@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use edgeward_store::limits::{MAX_TRADE_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{Party, Rejection, RequestId};
+use edgeward_store::limits::{MAX_SMALL_TRADE_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
+use edgeward_store::{Level, Party, Rejection, RequestId};
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
@@ -36,13 +36,14 @@ pub enum Standing {
 }
 
 /// Checks the limits, and that each part is a transaction in another client's partition.
-pub fn check(trade: &Trade) -> Result<(), Rejection> {
+pub fn check(trade: &Trade, level: Level) -> Result<(), Rejection> {
     let partitions = BTreeSet::from_iter(trade.parts.iter().map(|it| it.address.id()));
     if partitions.len() != trade.parts.len() || !(1..=MAX_TRADE_PARTS).contains(&partitions.len()) {
         return Err(Rejection::BadParts { limit: MAX_TRADE_PARTS as u64 });
     }
-    if trade.size() > MAX_TRADE_BYTES {
-        let (size, limit) = (trade.size() as u64, MAX_TRADE_BYTES as u64);
+    let limit = if level >= Level::FOURTH { MAX_TRADE_BYTES } else { MAX_SMALL_TRADE_BYTES };
+    if trade.size() > limit {
+        let (size, limit) = (trade.size() as u64, limit as u64);
         return Err(Rejection::TransactionTooLarge { size, limit });
     }
     trade.parts.iter().try_for_each(|TradePart { address, body, .. }| {
@@ -72,7 +73,7 @@ pub fn decider(trade: &Trade, catalog: &Catalog) -> usize {
         let part = &trade.parts[*number];
         let keyspace = catalog.keyspaces.get(&**part.address.keyspace());
         let tolerance = keyspace.map(|it| (it.tolerance.f_z, it.tolerance.f_d));
-        let name = (part.address.keyspace(), part.address.name());
+        let name = (crate::edition::public_name(part.address.keyspace()), part.address.name());
         (ends_ms(part).unwrap_or(u64::MAX), tolerance, Reverse(name))
     };
     (0..trade.parts.len()).max_by_key(rank).expect("a trade has a part")

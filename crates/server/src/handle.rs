@@ -426,7 +426,12 @@ impl Shared {
         // A request that has no say in placement names no site, and counts as from this node's.
         let is_visitor = zone(origin).or(zone(self.me)) != zone(leader.unwrap_or(self.me));
         let metric = if is_write { &self.metrics.commit } else { &self.metrics.read };
-        metric.observe_us(keyspace, is_visitor, took_us);
+        match edgeward_node::edition::public_name(keyspace) {
+            name if name.len() == keyspace.len() => {
+                metric.observe_us(keyspace, is_visitor, took_us);
+            }
+            name => metric.observe_us(&name.into(), is_visitor, took_us),
+        }
         if is_write {
             self.activity.note_write(settings.tolerance, is_visitor, took_us, now_us);
         }

@@ -37,6 +37,7 @@ mod nodes;
 mod operator;
 mod overload;
 mod plan;
+mod publication;
 mod rare;
 mod run;
 mod script;

@@ -165,6 +165,7 @@ impl Cluster {
                 items,
                 provisional_ttls_ms: [].into(),
                 unsettled: Default::default(),
+                terms: None,
             };
             let write = Write::Restore(Box::new(part));
             self.ask_system(&address, |cluster| cluster.identify(&write))?;

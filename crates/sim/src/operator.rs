@@ -108,7 +108,7 @@ impl Cluster {
         self.await_catalog()
     }
 
-    fn await_catalog(&mut self) -> Result<(), Violation> {
+    pub(crate) fn await_catalog(&mut self) -> Result<(), Violation> {
         let has_it = |it: &Self, node| {
             it.node(node).is_some_and(|node| node.catalog().version == it.catalog.version)
         };
@@ -131,7 +131,11 @@ impl Cluster {
         self.begin_call(call, delay_ms * MS);
     }
 
-    fn operators_call(&mut self, partition: Option<usize>, operation: Operation) -> Call {
+    pub(crate) fn operators_call(
+        &mut self,
+        partition: Option<usize>,
+        operation: Operation,
+    ) -> Call {
         let node = self.dice.pick_from(self.all().iter()).expect("there are nodes");
         Call { hides_site: true, ..Call::new(partition, operation, self.site_of(node)) }
     }

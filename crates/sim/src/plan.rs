@@ -51,6 +51,8 @@ pub struct Plan {
     pub(crate) drops_keyspace: bool,
     /// Whether the nodes are upgraded before the faults, and the level is raised amid them.
     pub(crate) raises_level: bool,
+    /// Whether the run ends with a whole restore, amid more load and faults.
+    pub(crate) publishes_editions: bool,
     /// How many partitions the directory has.
     pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
@@ -100,7 +102,7 @@ impl Plan {
     /// From this seed on, some run [several nodes on each host](Self::nodes_per_host).
     pub const FIRST_SEED_WITH_HOSTS: u64 = 3_000_000;
 
-    /// From this seed on the load has trades, and some drop a keyspace or raise the level.
+    /// From this seed on the load has trades, and some drop a keyspace, raise the level or publish editions.
     pub const FIRST_SEED_WITH_TRADES: u64 = 200_000_000;
 
     /// The share of the seeds that make limits smaller.
@@ -125,6 +127,7 @@ impl Plan {
             has_trades: false,
             drops_keyspace: false,
             raises_level: false,
+            publishes_editions: false,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -189,7 +192,8 @@ impl Plan {
         if raises_level {
             self.settings.limits.level = Level::TRADES;
         }
-        Self { has_trades: true, drops_keyspace, raises_level, ..self }
+        let publishes_editions = dice.percent(25);
+        Self { has_trades: true, drops_keyspace, raises_level, publishes_editions, ..self }
     }
 
     /// The lowest level at which its clients trade.

@@ -79,6 +79,8 @@ rare! {
     DueBesideHold: "something fell due in a partition where a trade held keys",
     LevelRose: "the level rose amid faults",
     KeyspaceClosed: "the drop of a keyspace began amid faults",
+    Published: "a restore that met faults published its editions after them",
+    PublishedAmidFaults: "a restore sealed and published amid faults",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",
 }

@@ -106,6 +106,9 @@ impl Cluster {
         if self.dice.percent(5) {
             self.check_remains()?;
         }
+        if self.plan.publishes_editions && self.well() == self.all() {
+            self.publish_amid_faults()?;
+        }
         self.judge(true)
     }
 
@@ -137,12 +140,17 @@ impl Cluster {
         }
         self.start_faults();
         self.wait(stormy)?;
-        say!(self, "HEALING");
         self.stop_load();
+        self.calm_down();
+        Ok(())
+    }
+
+    /// Ends the faults, and most of the network's losses.
+    pub(crate) fn calm_down(&mut self) {
+        say!(self, "HEALING");
         self.heal();
         let weather = self.plan.weather;
         self.plan.weather =
             Weather { lost: weather.lost.min(5), late: weather.late.min(5), ..weather };
-        Ok(())
     }
 }

@@ -327,7 +327,7 @@ impl Cluster {
     /// Does what the zone's servers do once they know of that.
     pub fn note_return(&mut self, zone: ZoneId) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        catalog.note_return(&self.topology.zone(zone).name, 0);
+        catalog.note_return(&self.topology.zone(zone).name);
         self.publish(catalog)
     }
 
@@ -483,12 +483,16 @@ impl Cluster {
         Ok(())
     }
 
-    /// Unasked, every hold must end before long. So must what is due, if no fault keeps the time from being agreed.
-    pub(crate) fn await_trades_and_expiry(&mut self) -> Result<(), Violation> {
+    /// Unasked, every hold must end before long.
+    pub(crate) fn await_trades(&mut self) -> Result<(), Violation> {
         self.advance(SETTLE_WITHIN, |it| it.checks.trades.unsettled().is_none())?;
-        if let Some(id) = self.checks.trades.unsettled() {
-            return Err(Violation::Stuck(format!("{id} never settled a trade")));
-        }
+        let stuck = |id| Err(Violation::Stuck(format!("{id} never settled a trade")));
+        self.checks.trades.unsettled().map_or(Ok(()), stuck)
+    }
+
+    /// So must what is due, if no fault keeps the time from being agreed.
+    pub(crate) fn await_trades_and_expiry(&mut self) -> Result<(), Violation> {
+        self.await_trades()?;
         let (now_ms, chosen) = (self.unix_ms(), self.plan.partitions.len());
         let has_expired = |it: &Self| {
             it.well() != it.all()

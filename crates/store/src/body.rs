@@ -146,9 +146,19 @@ impl Body {
         whole(&self.0)
     }
 
-    /// Whether it holds a [`Write::DeletePartition`].
+    /// Whether it holds a [`Write::DeletePartition`] or a [`Write::Drop`].
     pub fn deletes_partition(&self) -> bool {
-        *self.0 == [DELETE_PARTITION]
+        matches!(*self.0, [DELETE_PARTITION | DROP])
+    }
+
+    /// Whether it holds a [`Write::Seal`].
+    pub fn is_seal(&self) -> bool {
+        self.0.first() == Some(&SEAL)
+    }
+
+    /// Whether a partition that is being restored takes it, whatever it knows of trades.
+    pub fn is_taken_closed(&self) -> bool {
+        is_taken_closed(&self.0)
     }
 
     /// The time to live that it gives its whole partition.
@@ -181,7 +191,13 @@ impl Body {
             Ok(WriteView::Trade { .. }) => false,
             Ok(WriteView::Transaction { actions, .. }) => actions.iter().any(stores),
             Ok(WriteView::Put(_) | WriteView::Restore(_)) => true,
-            Ok(WriteView::DeletePartition | WriteView::ExpirePartition(_)) | Err(_) => false,
+            Ok(
+                WriteView::DeletePartition
+                | WriteView::ExpirePartition(_)
+                | WriteView::Seal
+                | WriteView::Drop,
+            )
+            | Err(_) => false,
         }
     }
 
@@ -238,6 +254,8 @@ pub(crate) enum WriteView<'a> {
         part: &'a [u8],
         step: Box<TradeStep>,
     },
+    Seal,
+    Drop,
     /// A transaction that is one put and nothing else. Most are, and these need no lists.
     #[serde(skip)]
     Put(PutView<'a>),
@@ -283,11 +301,17 @@ const RESTORE: u8 = 3;
 const TRANSACTION: u8 = 0;
 const DELETE_PARTITION: u8 = 1;
 const TRADE: u8 = 4;
+const SEAL: u8 = 5;
+const DROP: u8 = 6;
 /// Leaves room for all the changes that could ever follow.
 const MAX_RESTORED_VERSION: Version = Version(1 << 62);
 
 pub(crate) fn is_restore(body: &[u8]) -> bool {
     body.first() == Some(&RESTORE)
+}
+
+pub(crate) fn is_taken_closed(body: &[u8]) -> bool {
+    matches!(body.first(), Some(&(RESTORE | SEAL | DROP)))
 }
 
 #[inline]
@@ -354,6 +378,7 @@ impl<'a> WriteView<'a> {
             Self::Trade { part: part @ [TRANSACTION, ..], .. } => _ = Self::parse(part)?,
             Self::Trade { part: [_, ..], .. } => return Err(Rejection::Malformed),
             Self::DeletePartition | Self::ExpirePartition(_) | Self::Trade { .. } => {}
+            Self::Seal | Self::Drop => {}
         }
         if bytes.len() > MAX_TRANSACTION_BYTES {
             let (size, limit) = (bytes.len() as u64, MAX_TRANSACTION_BYTES as u64);
@@ -397,6 +422,9 @@ fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Resu
 
 fn check_restore(part: &Restore) -> Result<(), Rejection> {
     if part.source.version > MAX_RESTORED_VERSION || part.source.issue_times.len() > MAX_RANGES {
+        return Err(Rejection::Malformed);
+    }
+    if !part.trades(0).is_within_limits() {
         return Err(Rejection::Malformed);
     }
     part.parties().ok_or(Rejection::Malformed)?;

@@ -27,6 +27,8 @@ const PUT_EXPIRING: u8 = 5;
 const TRADED: u8 = 6;
 /// Has the partition's deadline after its empty key and value.
 const EXPIRY_BEFORE: u8 = 7;
+/// Has the sum for its value.
+const SUM_BEFORE: u8 = 8;
 
 /// The edits of one change, each a kind, a key and a value.
 #[derive(Default)]
@@ -49,6 +51,10 @@ impl Edits {
     pub(crate) fn trade(&mut self, attempt: RequestId, others: &[Party]) {
         let others = postcard::to_stdvec(others).expect("writing to memory cannot fail");
         self.push(TRADED, &attempt.0.to_be_bytes(), &others);
+    }
+
+    pub(crate) fn sum_before(&mut self, sum: u64) {
+        self.push(SUM_BEFORE, &[], &sum.to_le_bytes());
     }
 
     pub(crate) fn expiry_before(&mut self, deadline: Option<Deadline>) {
@@ -81,6 +87,7 @@ fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
                 attempt: key.try_into().ok()?,
                 others: postcard::from_bytes(value).ok()?,
             },
+            SUM_BEFORE => Edit::SumBefore(Cursor(value).u64()?),
             EXPIRY_BEFORE => match Deadline::open(&mut cursor)? {
                 _ if !prefix.is_empty() => continue,
                 deadline => Edit::ExpiryBefore {

@@ -274,6 +274,7 @@ impl Claim {
     fn of_read(read: &Read) -> Option<Self> {
         match read {
             Read::Get { key } => Some(Self::key(key, false)),
+            Read::GetBoth { .. } => Some(Self::range(&[], None, false)),
             Read::Scan { start, end, .. }
             | Read::ReverseScan { start, end, .. }
             | Read::Count { start, end } => Some(Self::range(start, end.as_deref(), false)),
@@ -302,7 +303,12 @@ impl Claim {
                 let conditions = conditions.into_iter().map(of_condition);
                 conditions.chain(actions.into_iter().map(of_action)).collect()
             }
-            Ok(WriteView::DeletePartition | WriteView::Restore(_)) => vec![Self::everything(true)],
+            Ok(
+                WriteView::DeletePartition
+                | WriteView::Restore(_)
+                | WriteView::Seal
+                | WriteView::Drop,
+            ) => vec![Self::everything(true)],
             Ok(WriteView::ExpirePartition(_) | WriteView::Trade { .. }) | Err(_) => Vec::new(),
         }
     }

@@ -24,8 +24,11 @@ pub const MAX_REMEMBERED_READ_BYTES: u64 = 64 << 20;
 pub const FREE_READ_BYTES: usize = 256;
 /// The most partitions in one trade.
 pub const MAX_TRADE_PARTS: usize = 32;
-/// The longest that the encoded parts of a trade may be together. Heads keep them while they are held.
-pub const MAX_TRADE_BYTES: usize = 256 << 10;
+/// The longest that the encoded parts of a trade may be together: any one key fits, with its conditions.
+/// Heads keep the parts while they are held. Only its coordinator checks this.
+pub const MAX_TRADE_BYTES: usize = MAX_VALUE_BYTES + (64 << 10);
+/// The same below level 4.
+pub const MAX_SMALL_TRADE_BYTES: usize = 256 << 10;
 /// The most keys and values that a trade's gets may return together. With all else that a result
 /// has, that fits in one reply of 16 MiB. Only its coordinator checks this.
 pub const MAX_TRADE_READ_BYTES: usize = 31 << 19;
@@ -35,8 +38,11 @@ pub const MAX_UNSETTLED_BYTES: usize = 512 << 10;
 /// The same for those of any time.
 pub const MAX_STRANDED_BYTES: usize = 3 * MAX_UNSETTLED_BYTES;
 /// The most keys and values that the gets of a trade's holders may return together. With their other results
-/// and the decider's part, that fits in [`MAX_TRANSACTION_BYTES`]. Only its coordinator checks this.
+/// and a decider's part of [`MAX_SMALL_TRADE_BYTES`], that fits in [`MAX_TRANSACTION_BYTES`]. A larger part leaves
+/// them that much less. Only its coordinator checks this.
 pub const MAX_HELD_READ_BYTES: usize = 13 << 18;
+/// How many of the partitions that it has traded with a partition can name.
+pub const MAX_PARTNERS: usize = 16;
 /// The most keys in one page of a scan.
 pub const MAX_SCAN_ITEMS: usize = 10_000;
 /// The most keys and values in one page of a scan: any one key fits.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitRecord, Item, Party, Rejection, Verdict, Version, limits};
+use crate::{CommitRecord, Item, Party, Rejection, Terms, Verdict, Version, limits};
 
 /// Names one write, so that it takes effect at most once. Laid out as a UUIDv7: the top 48 bits
 /// are its issue time, in milliseconds since 1970.
@@ -61,6 +62,10 @@ pub enum Write {
         /// What to do.
         step: Box<TradeStep>,
     },
+    /// Closes the partition to clients for good, once its holds have ended, and keeps its keys. It needs level 4.
+    Seal,
+    /// Like `DeletePartition`, even if it is sealed or half restored. It needs level 4.
+    Drop,
 }
 
 /// What a trade asks of one of its partitions.
@@ -112,7 +117,7 @@ impl Decision {
 /// One part of a restore. From the first part to the last, the partition answers nothing else.
 ///
 /// A part that was applied before changes nothing, so a restore is resumed by repeating it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Restore {
     /// The same in all parts of one restore, and in no other's.
     pub mark: u64,
@@ -129,13 +134,40 @@ pub struct Restore {
     /// As in [`crate::Export`].
     pub provisional_ttls_ms: BTreeMap<u32, u64>,
     /// Likewise, in the last part. In an earlier one, it only says that they will come. It needs level 3.
-    /// Nothing follows it in a write, so it is left out if empty.
-    #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "unless_ended")]
+    #[serde(deserialize_with = "unless_ended")]
     pub unsettled: Bytes,
+    /// The same in all parts. It needs level 4.
+    #[serde(deserialize_with = "unless_ended")]
+    pub terms: Option<Terms>,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(bytes: D) -> Result<Bytes, D::Error> {
-    Ok(Bytes::deserialize(bytes).unwrap_or_default())
+/// Nothing follows it in a write, so the fields that need a later level are left out while they are empty.
+impl Serialize for Restore {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut it = serializer.serialize_struct("Restore", 9)?;
+        it.serialize_field("mark", &self.mark)?;
+        it.serialize_field("number", &self.number)?;
+        it.serialize_field("is_last", &self.is_last)?;
+        it.serialize_field("replaces", &self.replaces)?;
+        it.serialize_field("source", &self.source)?;
+        it.serialize_field("items", &self.items)?;
+        it.serialize_field("provisional_ttls_ms", &self.provisional_ttls_ms)?;
+        if !self.unsettled.is_empty() || self.terms.is_some() {
+            it.serialize_field("unsettled", &self.unsettled)?;
+        }
+        if self.terms.is_some() {
+            it.serialize_field("terms", &self.terms)?;
+        }
+        it.end()
+    }
+}
+
+fn unless_ended<'de, T, D>(field: D) -> Result<T, D::Error>
+where
+    T: Default + Deserialize<'de>,
+    D: serde::Deserializer<'de>,
+{
+    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 /// What a restore may take the place of. Each includes those before it.
@@ -263,6 +295,8 @@ pub enum Read {
     Count { start: Bytes, end: Option<Bytes> },
     /// What became of a write of this sender's.
     OutcomeFor(RequestId, Sender),
+    /// Those of two keys that are there, as items. Only lookups in the directory ask this, from level 4 on.
+    GetBoth { key: Bytes, other: Bytes },
 }
 
 impl Read {
@@ -279,6 +313,7 @@ impl Read {
     pub fn check(&self) -> Result<(), Rejection> {
         match self {
             Self::Get { key } => limits::check_key(key),
+            Self::GetBoth { key, other } => limits::check_key(key).and(limits::check_key(other)),
             Self::Scan { start, end, .. }
             | Self::ReverseScan { start, end, .. }
             | Self::Count { start, end } => limits::check_range(start, end.as_deref()),

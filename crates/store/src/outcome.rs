@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
+use crate::{TradeRecord, Version};
 
 /// A key as it is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,11 @@ impl Written {
     /// What a lone put gives.
     pub(crate) fn put(version: Version) -> Self {
         Self { version, failed_condition: None, results: vec![ActionResult::Put] }
+    }
+
+    /// What a write with no actions gives.
+    pub fn nothing(version: Version) -> Self {
+        Self { version, failed_condition: None, results: Vec::new() }
     }
 
     /// What a trade gives if a condition does not hold. No one version belongs to a trade.
@@ -197,6 +202,8 @@ pub enum Edit {
         expires_at_ms: Option<u64>,
         provisional_ttl_ms: Option<u64>,
     },
+    /// The change altered the sum of the partition's trades, which was this. Only backups are shown it.
+    SumBefore(u64),
 }
 
 /// Another partition of a trade. The store only keeps its names.
@@ -284,6 +291,9 @@ pub enum Rejection {
     Abandoned,
     #[error("a trade must have from 1 to {limit} parts, each in another partition")]
     BadParts { limit: u64 },
+    /// It is not remembered. The same request may succeed in the keyspace's next edition.
+    #[error("the keyspace is being replaced by a restore: try again shortly")]
+    Sealed,
 }
 
 impl Rejection {
@@ -313,7 +323,7 @@ impl Rejection {
 }
 
 /// Why a part of a restore changed nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Obstacle {
     #[error("this restore has finished already")]
@@ -322,4 +332,9 @@ pub enum Obstacle {
     Occupied,
     #[error("another restore of the partition has begun since")]
     Overtaken,
+    /// With the partition's own.
+    #[error("the partition has not made the same trades as its backup")]
+    Traded(Box<TradeRecord>),
+    #[error("the match has finished, and does not come back in place")]
+    Finished,
 }

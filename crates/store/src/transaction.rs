@@ -15,10 +15,12 @@ use crate::limits::{
     MAX_TRANSACTION_LOAD_BYTES, MAX_TRANSACTION_READ_BYTES, at_most,
 };
 use crate::paged::Pager;
-use crate::{ActionResult, Clock, Compare, Damage, Item, Rejection, Version};
+use crate::{ActionResult, Clock, Compare, Damage, Item, Level, Rejection, Version};
 
 /// The keys in which SDKs keep transfers. Removing one destroys the item, and no error would say so.
 const TRANSFERS: KeyRange = KeyRange { start: b"~transfer/", end: Some(b"~transfer0") };
+/// Those of them that only say how a transfer ended.
+const RECEIPTS: &[u8] = b"~transfer/done/";
 
 /// The longest text that counts as an integer: that of `i64::MIN`.
 const MAX_INTEGER_BYTES: usize = 20;
@@ -148,6 +150,7 @@ impl<'a> Plan<'a> {
                     index,
                     range,
                     at_most(limit, MAX_RANGE_DELETE_KEYS),
+                    clock.level,
                     keys,
                     pager,
                 )?,
@@ -244,6 +247,7 @@ impl<'a> Plan<'a> {
         action: u32,
         range: KeyRange,
         limit: usize,
+        level: Level,
         keys: &mut Keys,
         pager: &mut Pager,
     ) -> Result<Result<ActionResult, Rejection>, Damage> {
@@ -255,7 +259,10 @@ impl<'a> Plan<'a> {
                 None => lowest.remove(&*effect.key),
             };
         }
-        let is_record = |key: &Vec<u8>| key.starts_with(TRANSFERS.start);
+        let is_record = |key: &Vec<u8>| {
+            key.starts_with(TRANSFERS.start)
+                && (level < Level::FOURTH || !key.starts_with(RECEIPTS))
+        };
         if !range.is_within(TRANSFERS) && lowest.keys().take(limit).any(is_record) {
             return Ok(Err(Rejection::TransferInRange { action }));
         }

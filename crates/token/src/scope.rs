@@ -2,7 +2,7 @@
 
 use edgeward_api::action::Kind;
 use edgeward_api::call::Request;
-use edgeward_api::{Access, Error, Reason, Rule};
+use edgeward_api::{Access, Action, Error, Reason, Rule};
 
 /// Stands for every keyspace in a rule, those that are created later included.
 pub const ALL_KEYSPACES: &str = "*";
@@ -120,11 +120,12 @@ impl Scope {
             let place = || format!("{what} {keyspace:.64}/{}", excerpt(partition));
             any_with(access, test).then_some(()).ok_or_else(|| needs(access, &place()))
         };
-        let key = |access, key: &[u8]| match any_with(access, &|it| has_key(it, access, key)) {
+        let key = |access, key: &[u8]| match any_with(access, &|it| covers(&it.key_prefixes, key)) {
             true => Ok(()),
             false => Err(needs(access, &format!("keys that begin with \"{}\"", excerpt(key)))),
         };
         require(access, "partition", &|_| true)?;
+        check_no_transfer_record(request)?;
         if any_with(Access::Write, &|_| true) {
             return Ok(Role::Trusted);
         }
@@ -145,12 +146,7 @@ impl Scope {
                         Kind::Delete(delete) => key(Access::Edit, &delete.key)?,
                         Kind::Add(add) => key(Access::Edit, &add.key)?,
                         Kind::Max(max) => key(Access::Edit, &max.key)?,
-                        Kind::DeleteRange(range) => {
-                            key(Access::Edit, &range.prefix)?;
-                            if TRANSFER_PREFIX.starts_with(&range.prefix) {
-                                key(Access::Edit, TRANSFER_PREFIX)?;
-                            }
-                        }
+                        Kind::DeleteRange(range) => key(Access::Edit, &range.prefix)?,
                         // What it returns is remembered, from a budget that all writers share.
                         Kind::Get(_) => {
                             let message = "a `get` in a transaction needs write access: read the key \
@@ -190,12 +186,46 @@ fn has_partition(rule: &Rule, partition: &[u8]) -> bool {
         || covers(&rule.partition_prefixes, partition)
 }
 
-/// An edit rule can change transfer records only through a prefix that itself names them.
-fn has_key(rule: &Rule, access: Access, key: &[u8]) -> bool {
-    let is_reserved =
-        access == Access::Edit && rule.access() == Access::Edit && key.starts_with(TRANSFER_PREFIX);
-    let mut prefixes = rule.key_prefixes.iter().map(String::as_bytes);
-    prefixes.any(|it| key.starts_with(it) && (!is_reserved || it.starts_with(TRANSFER_PREFIX)))
+/// Whatever its rules say, no player changes a transfer's records.
+fn check_no_transfer_record(request: &Request) -> Result<(), Error> {
+    let is_record = |key: &[u8]| key.starts_with(TRANSFER_PREFIX);
+    let changes_one = |kind: &Kind| match kind {
+        Kind::Put(put) => is_record(&put.key),
+        Kind::Delete(delete) => is_record(&delete.key),
+        Kind::Add(add) => is_record(&add.key),
+        Kind::Max(max) => is_record(&max.key),
+        Kind::DeleteRange(range) => {
+            // If any key of the range is a record, the lowest that can be one is.
+            let lowest = TRANSFER_PREFIX.max(&range.prefix).max(&range.start);
+            is_record(lowest)
+                && lowest.starts_with(&range.prefix)
+                && range.end.as_deref().is_none_or(|end| lowest < end)
+        }
+        Kind::Get(_) => false,
+    };
+    let any =
+        |actions: &[Action]| actions.iter().filter_map(|it| it.kind.as_ref()).any(changes_one);
+    let is_refused = match request {
+        Request::Put(put) => is_record(&put.key),
+        Request::Delete(delete) => is_record(&delete.key),
+        Request::Transact(transact) => any(&transact.actions),
+        Request::IssuePartition(issue) => any(&issue.actions),
+        Request::Get(_)
+        | Request::Scan(_)
+        | Request::Count(_)
+        | Request::Watch(_)
+        | Request::Outcome(_)
+        | Request::Locate(_)
+        | Request::CreatePartition(_)
+        | Request::DeletePartition(_)
+        | Request::ExpirePartition(_)
+        | Request::Move(_)
+        | Request::Pin(_) => false,
+        Request::Trade(trade) => trade.parts.iter().any(|part| any(&part.actions)),
+    };
+    let message = "a player's token cannot change keys under ~transfer/, or delete a range that \
+                   reaches them: end the range before ~transfer/";
+    if is_refused { Err(Error::new(Reason::Forbidden, message)) } else { Ok(()) }
 }
 
 fn is_within(rule: &Rule, ceiling: &Rule) -> bool {
@@ -206,7 +236,7 @@ fn is_within(rule: &Rule, ceiling: &Rule) -> bool {
             .partition_prefixes
             .iter()
             .all(|it| covers(&ceiling.partition_prefixes, it.as_bytes()))
-        && rule.key_prefixes.iter().all(|it| has_key(ceiling, rule.access(), it.as_bytes()))
+        && rule.key_prefixes.iter().all(|it| covers(&ceiling.key_prefixes, it.as_bytes()))
 }
 
 fn excerpt(name: &[u8]) -> String {
@@ -220,7 +250,10 @@ fn needs(access: Access, place: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use edgeward_api::{DeletePartitionRequest, GetRequest, IssuePartitionRequest, PutRequest};
+    use edgeward_api::{
+        DeletePartitionRequest, GetRequest, IssuePartitionRequest, PutRequest, TransactRequest,
+        action,
+    };
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::select;
@@ -284,6 +317,25 @@ mod tests {
         assert!(!may_issue(Access::Write, &["match"], &[]));
         assert!(!may_issue(Access::Write, &[], &["matches"]));
         assert!(!may_issue(Access::Read, &[], &["mat"]));
+    }
+
+    #[test]
+    fn a_range_delete_is_refused_exactly_if_it_could_remove_a_record() {
+        let bounds = ["", "a", "~", "~transfer", "~transfer/", "~transfer/in/", "~transfer0", "~u"];
+        let records = ["~transfer/", "~transfer/in/"];
+        for (prefix, start) in bounds.iter().flat_map(|a| bounds.map(|b| (*a, b))) {
+            for end in bounds.map(Some).into_iter().chain([None]) {
+                let has = |key: &str| {
+                    key.starts_with(prefix) && start <= key && end.is_none_or(|it| key < it)
+                };
+                let (prefix, start, end) = (prefix.into(), start.into(), end.map(Into::into));
+                let range = action::DeleteRange { prefix, start, end, limit: 0 };
+                let actions = vec![Action { kind: Some(Kind::DeleteRange(range)) }];
+                let request = Request::Transact(TransactRequest { actions, ..Default::default() });
+                let is_refused = check_no_transfer_record(&request).is_err();
+                assert_eq!(is_refused, records.into_iter().any(has), "{request:?}");
+            }
+        }
     }
 
     proptest! {

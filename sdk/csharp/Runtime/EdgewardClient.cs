@@ -35,6 +35,9 @@ namespace Edgeward
         private readonly object _gate = new object();
         private volatile string _token;
 
+        /// <summary>One that was asked for and that the topology lacks. The next check names it to the nodes.</summary>
+        private string _unheardSite;
+
         internal EdgewardClient(IEventLoop loop, Random random, Topology topology, string site, ClientOptions options)
         {
             _timeout = Durations.CheckTimeout(options.Timeout, nameof(options));
@@ -103,7 +106,10 @@ namespace Edgeward
         /// Runs a transaction in each of up to 32 partitions, all or none, as if at one moment. The answer counts
         /// conditions and lists results through all the parts in order, and has no version.
         /// </summary>
-        public Task<WriteResult> TradeAsync(TradePart[] parts, string requestId = null, CancellationToken cancellationToken = default)
+        public Task<WriteResult> TradeAsync(TradePart[] parts, string requestId = null, CancellationToken cancellationToken = default) =>
+            TradeWithinAsync(_timeout, parts, requestId, cancellationToken);
+
+        internal Task<WriteResult> TradeWithinAsync(TimeSpan timeout, TradePart[] parts, string requestId, CancellationToken cancellationToken)
         {
             if (parts == null || parts.Length == 0 || Array.Exists(parts, it => it.Partition == null || it.Transaction == null))
             {
@@ -124,7 +130,7 @@ namespace Edgeward
                 part.Transaction.WriteTo(TransactRequestMessage.Encode(request, part.Partition.Keyspace, part.Partition.Name)).End(mark);
             }
             var route = new Route(parts[0].Partition.Keyspace, parts[0].Partition.Name.ToArray());
-            return Session.CallAsync(RequestType.Trade, route, request, id, _timeout, Responses.Write, cancellationToken);
+            return Session.CallAsync(RequestType.Trade, route, request, id, timeout, Responses.Write, cancellationToken);
         }
 
         /// <summary>
@@ -169,12 +175,20 @@ namespace Edgeward
         }
 
         /// <summary>Call this when the player has travelled. Calls and watches carry on, and partitions follow.</summary>
-        /// <exception cref="EdgewardException">There is no such site.</exception>
+        /// <exception cref="EdgewardException">
+        /// With the fate <see cref="Fate.Retry"/>: the client has not heard of the site. It then asks the nodes, so a new site works a moment later.
+        /// </exception>
         public void SetSite(string site)
         {
             lock (_gate)
             {
-                Topology.ZoneOf(site);
+                // Only the root could say that there is no such site, and this call does not wait.
+                if (!Topology.HasSite(site))
+                {
+                    _unheardSite = site;
+                    string message = $"this client has not heard of a site named \"{site}\": if it is new, try again";
+                    throw new Failure(ErrorReason.NoSuchSite, Fate.Retry, message).ToException();
+                }
                 if (site != Site) SetIdentity(site, _token);
             }
         }
@@ -224,11 +238,12 @@ namespace Edgeward
                 var news = await Session.AskAsync(it => new { it.CatalogVersion, it.CatalogNode, it.NearestNode }).ConfigureAwait(false);
                 checksAlone = news.NearestNode == null ? (checksAlone + 1) % ChecksPerSearch : 0;
                 if (checksAlone % ChecksPerRedial == ChecksPerRedial - 1) Session.Post(dispatcher => dispatcher.RedialAvoided());
-                if (news.CatalogVersion <= Topology.CatalogVersion && checksAlone < ChecksPerSearch - 1) continue;
+                string site = Interlocked.Exchange(ref _unheardSite, null);
+                if (news.CatalogVersion <= Topology.CatalogVersion && checksAlone < ChecksPerSearch - 1 && site == null) continue;
                 try
                 {
                     var near = new[] { news.CatalogNode, news.NearestNode }.Where(node => node != null).Select(node => node.Url);
-                    SetTopology(await source.RefreshAsync(Topology, near, _token, _disposal.Token).ConfigureAwait(false));
+                    SetTopology(await source.RefreshAsync(Topology, near, _token, _disposal.Token, site).ConfigureAwait(false));
                 }
                 catch (EdgewardException)
                 {

@@ -187,6 +187,15 @@ namespace Edgeward
         /// <summary>Another partition, with the same client and timeout.</summary>
         internal Partition Sibling(string keyspace, Bytes name) => new Partition(Client, new Route(keyspace, name), _timeout);
 
+        /// <summary>A trade with <paramref name="other"/>, which may be this partition. <paramref name="theirs"/> adds its steps.</summary>
+        internal Task<WriteResult> TradeWithAsync(Transaction own, Partition other, Func<Transaction, Transaction> theirs, CancellationToken cancellationToken)
+        {
+            TradePart[] parts = Keyspace == other.Keyspace && Name.Equals(other.Name)
+                ? new[] { new TradePart(this, theirs(own)) }
+                : new[] { new TradePart(this, own), new TradePart(other, theirs(new Transaction())) };
+            return Client.TradeWithinAsync(_timeout, parts, null, cancellationToken);
+        }
+
         internal Task<Update> WatchStepAsync(Bytes prefix, long? after, CancellationToken cancellationToken) =>
             CallAsync(
                 RequestType.Watch, WatchRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, prefix, after),

@@ -28,6 +28,8 @@ namespace Edgeward
 
         internal Uri AnsweredAt { get; }
 
+        internal bool HasSite(string site) => Zones.Any(zone => zone.Sites.Contains(site));
+
         internal Zone ZoneOf(string site) =>
             Zones.FirstOrDefault(zone => zone.Sites.Contains(site))
             ?? throw new Failure(ErrorReason.NoSuchSite, Fate.Refused, $"there is no site named \"{site}\"").ToException();

@@ -20,7 +20,7 @@ namespace Edgeward
         /// <summary>A call failed. The item is in the source, among its unfinished transfers, or in the destination.</summary>
         Interrupted,
 
-        /// <summary>The destination has finished. The item has ended with it, unless it had moved on.</summary>
+        /// <summary>The destination has finished. The item is back at its old key, or among the unfinished transfers while that is in use.</summary>
         DestinationFinished,
     }
 
@@ -44,7 +44,7 @@ namespace Edgeward
                 case TransferFailure.Occupied: return "the destination's key is in use";
                 case TransferFailure.NotBegun: return "the transfer did not begin";
                 case TransferFailure.Blocked: return "the destination's key came into use: free it, or finish the transfer with another";
-                case TransferFailure.DestinationFinished: return "the destination has finished, so the item may never have arrived";
+                case TransferFailure.DestinationFinished: return "the destination has finished, and takes no item";
                 default: return "the transfer was interrupted, so finish the source's unfinished transfers";
             }
         }

@@ -10,25 +10,27 @@ namespace Edgeward
 {
     /// <summary>Moves items between partitions exactly once, as docs/reference/transfers.md specifies for every SDK.</summary>
     /// <remarks>
-    /// A transfer puts a ticket in the destination, swaps the item for a parcel in the source, swaps the ticket for the item,
-    /// and deletes the parcel. Anyone may do the last two steps, however often and however late, because there is only one
-    /// ticket. A transfer that is canceled is in the same state as one that is <see cref="TransferFailure.Interrupted"/>.
+    /// An item is always in exactly one partition, and leaves it only by a trade. Between the two halves of a transfer it waits
+    /// in its source, in a parcel. The trade that delivers it uses the parcel up, so anyone may try that, however often and
+    /// however late. A transfer that is canceled is in the same state as one that is <see cref="TransferFailure.Interrupted"/>.
     /// </remarks>
     public static class TransferExtensions
     {
-        /// <summary>Moves a key's value to another partition, under a new key if one is given. It arrives without its expiry.</summary>
+        /// <summary>Moves a key's value to another partition by one trade, under a new key if one is given. It arrives without its expiry.</summary>
         /// <exception cref="TransferException">Its reason says where the item is.</exception>
         public static async Task TransferAsync(
             this Partition source, Bytes key, Partition destination, Bytes? newKey = null, CancellationToken cancellationToken = default)
         {
+            if (destination == null) throw new ArgumentNullException(nameof(destination));
             newKey = newKey?.Copy();
             Item item = await BeforeLeaving(source.GetAsync(key, cancellationToken)).ConfigureAwait(false);
             if (item == null) throw new TransferException(TransferFailure.Missing);
-            Transfer transfer = await source.BeginTransferAsync(item, destination, newKey, cancellationToken).ConfigureAwait(false);
-            await transfer.FinishAsync(null, cancellationToken).ConfigureAwait(false);
+            Bytes to = newKey ?? item.Key;
+            Task<WriteResult> trade = source.TradeWithAsync(Take(item), destination, it => it.IfAbsent(to).Put(to, item.Value), cancellationToken);
+            await SendAsync(trade, ownConditions: 2).ConfigureAwait(false);
         }
 
-        /// <summary>The first half of <see cref="TransferAsync"/>, for an item that leaves only if it is as it was read.</summary>
+        /// <summary>Puts an item in a parcel, if it is as it was read. Anyone can then finish the transfer.</summary>
         /// <exception cref="TransferException">Its reason says where the item is.</exception>
         public static async Task<Transfer> BeginTransferAsync(
             this Partition source, Item item, Partition destination, Bytes? newKey = null, CancellationToken cancellationToken = default)
@@ -37,48 +39,24 @@ namespace Edgeward
             if (destination == null) throw new ArgumentNullException(nameof(destination));
             string id = source.Client.NewRequestId();
             Bytes key = newKey?.Copy() ?? item.Key;
+            byte[] parcel = TransferRecordMessage.Encode(
+                new ProtoWriter(), destination.Keyspace, destination.Name, key, item.Value, sourceKeyspace: source.Keyspace, sourceKey: item.Key).ToArray();
 
-            byte[] ticket = Record.Encode(source, item.Key, version: item.Version);
-            Transaction expect = new Transaction().IfAbsent(key).Put(Transfer.Tickets + id, ticket);
-            WriteResult expected = await BeforeLeaving(destination.TransactAsync(expect, null, cancellationToken)).ConfigureAwait(false);
-            if (!expected.Applied) throw new TransferException(TransferFailure.Occupied);
-
-            byte[] parcel = Record.Encode(destination, key, value: item.Value);
-            Transaction depart = new Transaction()
-                .IfExists(item.Key).IfVersion(item.Key, Compare.Equal, item.Version)
-                .Delete(item.Key).Put(Transfer.Parcels + id, parcel);
-            var stayed = new TransferException(TransferFailure.Missing);
-            try
-            {
-                WriteResult departed = await source.TransactAsync(depart, null, cancellationToken).ConfigureAwait(false);
-                if (departed.Applied) return new Transfer(id, source, destination, key, item.Value);
-            }
-            catch (EdgewardException failure)
-            {
-                // If the item may yet leave, its ticket must stay.
-                if (failure.Fate == Fate.Unknown) throw new TransferException(TransferFailure.Interrupted, failure);
-                stayed = new TransferException(TransferFailure.NotBegun, failure);
-            }
-
-            try
-            {
-                await destination.DeleteAsync(Transfer.Tickets + id, null, cancellationToken).ConfigureAwait(false);
-            }
-            catch (EdgewardException)
-            {
-                // An unused ticket is harmless, and a sweep removes it.
-            }
-            throw stayed;
+            // It is a trade, and no smaller than the one that will deliver. So what would refuse that refuses this.
+            Transaction pack = Take(item).IfAbsent(Transfer.Parcels + id).IfAbsent(Transfer.Receipts + id).Put(Transfer.Parcels + id, parcel);
+            await SendAsync(source.TradeWithAsync(pack, destination, it => it.IfAbsent(key), cancellationToken), ownConditions: 4).ConfigureAwait(false);
+            return new Transfer(id, source, item.Key, destination, key, item.Value);
         }
 
-        /// <summary>Lists the transfers that have left this partition, and that nobody has seen to the end.</summary>
+        /// <summary>Lists the transfers whose parcels are in this partition.</summary>
         public static async Task<IReadOnlyList<Transfer>> GetUnfinishedTransfersAsync(this Partition source, CancellationToken cancellationToken = default)
         {
-            List<Record> parcels = await ReadRecordsAsync(source, Transfer.Parcels, cancellationToken).ConfigureAwait(false);
-            return parcels.ConvertAll(parcel => new Transfer(parcel.Id, source, parcel.OtherEnd, parcel.Key, parcel.Value));
+            List<Record> parcels = await ReadRecordsAsync(source, Transfer.TicketedParcels, cancellationToken).ConfigureAwait(false);
+            parcels.AddRange(await ReadRecordsAsync(source, Transfer.Parcels, cancellationToken).ConfigureAwait(false));
+            return parcels.ConvertAll(parcel => TransferOf(source, parcel));
         }
 
-        /// <summary>Removes the tickets of items that can no longer leave their sources, and counts them.</summary>
+        /// <summary>Removes the unused tickets that callers left below level 4, and counts them.</summary>
         public static async Task<int> SweepTicketsAsync(this Partition destination, CancellationToken cancellationToken = default)
         {
             int swept = 0;
@@ -90,7 +68,7 @@ namespace Edgeward
                 if (item?.Version == ticket.Version) continue;
 
                 // A source that has finished may have had the parcel, and its reader can still deliver it.
-                if (!await Transfer.UnlessFinished(LacksAsync(source, Transfer.Parcels + ticket.Id, cancellationToken)).ConfigureAwait(false)) continue;
+                if (!await Transfer.UnlessFinished(LacksAsync(source, Transfer.TicketedParcels + ticket.Id, cancellationToken)).ConfigureAwait(false)) continue;
                 await destination.DeleteAsync(Transfer.Tickets + ticket.Id, null, cancellationToken).ConfigureAwait(false);
                 swept++;
             }
@@ -99,6 +77,39 @@ namespace Edgeward
 
         private static async Task<bool> LacksAsync(Partition partition, string key, CancellationToken cancellationToken) =>
             await partition.GetAsync(key, cancellationToken).ConfigureAwait(false) == null;
+
+        private static Transfer TransferOf(Partition source, Record parcel)
+        {
+            Partition named = parcel.OtherEnd;
+            if (parcel.SourceKey.Length == 0) return new Transfer(parcel.Id, source, null, named, parcel.Key, parcel.Value);
+
+            // A parcel that was copied to another keyspace must not deliver a second item outside the copy.
+            if (parcel.SourceKeyspace != source.Keyspace)
+            {
+                if (named.Keyspace != parcel.SourceKeyspace) return new Transfer(parcel.Id, source, parcel.SourceKey, source, parcel.SourceKey, parcel.Value);
+                named = source.Sibling(source.Keyspace, named.Name);
+            }
+            return new Transfer(parcel.Id, source, parcel.SourceKey, named, parcel.Key, parcel.Value);
+        }
+
+        /// <summary>Deletes an item, if it is as it was read.</summary>
+        private static Transaction Take(Item item) =>
+            new Transaction().IfExists(item.Key).IfVersion(item.Key, Compare.Equal, item.Version).Delete(item.Key);
+
+        /// <summary>Awaits the trade that takes an item from its key.</summary>
+        private static async Task SendAsync(Task<WriteResult> trade, int ownConditions)
+        {
+            WriteResult sent;
+            try
+            {
+                sent = await trade.ConfigureAwait(false);
+            }
+            catch (EdgewardException failure)
+            {
+                throw new TransferException(failure.Fate == Fate.Unknown ? TransferFailure.Interrupted : TransferFailure.NotBegun, failure);
+            }
+            if (!sent.Applied) throw new TransferException(sent.FailedCondition < ownConditions ? TransferFailure.Missing : TransferFailure.Occupied);
+        }
 
         private static async Task<T> BeforeLeaving<T>(Task<T> call)
         {
@@ -136,6 +147,8 @@ namespace Edgeward
                 Key = fields.Key;
                 Value = fields.Value;
                 Version = fields.Version;
+                SourceKeyspace = fields.SourceKeyspace;
+                SourceKey = fields.SourceKey;
             }
 
             public string Id { get; }
@@ -148,8 +161,9 @@ namespace Edgeward
 
             public long Version { get; }
 
-            public static byte[] Encode(Partition otherEnd, Bytes key, Bytes? value = null, long? version = null) =>
-                TransferRecordMessage.Encode(new ProtoWriter(), otherEnd.Keyspace, otherEnd.Name, key, value, version).ToArray();
+            public string SourceKeyspace { get; }
+
+            public Bytes SourceKey { get; }
         }
     }
 }

@@ -108,7 +108,7 @@ namespace Edgeward.Tests
                 Assert.Equal("second s2", world.Nodes[4].Hello);
                 world.Reply("a");
                 Assert.Equal(TaskStatus.RanToCompletion, call.Status);
-                Assert.Throws<EdgewardException>(() => world.Client.SetSite("nowhere"));
+                Assert.Equal(Fate.Retry, Assert.Throws<EdgewardException>(() => world.Client.SetSite("nowhere")).Fate);
             });
 
             suite.Test("client: a new topology keeps the streams of nodes that have not changed", () =>

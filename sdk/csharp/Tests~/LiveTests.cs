@@ -187,7 +187,7 @@ namespace Edgeward.Tests
             await issued.Partition.DeletePartitionAsync();
             Assert.Fails(ErrorReason.Finished, Fate.Refused, issued.Partition.Watch().NextAsync());
             Assert.Equal(TransferFailure.DestinationFinished, Assert.Throws<TransferException>(transfer.FinishAsync()).Reason);
-            Assert.Equal(0, await source.CountAsync(KeyRange.All));
+            Assert.Sequence($"sword=sharp ~transfer/done/{transfer.Id}=returned", (await source.ScanAsync(KeyRange.All)).Select(item => $"{item.Key}={item.Value}"));
         }
 
         private static async Task TransfersAsync(Partition ada, Partition bob)
@@ -210,11 +210,12 @@ namespace Edgeward.Tests
             Transfer transfer = await ada.BeginTransferAsync(await ada.GetAsync("hat"), bob);
             await bob.PutAsync("hat", "blue");
             Assert.Equal(TransferFailure.Blocked, why(transfer.FinishAsync()));
-            Assert.Equal(0, await bob.SweepTicketsAsync());
             await (await ada.GetUnfinishedTransfersAsync()).Single().FinishAsync((Bytes)"spare");
             await transfer.FinishAsync();
             Assert.Sequence("hat=blue spare=red taken=", (await bob.ScanAsync(KeyRange.All)).Select(item => $"{item.Key}={item.Value}"));
-            Assert.Equal(0, await ada.CountAsync(KeyRange.All));
+            Assert.Sequence($"~transfer/done/{transfer.Id}", (await ada.ScanAsync(KeyRange.All)).Select(item => $"{item.Key}"));
+            await ada.DeletePartitionAsync();
+            Assert.Equal(TransferFailure.Interrupted, why(transfer.FinishAsync()));
         }
 
         private static async Task ConnectingAsync()

@@ -79,6 +79,67 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+// Whom an edition serves.
+type Keyspace_State int32
+
+const (
+	// Clients reach it by the keyspace's name.
+	Keyspace_STATE_PUBLISHED Keyspace_State = 0
+	// Published, but a restore is sealing it, and it will not serve again.
+	Keyspace_STATE_SEALING Keyspace_State = 1
+	// A restore has taken its place. It keeps its data until it is dropped.
+	Keyspace_STATE_REPLACED Keyspace_State = 2
+	// A restore is filling it.
+	Keyspace_STATE_HIDDEN Keyspace_State = 3
+	// Its restore will never publish it.
+	Keyspace_STATE_ABANDONED Keyspace_State = 4
+)
+
+// Enum value maps for Keyspace_State.
+var (
+	Keyspace_State_name = map[int32]string{
+		0: "STATE_PUBLISHED",
+		1: "STATE_SEALING",
+		2: "STATE_REPLACED",
+		3: "STATE_HIDDEN",
+		4: "STATE_ABANDONED",
+	}
+	Keyspace_State_value = map[string]int32{
+		"STATE_PUBLISHED": 0,
+		"STATE_SEALING":   1,
+		"STATE_REPLACED":  2,
+		"STATE_HIDDEN":    3,
+		"STATE_ABANDONED": 4,
+	}
+)
+
+func (x Keyspace_State) Enum() *Keyspace_State {
+	p := new(Keyspace_State)
+	*p = x
+	return p
+}
+
+func (x Keyspace_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Keyspace_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (Keyspace_State) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[1]
+}
+
+func (x Keyspace_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Keyspace_State.Descriptor instead.
+func (Keyspace_State) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Where a node is in its life.
 type NodeStatus_Phase int32
 
@@ -133,11 +194,11 @@ func (x NodeStatus_Phase) String() string {
 }
 
 func (NodeStatus_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[1].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (NodeStatus_Phase) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[1]
+	return &file_edgeward_v1_cluster_proto_enumTypes[2]
 }
 
 func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
@@ -188,11 +249,11 @@ func (x NodeStatus_Certificate_Kind) String() string {
 }
 
 func (NodeStatus_Certificate_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[2].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (NodeStatus_Certificate_Kind) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[2]
+	return &file_edgeward_v1_cluster_proto_enumTypes[3]
 }
 
 func (x NodeStatus_Certificate_Kind) Number() protoreflect.EnumNumber {
@@ -241,11 +302,11 @@ func (x SetNodeStateRequest_State) String() string {
 }
 
 func (SetNodeStateRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[3].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (SetNodeStateRequest_State) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[3]
+	return &file_edgeward_v1_cluster_proto_enumTypes[4]
 }
 
 func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
@@ -294,11 +355,11 @@ func (x ExportPartitionRequest_Part) String() string {
 }
 
 func (ExportPartitionRequest_Part) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[4].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (ExportPartitionRequest_Part) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[4]
+	return &file_edgeward_v1_cluster_proto_enumTypes[5]
 }
 
 func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
@@ -307,7 +368,121 @@ func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
 func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42, 0}
+}
+
+// How far it has come.
+type Editions_Stage int32
+
+const (
+	Editions_STAGE_LOADING Editions_Stage = 0
+	// The old editions will not serve again, so it cannot be abandoned.
+	Editions_STAGE_SEALING   Editions_Stage = 1
+	Editions_STAGE_PUBLISHED Editions_Stage = 2
+	Editions_STAGE_ABANDONED Editions_Stage = 3
+)
+
+// Enum value maps for Editions_Stage.
+var (
+	Editions_Stage_name = map[int32]string{
+		0: "STAGE_LOADING",
+		1: "STAGE_SEALING",
+		2: "STAGE_PUBLISHED",
+		3: "STAGE_ABANDONED",
+	}
+	Editions_Stage_value = map[string]int32{
+		"STAGE_LOADING":   0,
+		"STAGE_SEALING":   1,
+		"STAGE_PUBLISHED": 2,
+		"STAGE_ABANDONED": 3,
+	}
+)
+
+func (x Editions_Stage) Enum() *Editions_Stage {
+	p := new(Editions_Stage)
+	*p = x
+	return p
+}
+
+func (x Editions_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Editions_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[6].Descriptor()
+}
+
+func (Editions_Stage) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[6]
+}
+
+func (x Editions_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Editions_Stage.Descriptor instead.
+func (Editions_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53, 0}
+}
+
+// In their order.
+type AdvanceEditionsRequest_Step int32
+
+const (
+	AdvanceEditionsRequest_STEP_UNSPECIFIED AdvanceEditionsRequest_Step = 0
+	// Closes the directory to the old editions' new names, so that a listing stays true.
+	AdvanceEditionsRequest_STEP_MARK AdvanceEditionsRequest_Step = 1
+	// Does that for good, and allows `SealPartitions`.
+	AdvanceEditionsRequest_STEP_SEAL AdvanceEditionsRequest_Step = 2
+	// Every registry and partition that is listed after `STEP_SEAL` must have been sealed.
+	AdvanceEditionsRequest_STEP_PUBLISH AdvanceEditionsRequest_Step = 3
+	// In place of `STEP_SEAL`: opens the directory again, and leaves the new editions hidden for good.
+	AdvanceEditionsRequest_STEP_ABANDON AdvanceEditionsRequest_Step = 4
+)
+
+// Enum value maps for AdvanceEditionsRequest_Step.
+var (
+	AdvanceEditionsRequest_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "STEP_MARK",
+		2: "STEP_SEAL",
+		3: "STEP_PUBLISH",
+		4: "STEP_ABANDON",
+	}
+	AdvanceEditionsRequest_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"STEP_MARK":        1,
+		"STEP_SEAL":        2,
+		"STEP_PUBLISH":     3,
+		"STEP_ABANDON":     4,
+	}
+)
+
+func (x AdvanceEditionsRequest_Step) Enum() *AdvanceEditionsRequest_Step {
+	p := new(AdvanceEditionsRequest_Step)
+	*p = x
+	return p
+}
+
+func (x AdvanceEditionsRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AdvanceEditionsRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[7].Descriptor()
+}
+
+func (AdvanceEditionsRequest_Step) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[7]
+}
+
+func (x AdvanceEditionsRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AdvanceEditionsRequest_Step.Descriptor instead.
+func (AdvanceEditionsRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -347,11 +522,11 @@ func (x RestorePartitionRequest_Replaces) String() string {
 }
 
 func (RestorePartitionRequest_Replaces) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[5].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[8].Descriptor()
 }
 
 func (RestorePartitionRequest_Replaces) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[5]
+	return &file_edgeward_v1_cluster_proto_enumTypes[8]
 }
 
 func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
@@ -360,7 +535,64 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+}
+
+// What else keeps the restore out. The partition checks that in its own log, with the first part.
+type RestorePartitionRequest_Guard int32
+
+const (
+	// Like `GUARD_NONE` below level 4 or with `REPLACES_UNFINISHED`, and otherwise refused.
+	RestorePartitionRequest_GUARD_UNSPECIFIED RestorePartitionRequest_Guard = 0
+	// Nothing, for a restore that is not in place.
+	RestorePartitionRequest_GUARD_NONE RestorePartitionRequest_Guard = 1
+	// The end of a match, and any trade that the partition or `source` lacks. It needs level 4.
+	RestorePartitionRequest_GUARD_SAME_TRADES RestorePartitionRequest_Guard = 2
+	// Only the end of a match. It needs level 4.
+	RestorePartitionRequest_GUARD_ACCEPT_LOSS RestorePartitionRequest_Guard = 3
+)
+
+// Enum value maps for RestorePartitionRequest_Guard.
+var (
+	RestorePartitionRequest_Guard_name = map[int32]string{
+		0: "GUARD_UNSPECIFIED",
+		1: "GUARD_NONE",
+		2: "GUARD_SAME_TRADES",
+		3: "GUARD_ACCEPT_LOSS",
+	}
+	RestorePartitionRequest_Guard_value = map[string]int32{
+		"GUARD_UNSPECIFIED": 0,
+		"GUARD_NONE":        1,
+		"GUARD_SAME_TRADES": 2,
+		"GUARD_ACCEPT_LOSS": 3,
+	}
+)
+
+func (x RestorePartitionRequest_Guard) Enum() *RestorePartitionRequest_Guard {
+	p := new(RestorePartitionRequest_Guard)
+	*p = x
+	return p
+}
+
+func (x RestorePartitionRequest_Guard) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePartitionRequest_Guard) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_cluster_proto_enumTypes[9].Descriptor()
+}
+
+func (RestorePartitionRequest_Guard) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_cluster_proto_enumTypes[9]
+}
+
+func (x RestorePartitionRequest_Guard) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePartitionRequest_Guard.Descriptor instead.
+func (RestorePartitionRequest_Guard) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 1}
 }
 
 // One of these.
@@ -375,6 +607,10 @@ const (
 	RestorePartitionResponse_OUTCOME_OCCUPIED RestorePartitionResponse_Outcome = 2
 	// Another restore of it has begun since.
 	RestorePartitionResponse_OUTCOME_OVERTAKEN RestorePartitionResponse_Outcome = 3
+	// The partition has not made the same trades as its backup, and was left alone.
+	RestorePartitionResponse_OUTCOME_TRADED RestorePartitionResponse_Outcome = 4
+	// The match has finished, and does not come back in place.
+	RestorePartitionResponse_OUTCOME_FINISHED RestorePartitionResponse_Outcome = 5
 )
 
 // Enum value maps for RestorePartitionResponse_Outcome.
@@ -384,12 +620,16 @@ var (
 		1: "OUTCOME_DONE",
 		2: "OUTCOME_OCCUPIED",
 		3: "OUTCOME_OVERTAKEN",
+		4: "OUTCOME_TRADED",
+		5: "OUTCOME_FINISHED",
 	}
 	RestorePartitionResponse_Outcome_value = map[string]int32{
 		"OUTCOME_LOADED":    0,
 		"OUTCOME_DONE":      1,
 		"OUTCOME_OCCUPIED":  2,
 		"OUTCOME_OVERTAKEN": 3,
+		"OUTCOME_TRADED":    4,
+		"OUTCOME_FINISHED":  5,
 	}
 )
 
@@ -404,11 +644,11 @@ func (x RestorePartitionResponse_Outcome) String() string {
 }
 
 func (RestorePartitionResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[6].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[10].Descriptor()
 }
 
 func (RestorePartitionResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[6]
+	return &file_edgeward_v1_cluster_proto_enumTypes[10]
 }
 
 func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -417,7 +657,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -457,11 +697,11 @@ func (x InspectPartitionsResponse_Health) String() string {
 }
 
 func (InspectPartitionsResponse_Health) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_cluster_proto_enumTypes[7].Descriptor()
+	return file_edgeward_v1_cluster_proto_enumTypes[11].Descriptor()
 }
 
 func (InspectPartitionsResponse_Health) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_cluster_proto_enumTypes[7]
+	return &file_edgeward_v1_cluster_proto_enumTypes[11]
 }
 
 func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
@@ -470,7 +710,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // Asks for the topology.
@@ -592,7 +832,11 @@ func (x *Topology) GetDirectoryPartitions() uint32 {
 
 // Asks for the keyspaces.
 type ListKeyspacesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also lists the editions that are not published.
+	AllEditions bool `protobuf:"varint,1,opt,name=all_editions,json=allEditions,proto3" json:"all_editions,omitempty"`
+	// Asks the root partition, since this node may not have heard of the last change.
+	Newest        bool `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +869,20 @@ func (x *ListKeyspacesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListKeyspacesRequest) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListKeyspacesRequest) GetAllEditions() bool {
+	if x != nil {
+		return x.AllEditions
+	}
+	return false
+}
+
+func (x *ListKeyspacesRequest) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 // The keyspaces.
@@ -677,6 +935,7 @@ func (x *ListKeyspacesResponse) GetKeyspaces() []*Keyspace {
 type Keyspace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 64 lower-case letters, digits, dashes and underscores, beginning with a letter.
+	// An edition that is not published is listed under the name in `edition`.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The node failures that they survive in each zone.
 	FD uint32 `protobuf:"varint,2,opt,name=f_d,json=fD,proto3" json:"f_d,omitempty"`
@@ -685,7 +944,13 @@ type Keyspace struct {
 	// How long after its issue a request ID's result is kept; 2 minutes if zero.
 	ResultTtlMs uint64 `protobuf:"varint,4,opt,name=result_ttl_ms,json=resultTtlMs,proto3" json:"result_ttl_ms,omitempty"`
 	// The zones that they are confined to. Empty for all.
-	Zones         []string `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zones []string `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	// A name such as "local@17", which means this edition whichever is published. Any call takes it in
+	// place of a keyspace's name, but `Data` only with admin access. Empty below level 4.
+	Edition string         `protobuf:"bytes,6,opt,name=edition,proto3" json:"edition,omitempty"`
+	State   Keyspace_State `protobuf:"varint,7,opt,name=state,proto3,enum=edgeward.v1.Keyspace_State" json:"state,omitempty"`
+	// The backup that a whole restore has filled it from, as `BeginEditions` was told. At most 256 bytes.
+	Source        string `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +1020,27 @@ func (x *Keyspace) GetZones() []string {
 	return nil
 }
 
+func (x *Keyspace) GetEdition() string {
+	if x != nil {
+		return x.Edition
+	}
+	return ""
+}
+
+func (x *Keyspace) GetState() Keyspace_State {
+	if x != nil {
+		return x.State
+	}
+	return Keyspace_STATE_PUBLISHED
+}
+
+func (x *Keyspace) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 // The steps of a drop, in their order. A step that is out of turn is refused.
 type DropKeyspaceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -768,8 +1054,11 @@ type DropKeyspaceRequest struct {
 	// Unless it is zero, the step is refused if the keyspace may have been created after this version.
 	// A request that has no step gives the newest.
 	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 4 on, and before `remove`: deletes some of the entries that its names have left in the
+	// directory. Empty at first, and then `next_purge`.
+	Purge         []byte `protobuf:"bytes,6,opt,name=purge,proto3,oneof" json:"purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropKeyspaceRequest) Reset() {
@@ -837,13 +1126,22 @@ func (x *DropKeyspaceRequest) GetCatalogVersion() uint64 {
 	return 0
 }
 
+func (x *DropKeyspaceRequest) GetPurge() []byte {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
 // The step has been taken.
 type DropKeyspaceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes that have this catalog know of it.
 	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent once the directory has no more entries.
+	NextPurge     []byte `protobuf:"bytes,2,opt,name=next_purge,json=nextPurge,proto3,oneof" json:"next_purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropKeyspaceResponse) Reset() {
@@ -881,6 +1179,13 @@ func (x *DropKeyspaceResponse) GetCatalogVersion() uint64 {
 		return x.CatalogVersion
 	}
 	return 0
+}
+
+func (x *DropKeyspaceResponse) GetNextPurge() []byte {
+	if x != nil {
+		return x.NextPurge
+	}
+	return nil
 }
 
 // One thing that a token allows. It covers only what it lists, so an empty list covers nothing.
@@ -2876,8 +3181,11 @@ type ListPartitionsResponse struct {
 	Epitaphs []*InspectPartitionsResponse_Record `protobuf:"bytes,7,rep,name=epitaphs,proto3" json:"epitaphs,omitempty"`
 	// The zones whose fence for this keyspace is settled.
 	SettledFences []string `protobuf:"bytes,8,rep,name=settled_fences,json=settledFences,proto3" json:"settled_fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If this page of the directory has any entry of the keyspace, even for a deleted name: the highest
+	// version at which one of those names began or ended.
+	HighestVersion *uint64 `protobuf:"varint,9,opt,name=highest_version,json=highestVersion,proto3,oneof" json:"highest_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPartitionsResponse) Reset() {
@@ -2964,6 +3272,13 @@ func (x *ListPartitionsResponse) GetSettledFences() []string {
 		return x.SettledFences
 	}
 	return nil
+}
+
+func (x *ListPartitionsResponse) GetHighestVersion() uint64 {
+	if x != nil && x.HighestVersion != nil {
+		return *x.HighestVersion
+	}
+	return 0
 }
 
 // One disk of one node.
@@ -3130,8 +3445,10 @@ type PartitionSummary struct {
 	// If `expires_at_ms` was set without an agreed time: the time to live, which starts again once
 	// there is one.
 	ProvisionalTtlMs *uint64 `protobuf:"varint,5,opt,name=provisional_ttl_ms,json=provisionalTtlMs,proto3,oneof" json:"provisional_ttl_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent until the partition has been changed at level 4. A restore then goes by a hash of `version`.
+	Trades        *TradeRecord `protobuf:"bytes,6,opt,name=trades,proto3" json:"trades,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionSummary) Reset() {
@@ -3192,6 +3509,77 @@ func (x *PartitionSummary) GetProvisionalTtlMs() uint64 {
 	return 0
 }
 
+func (x *PartitionSummary) GetTrades() *TradeRecord {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+// The trades that have changed a partition.
+type TradeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Two states of a partition have the same only if they have made the same trades.
+	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The last 16, newest first.
+	Partners []*TradeRecord_Partner `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
+	// The partners of the trades up to this time may be missing.
+	ForgottenUntilMs uint64 `protobuf:"varint,3,opt,name=forgotten_until_ms,json=forgottenUntilMs,proto3" json:"forgotten_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TradeRecord) Reset() {
+	*x = TradeRecord{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TradeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TradeRecord) ProtoMessage() {}
+
+func (x *TradeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TradeRecord.ProtoReflect.Descriptor instead.
+func (*TradeRecord) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *TradeRecord) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *TradeRecord) GetPartners() []*TradeRecord_Partner {
+	if x != nil {
+		return x.Partners
+	}
+	return nil
+}
+
+func (x *TradeRecord) GetForgottenUntilMs() uint64 {
+	if x != nil {
+		return x.ForgottenUntilMs
+	}
+	return 0
+}
+
 // The times from the start up to but not including the end, in milliseconds since 1970.
 type TimeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3203,7 +3591,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3603,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3616,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -3263,7 +3651,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3663,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3676,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -3355,6 +3743,8 @@ type ExportPartitionResponse struct {
 	// name to have ended, and the names of all the entries among them.
 	Ends   []*End   `protobuf:"bytes,14,rep,name=ends,proto3" json:"ends,omitempty"`
 	Listed [][]byte `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The generation of each of `listed`.
+	ListedGenerations []uint32 `protobuf:"varint,30,rep,packed,name=listed_generations,json=listedGenerations,proto3" json:"listed_generations,omitempty"`
 	// The last slot of the log that it shows. Below level 3, only an own copy has this.
 	Slot *uint64 `protobuf:"varint,16,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
 	// For an own copy: the holds and decisions of the trades under way, in a form that only nodes read.
@@ -3365,7 +3755,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3767,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3780,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -3498,6 +3888,13 @@ func (x *ExportPartitionResponse) GetListed() [][]byte {
 	return nil
 }
 
+func (x *ExportPartitionResponse) GetListedGenerations() []uint32 {
+	if x != nil {
+		return x.ListedGenerations
+	}
+	return nil
+}
+
 func (x *ExportPartitionResponse) GetSlot() uint64 {
 	if x != nil && x.Slot != nil {
 		return *x.Slot
@@ -3529,7 +3926,7 @@ type ExportChangesRequest struct {
 
 func (x *ExportChangesRequest) Reset() {
 	*x = ExportChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3938,7 @@ func (x *ExportChangesRequest) String() string {
 func (*ExportChangesRequest) ProtoMessage() {}
 
 func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3951,7 @@ func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesRequest.ProtoReflect.Descriptor instead.
 func (*ExportChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportChangesRequest) GetKeyspace() string {
@@ -3610,14 +4007,16 @@ type ExportChangesResponse struct {
 	Trades []*ExportChangesResponse_Trade `protobuf:"bytes,8,rep,name=trades,proto3" json:"trades,omitempty"`
 	// With no prefix, and from level 3 on: the expiry that the partition had at the end of each version
 	// that one of the changes follows. These have no issue times.
-	Expiries      []*PartitionSummary `protobuf:"bytes,9,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*PartitionSummary `protobuf:"bytes,9,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// All up to `through`, whatever their keys. From level 4 on.
+	Sums          []*ExportChangesResponse_Sum `protobuf:"bytes,10,rep,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportChangesResponse) Reset() {
 	*x = ExportChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +4028,7 @@ func (x *ExportChangesResponse) String() string {
 func (*ExportChangesResponse) ProtoMessage() {}
 
 func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +4041,7 @@ func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportChangesResponse) GetAfter() uint64 {
@@ -3708,6 +4107,13 @@ func (x *ExportChangesResponse) GetExpiries() []*PartitionSummary {
 	return nil
 }
 
+func (x *ExportChangesResponse) GetSums() []*ExportChangesResponse_Sum {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 // Names the keyspace whose new partitions keep their changes.
 type KeepChangesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3720,7 +4126,7 @@ type KeepChangesRequest struct {
 
 func (x *KeepChangesRequest) Reset() {
 	*x = KeepChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +4138,7 @@ func (x *KeepChangesRequest) String() string {
 func (*KeepChangesRequest) ProtoMessage() {}
 
 func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +4151,7 @@ func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesRequest.ProtoReflect.Descriptor instead.
 func (*KeepChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeepChangesRequest) GetKeyspace() string {
@@ -3771,7 +4177,7 @@ type KeepChangesResponse struct {
 
 func (x *KeepChangesResponse) Reset() {
 	*x = KeepChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +4189,7 @@ func (x *KeepChangesResponse) String() string {
 func (*KeepChangesResponse) ProtoMessage() {}
 
 func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +4202,7 @@ func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesResponse.ProtoReflect.Descriptor instead.
 func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 // A directory tombstone or an epitaph.
@@ -3815,7 +4221,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4233,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4246,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *End) GetKeyspace() string {
@@ -3891,7 +4297,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4309,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4322,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -3951,7 +4357,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4369,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4382,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4029,7 +4435,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4447,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4460,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TrackRestoreResponse) GetKeyspaceBirth() uint64 {
@@ -4076,6 +4482,320 @@ func (x *TrackRestoreResponse) GetPlan() []byte {
 		return x.Plan
 	}
 	return nil
+}
+
+// Begins a whole restore. It abandons any other that is under way in one of these keyspaces.
+type BeginEditionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in every run of the restore. A repeat finds the same editions, even once they are published.
+	Mark uint64 `protobuf:"fixed64,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Each with its `source`. Their settings count only for those that do not exist.
+	Keyspaces []*Keyspace `protobuf:"bytes,2,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
+	// Begins nothing. The answer's number is zero if there are no such editions.
+	OnlyFind bool `protobuf:"varint,3,opt,name=only_find,json=onlyFind,proto3" json:"only_find,omitempty"`
+	// Editions that do not begin above this version are abandoned for new ones. Below 2^53.
+	AboveVersion  uint64 `protobuf:"varint,4,opt,name=above_version,json=aboveVersion,proto3" json:"above_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginEditionsRequest) Reset() {
+	*x = BeginEditionsRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginEditionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginEditionsRequest) ProtoMessage() {}
+
+func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginEditionsRequest.ProtoReflect.Descriptor instead.
+func (*BeginEditionsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *BeginEditionsRequest) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *BeginEditionsRequest) GetKeyspaces() []*Keyspace {
+	if x != nil {
+		return x.Keyspaces
+	}
+	return nil
+}
+
+func (x *BeginEditionsRequest) GetOnlyFind() bool {
+	if x != nil {
+		return x.OnlyFind
+	}
+	return false
+}
+
+func (x *BeginEditionsRequest) GetAboveVersion() uint64 {
+	if x != nil {
+		return x.AboveVersion
+	}
+	return 0
+}
+
+// The editions of one whole restore.
+type Editions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is named after its keyspace and this number, as in "local@17".
+	Number uint64         `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Stage  Editions_Stage `protobuf:"varint,2,opt,name=stage,proto3,enum=edgeward.v1.Editions_Stage" json:"stage,omitempty"`
+	// Their partitions begin at this version or above.
+	FirstVersion uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// The editions that it is to replace. Once it is published, all the replaced editions of its keyspaces.
+	Replaced      []string `protobuf:"bytes,4,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Editions) Reset() {
+	*x = Editions{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Editions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Editions) ProtoMessage() {}
+
+func (x *Editions) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Editions.ProtoReflect.Descriptor instead.
+func (*Editions) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Editions) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Editions) GetStage() Editions_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Editions_STAGE_LOADING
+}
+
+func (x *Editions) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *Editions) GetReplaced() []string {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+// One step of a whole restore.
+type AdvanceEditionsRequest struct {
+	state  protoimpl.MessageState      `protogen:"open.v1"`
+	Number uint64                      `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Step   AdvanceEditionsRequest_Step `protobuf:"varint,2,opt,name=step,proto3,enum=edgeward.v1.AdvanceEditionsRequest_Step" json:"step,omitempty"`
+	// To publish: the highest version that any listing or seal has given. It must be below `first_version`.
+	HighestVersion uint64 `protobuf:"varint,3,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AdvanceEditionsRequest) Reset() {
+	*x = AdvanceEditionsRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceEditionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceEditionsRequest) ProtoMessage() {}
+
+func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceEditionsRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceEditionsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *AdvanceEditionsRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AdvanceEditionsRequest) GetStep() AdvanceEditionsRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return AdvanceEditionsRequest_STEP_UNSPECIFIED
+}
+
+func (x *AdvanceEditionsRequest) GetHighestVersion() uint64 {
+	if x != nil {
+		return x.HighestVersion
+	}
+	return 0
+}
+
+// Names up to 1,000 partitions. A registry must be sealed before it is listed.
+type SealPartitionsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace   string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partitions [][]byte               `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Only checks that each answers, in any edition.
+	Probe         bool `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealPartitionsRequest) Reset() {
+	*x = SealPartitionsRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealPartitionsRequest) ProtoMessage() {}
+
+func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*SealPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *SealPartitionsRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *SealPartitionsRequest) GetPartitions() [][]byte {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *SealPartitionsRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+// All of them are sealed, or have answered.
+type SealPartitionsResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HighestVersion uint64                 `protobuf:"varint,1,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SealPartitionsResponse) Reset() {
+	*x = SealPartitionsResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealPartitionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealPartitionsResponse) ProtoMessage() {}
+
+func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealPartitionsResponse.ProtoReflect.Descriptor instead.
+func (*SealPartitionsResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *SealPartitionsResponse) GetHighestVersion() uint64 {
+	if x != nil {
+		return x.HighestVersion
+	}
+	return 0
 }
 
 // One part of a restore. Repeating a part changes nothing.
@@ -4102,14 +4822,15 @@ type RestorePartitionRequest struct {
 	// Give it in the first part too, or the partition denies those trades until the last has come.
 	Unsettled []byte `protobuf:"bytes,12,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// As `TrackRestoreResponse` gave it. A later keyspace of that name refuses the part.
-	KeyspaceBirth *uint64 `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
+	KeyspaceBirth *uint64                       `protobuf:"varint,13,opt,name=keyspace_birth,json=keyspaceBirth,proto3,oneof" json:"keyspace_birth,omitempty"`
+	Guard         RestorePartitionRequest_Guard `protobuf:"varint,14,opt,name=guard,proto3,enum=edgeward.v1.RestorePartitionRequest_Guard" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4842,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4855,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -4228,6 +4949,13 @@ func (x *RestorePartitionRequest) GetKeyspaceBirth() uint64 {
 	return 0
 }
 
+func (x *RestorePartitionRequest) GetGuard() RestorePartitionRequest_Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return RestorePartitionRequest_GUARD_UNSPECIFIED
+}
+
 // What a registry or a directory that is being rebuilt is to hold for one name.
 type RebuiltEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4249,7 +4977,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4989,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +5002,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -4328,15 +5056,17 @@ func (x *RebuiltEntry) GetExpectsTrades() bool {
 
 // What came of one part.
 type RestorePartitionResponse struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Outcome       RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
+	state   protoimpl.MessageState           `protogen:"open.v1"`
+	Outcome RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
+	// With `OUTCOME_TRADED`: the partition's own.
+	Trades        *TradeRecord `protobuf:"bytes,2,opt,name=trades,proto3" json:"trades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +5078,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +5091,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -4369,6 +5099,13 @@ func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome
 		return x.Outcome
 	}
 	return RestorePartitionResponse_OUTCOME_LOADED
+}
+
+func (x *RestorePartitionResponse) GetTrades() *TradeRecord {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
 }
 
 // Asks one node which partitions it knows.
@@ -4387,7 +5124,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +5136,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +5149,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -4458,7 +5195,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +5207,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +5220,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -4534,7 +5271,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +5283,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +5296,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -4638,7 +5375,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +5387,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +5400,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -4716,7 +5453,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +5465,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +5478,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -4776,7 +5513,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +5525,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +5538,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -4832,7 +5569,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5581,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5594,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -4920,7 +5657,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5669,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5682,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -4974,7 +5711,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5723,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5736,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -5048,7 +5785,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5797,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5810,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -5102,7 +5839,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5851,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5921,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5933,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5982,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5994,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +6056,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +6068,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +6114,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +6126,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +6198,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +6210,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,6 +6296,67 @@ func (x *ListPartitionsResponse_Entry) GetHome() uint32 {
 	return 0
 }
 
+// Another partition, and the time of the last trade with it. It has no names if the caller may not read it.
+type TradeRecord_Partner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	AtMs          uint64                 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TradeRecord_Partner) Reset() {
+	*x = TradeRecord_Partner{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TradeRecord_Partner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TradeRecord_Partner) ProtoMessage() {}
+
+func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TradeRecord_Partner.ProtoReflect.Descriptor instead.
+func (*TradeRecord_Partner) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *TradeRecord_Partner) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *TradeRecord_Partner) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *TradeRecord_Partner) GetAtMs() uint64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Another partition of a trade.
 type ExportChangesResponse_Party struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5570,7 +6368,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +6380,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +6393,7 @@ func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Party.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Party) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *ExportChangesResponse_Party) GetKeyspace() string {
@@ -5625,7 +6423,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +6435,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +6448,7 @@ func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Trade.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Trade) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *ExportChangesResponse_Trade) GetVersion() uint64 {
@@ -5672,6 +6470,59 @@ func (x *ExportChangesResponse_Trade) GetOthers() []*ExportChangesResponse_Party
 		return x.Others
 	}
 	return nil
+}
+
+// Says that the change with this version altered `TradeRecord.sum`, and what that was until then.
+type ExportChangesResponse_Sum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Before        uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportChangesResponse_Sum) Reset() {
+	*x = ExportChangesResponse_Sum{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportChangesResponse_Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportChangesResponse_Sum) ProtoMessage() {}
+
+func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportChangesResponse_Sum.ProtoReflect.Descriptor instead.
+func (*ExportChangesResponse_Sum) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 2}
+}
+
+func (x *ExportChangesResponse_Sum) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExportChangesResponse_Sum) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
 }
 
 // Its record of one partition.
@@ -5710,7 +6561,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +6573,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +6586,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -5860,7 +6711,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +6723,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +6736,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -5927,7 +6778,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6790,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6803,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -5984,7 +6835,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6847,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6860,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -6043,7 +6894,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6906,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6919,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -6107,24 +6958,40 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1d\n" +
 	"\n" +
 	"public_url\x18\x04 \x01(\tR\tpublicUrl\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\tR\x04host\"\x16\n" +
-	"\x14ListKeyspacesRequest\"L\n" +
+	"\x04host\x18\x05 \x01(\tR\x04host\"Q\n" +
+	"\x14ListKeyspacesRequest\x12!\n" +
+	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"z\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xcb\x02\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
 	"\x03f_z\x18\x03 \x01(\rR\x02fZ\x12\"\n" +
 	"\rresult_ttl_ms\x18\x04 \x01(\x04R\vresultTtlMs\x12\x14\n" +
-	"\x05zones\x18\x05 \x03(\tR\x05zones\"\xa0\x01\n" +
+	"\x05zones\x18\x05 \x03(\tR\x05zones\x12\x18\n" +
+	"\aedition\x18\x06 \x01(\tR\aedition\x121\n" +
+	"\x05state\x18\a \x01(\x0e2\x1b.edgeward.v1.Keyspace.StateR\x05state\x12\x16\n" +
+	"\x06source\x18\b \x01(\tR\x06source\"j\n" +
+	"\x05State\x12\x13\n" +
+	"\x0fSTATE_PUBLISHED\x10\x00\x12\x11\n" +
+	"\rSTATE_SEALING\x10\x01\x12\x12\n" +
+	"\x0eSTATE_REPLACED\x10\x02\x12\x10\n" +
+	"\fSTATE_HIDDEN\x10\x03\x12\x13\n" +
+	"\x0fSTATE_ABANDONED\x10\x04\"\xc5\x01\n" +
 	"\x13DropKeyspaceRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x16\n" +
 	"\x06delete\x18\x03 \x03(\fR\x06delete\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\bR\x06remove\x12'\n" +
-	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"?\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x19\n" +
+	"\x05purge\x18\x06 \x01(\fH\x00R\x05purge\x88\x01\x01B\b\n" +
+	"\x06_purge\"r\n" +
 	"\x14DropKeyspaceResponse\x12'\n" +
-	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\xc3\x01\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\"\n" +
+	"\n" +
+	"next_purge\x18\x02 \x01(\fH\x00R\tnextPurge\x88\x01\x01B\r\n" +
+	"\v_next_purge\"\xc3\x01\n" +
 	"\x04Rule\x12+\n" +
 	"\x06access\x18\x01 \x01(\x0e2\x13.edgeward.v1.AccessR\x06access\x12\x1c\n" +
 	"\tkeyspaces\x18\x02 \x03(\tR\tkeyspaces\x12\x1e\n" +
@@ -6319,7 +7186,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
 	"\askipped\x18\x06 \x03(\rR\askipped\x12#\n" +
 	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\x12+\n" +
-	"\x11without_unwritten\x18\b \x01(\bR\x10withoutUnwritten\"\xbc\x06\n" +
+	"\x11without_unwritten\x18\b \x01(\bR\x10withoutUnwritten\"\xfe\x06\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -6331,7 +7198,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
 	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x12I\n" +
 	"\bepitaphs\x18\a \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\bepitaphs\x12%\n" +
-	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x1a\xea\x02\n" +
+	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x12,\n" +
+	"\x0fhighest_version\x18\t \x01(\x04H\x02R\x0ehighestVersion\x88\x01\x01\x1a\xea\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -6350,7 +7218,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\v_ends_at_msB\x12\n" +
 	"\x10_next_page_tokenB\f\n" +
 	"\n" +
-	"_agreed_ms\"R\n" +
+	"_agreed_msB\x12\n" +
+	"\x10_highest_version\"R\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
@@ -6358,15 +7227,24 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x16IdentifyClusterRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\")\n" +
 	"\x17IdentifyClusterResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf0\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa2\x02\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x127\n" +
 	"\vissue_times\x18\x04 \x03(\v2\x16.edgeward.v1.TimeRangeR\n" +
 	"issueTimes\x121\n" +
-	"\x12provisional_ttl_ms\x18\x05 \x01(\x04H\x01R\x10provisionalTtlMs\x88\x01\x01B\x10\n" +
+	"\x12provisional_ttl_ms\x18\x05 \x01(\x04H\x01R\x10provisionalTtlMs\x88\x01\x01\x120\n" +
+	"\x06trades\x18\x06 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06tradesB\x10\n" +
 	"\x0e_expires_at_msB\x15\n" +
-	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"=\n" +
+	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"\xe5\x01\n" +
+	"\vTradeRecord\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12<\n" +
+	"\bpartners\x18\x02 \x03(\v2 .edgeward.v1.TradeRecord.PartnerR\bpartners\x12,\n" +
+	"\x12forgotten_until_ms\x18\x03 \x01(\x04R\x10forgottenUntilMs\x1aX\n" +
+	"\aPartner\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x04R\x04atMs\"=\n" +
 	"\tTimeRange\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\xfd\x01\n" +
@@ -6380,7 +7258,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PART_WHOLE\x10\x00\x12\x11\n" +
 	"\rPART_FRAGMENT\x10\x01\x12\x0f\n" +
-	"\vPART_PIECES\x10\x02\"\xfa\x05\n" +
+	"\vPART_PIECES\x10\x02\"\xa9\x06\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -6400,7 +7278,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04gaps\x18\f \x03(\v2\x10.edgeward.v1.GapR\x04gaps\x12\x1c\n" +
 	"\tunapplied\x18\r \x01(\x04R\tunapplied\x12$\n" +
 	"\x04ends\x18\x0e \x03(\v2\x10.edgeward.v1.EndR\x04ends\x12\x16\n" +
-	"\x06listed\x18\x0f \x03(\fR\x06listed\x12\x17\n" +
+	"\x06listed\x18\x0f \x03(\fR\x06listed\x12-\n" +
+	"\x12listed_generations\x18\x1e \x03(\rR\x11listedGenerations\x12\x17\n" +
 	"\x04slot\x18\x10 \x01(\x04H\x03R\x04slot\x88\x01\x01\x12\x1c\n" +
 	"\tunsettled\x18\x11 \x01(\fR\tunsettled\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
@@ -6415,7 +7294,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x17\n" +
-	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\xa6\x04\n" +
+	"\akeep_ms\x18\x05 \x01(\rR\x06keepMs\"\x9b\x05\n" +
 	"\x15ExportChangesResponse\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.edgeward.v1.ChangeR\achanges\x12\x18\n" +
@@ -6427,14 +7306,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rfirst_version\x18\x06 \x01(\x04R\ffirstVersion\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\x12@\n" +
 	"\x06trades\x18\b \x03(\v2(.edgeward.v1.ExportChangesResponse.TradeR\x06trades\x129\n" +
-	"\bexpiries\x18\t \x03(\v2\x1d.edgeward.v1.PartitionSummaryR\bexpiries\x1aA\n" +
+	"\bexpiries\x18\t \x03(\v2\x1d.edgeward.v1.PartitionSummaryR\bexpiries\x12:\n" +
+	"\x04sums\x18\n" +
+	" \x03(\v2&.edgeward.v1.ExportChangesResponse.SumR\x04sums\x1aA\n" +
 	"\x05Party\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x1as\n" +
 	"\x05Trade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12@\n" +
-	"\x06others\x18\x03 \x03(\v2(.edgeward.v1.ExportChangesResponse.PartyR\x06others\"I\n" +
+	"\x06others\x18\x03 \x03(\v2(.edgeward.v1.ExportChangesResponse.PartyR\x06others\x1a7\n" +
+	"\x03Sum\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\"I\n" +
 	"\x12KeepChangesRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\rR\x06keepMs\"\x15\n" +
@@ -6461,7 +7345,40 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x14TrackRestoreResponse\x12%\n" +
 	"\x0ekeyspace_birth\x18\x01 \x01(\x04R\rkeyspaceBirth\x12%\n" +
 	"\x0eothers_deleted\x18\x02 \x01(\bR\rothersDeleted\x12\x12\n" +
-	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xe7\x05\n" +
+	"\x04plan\x18\x03 \x01(\fR\x04plan\"\xa1\x01\n" +
+	"\x14BeginEditionsRequest\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\x123\n" +
+	"\tkeyspaces\x18\x02 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\x12\x1b\n" +
+	"\tonly_find\x18\x03 \x01(\bR\bonlyFind\x12#\n" +
+	"\rabove_version\x18\x04 \x01(\x04R\faboveVersion\"\xef\x01\n" +
+	"\bEditions\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1b.edgeward.v1.Editions.StageR\x05stage\x12#\n" +
+	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x1a\n" +
+	"\breplaced\x18\x04 \x03(\tR\breplaced\"W\n" +
+	"\x05Stage\x12\x11\n" +
+	"\rSTAGE_LOADING\x10\x00\x12\x11\n" +
+	"\rSTAGE_SEALING\x10\x01\x12\x13\n" +
+	"\x0fSTAGE_PUBLISHED\x10\x02\x12\x13\n" +
+	"\x0fSTAGE_ABANDONED\x10\x03\"\xf7\x01\n" +
+	"\x16AdvanceEditionsRequest\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12<\n" +
+	"\x04step\x18\x02 \x01(\x0e2(.edgeward.v1.AdvanceEditionsRequest.StepR\x04step\x12'\n" +
+	"\x0fhighest_version\x18\x03 \x01(\x04R\x0ehighestVersion\"^\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tSTEP_MARK\x10\x01\x12\r\n" +
+	"\tSTEP_SEAL\x10\x02\x12\x10\n" +
+	"\fSTEP_PUBLISH\x10\x03\x12\x10\n" +
+	"\fSTEP_ABANDON\x10\x04\"i\n" +
+	"\x15SealPartitionsRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\fR\n" +
+	"partitions\x12\x14\n" +
+	"\x05probe\x18\x03 \x01(\bR\x05probe\"A\n" +
+	"\x16SealPartitionsResponse\x12'\n" +
+	"\x0fhighest_version\x18\x01 \x01(\x04R\x0ehighestVersion\"\x87\a\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -6476,14 +7393,21 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
 	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x12\x1c\n" +
 	"\tunsettled\x18\f \x01(\fR\tunsettled\x12*\n" +
-	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x1aD\n" +
+	"\x0ekeyspace_birth\x18\r \x01(\x04H\x00R\rkeyspaceBirth\x88\x01\x01\x12@\n" +
+	"\x05guard\x18\x0e \x01(\x0e2*.edgeward.v1.RestorePartitionRequest.GuardR\x05guard\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02B\x11\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\\\n" +
+	"\x05Guard\x12\x15\n" +
+	"\x11GUARD_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"GUARD_NONE\x10\x01\x12\x15\n" +
+	"\x11GUARD_SAME_TRADES\x10\x02\x12\x15\n" +
+	"\x11GUARD_ACCEPT_LOSS\x10\x03B\x11\n" +
 	"\x0f_keyspace_birth\"\xef\x01\n" +
 	"\fRebuiltEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
@@ -6494,14 +7418,17 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1a\n" +
 	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\x12%\n" +
-	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\xc1\x01\n" +
+	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\x9e\x02\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\x120\n" +
+	"\x06trades\x18\x02 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06trades\"\x86\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"\x83\x01\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\x12\x12\n" +
+	"\x0eOUTCOME_TRADED\x10\x04\x12\x14\n" +
+	"\x10OUTCOME_FINISHED\x10\x05\"\x83\x01\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
@@ -6610,7 +7537,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\x80\x13\n" +
+	"\fACCESS_ADMIN\x10\x032\xf5\x14\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -6634,7 +7561,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12V\n" +
 	"\rExportChanges\x12!.edgeward.v1.ExportChangesRequest\x1a\".edgeward.v1.ExportChangesResponse\x12P\n" +
 	"\vKeepChanges\x12\x1f.edgeward.v1.KeepChangesRequest\x1a .edgeward.v1.KeepChangesResponse\x12S\n" +
-	"\fTrackRestore\x12 .edgeward.v1.TrackRestoreRequest\x1a!.edgeward.v1.TrackRestoreResponse\x12_\n" +
+	"\fTrackRestore\x12 .edgeward.v1.TrackRestoreRequest\x1a!.edgeward.v1.TrackRestoreResponse\x12I\n" +
+	"\rBeginEditions\x12!.edgeward.v1.BeginEditionsRequest\x1a\x15.edgeward.v1.Editions\x12M\n" +
+	"\x0fAdvanceEditions\x12#.edgeward.v1.AdvanceEditionsRequest\x1a\x15.edgeward.v1.Editions\x12Y\n" +
+	"\x0eSealPartitions\x12\".edgeward.v1.SealPartitionsRequest\x1a#.edgeward.v1.SealPartitionsResponse\x12_\n" +
 	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12P\n" +
 	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
@@ -6654,224 +7584,251 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_cluster_proto_rawDescData
 }
 
-var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
-	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
-	(NodeStatus_Certificate_Kind)(0),          // 2: edgeward.v1.NodeStatus.Certificate.Kind
-	(SetNodeStateRequest_State)(0),            // 3: edgeward.v1.SetNodeStateRequest.State
-	(ExportPartitionRequest_Part)(0),          // 4: edgeward.v1.ExportPartitionRequest.Part
-	(RestorePartitionRequest_Replaces)(0),     // 5: edgeward.v1.RestorePartitionRequest.Replaces
-	(RestorePartitionResponse_Outcome)(0),     // 6: edgeward.v1.RestorePartitionResponse.Outcome
-	(InspectPartitionsResponse_Health)(0),     // 7: edgeward.v1.InspectPartitionsResponse.Health
-	(*GetTopologyRequest)(nil),                // 8: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                          // 9: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),              // 10: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),             // 11: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                          // 12: edgeward.v1.Keyspace
-	(*DropKeyspaceRequest)(nil),               // 13: edgeward.v1.DropKeyspaceRequest
-	(*DropKeyspaceResponse)(nil),              // 14: edgeward.v1.DropKeyspaceResponse
-	(*Rule)(nil),                              // 15: edgeward.v1.Rule
-	(*Grant)(nil),                             // 16: edgeward.v1.Grant
-	(*SigningKey)(nil),                        // 17: edgeward.v1.SigningKey
-	(*ListSigningKeysRequest)(nil),            // 18: edgeward.v1.ListSigningKeysRequest
-	(*ListSigningKeysResponse)(nil),           // 19: edgeward.v1.ListSigningKeysResponse
-	(*RetireSigningKeyRequest)(nil),           // 20: edgeward.v1.RetireSigningKeyRequest
-	(*RevokeTokenRequest)(nil),                // 21: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 22: edgeward.v1.RevokeTokenResponse
-	(*VouchRequest)(nil),                      // 23: edgeward.v1.VouchRequest
-	(*VouchResponse)(nil),                     // 24: edgeward.v1.VouchResponse
-	(*InstallCertificateRequest)(nil),         // 25: edgeward.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil),        // 26: edgeward.v1.InstallCertificateResponse
-	(*OpenSuccessorRequest)(nil),              // 27: edgeward.v1.OpenSuccessorRequest
-	(*OpenSuccessorResponse)(nil),             // 28: edgeward.v1.OpenSuccessorResponse
-	(*GetStatusRequest)(nil),                  // 29: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 30: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 31: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 32: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 33: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 34: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 35: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 36: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 37: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 38: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 39: edgeward.v1.Reliance
-	(*FinalizeRequest)(nil),                   // 40: edgeward.v1.FinalizeRequest
-	(*FinalizeResponse)(nil),                  // 41: edgeward.v1.FinalizeResponse
-	(*ListPartitionsRequest)(nil),             // 42: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 43: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 44: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 45: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 46: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 47: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                         // 48: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 49: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 50: edgeward.v1.ExportPartitionResponse
-	(*ExportChangesRequest)(nil),              // 51: edgeward.v1.ExportChangesRequest
-	(*ExportChangesResponse)(nil),             // 52: edgeward.v1.ExportChangesResponse
-	(*KeepChangesRequest)(nil),                // 53: edgeward.v1.KeepChangesRequest
-	(*KeepChangesResponse)(nil),               // 54: edgeward.v1.KeepChangesResponse
-	(*End)(nil),                               // 55: edgeward.v1.End
-	(*Gap)(nil),                               // 56: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 57: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 58: edgeward.v1.TrackRestoreResponse
-	(*RestorePartitionRequest)(nil),           // 59: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 60: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 61: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 62: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 63: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 64: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 65: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 66: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 67: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 68: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 69: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 70: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 71: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 72: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 73: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 74: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 75: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 76: edgeward.v1.NodeStatus.Certificate
-	nil,                                       // 77: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 78: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 79: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 80: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 81: edgeward.v1.ExportChangesResponse.Trade
-	nil,                                       // 82: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 83: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 84: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 85: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 86: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 87: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 88: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 89: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 90: edgeward.v1.Item
-	(*Ballot)(nil), // 91: edgeward.v1.Ballot
-	(*Change)(nil), // 92: edgeward.v1.Change
-	(*Intent)(nil), // 93: edgeward.v1.Intent
+	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
+	(NodeStatus_Phase)(0),                     // 2: edgeward.v1.NodeStatus.Phase
+	(NodeStatus_Certificate_Kind)(0),          // 3: edgeward.v1.NodeStatus.Certificate.Kind
+	(SetNodeStateRequest_State)(0),            // 4: edgeward.v1.SetNodeStateRequest.State
+	(ExportPartitionRequest_Part)(0),          // 5: edgeward.v1.ExportPartitionRequest.Part
+	(Editions_Stage)(0),                       // 6: edgeward.v1.Editions.Stage
+	(AdvanceEditionsRequest_Step)(0),          // 7: edgeward.v1.AdvanceEditionsRequest.Step
+	(RestorePartitionRequest_Replaces)(0),     // 8: edgeward.v1.RestorePartitionRequest.Replaces
+	(RestorePartitionRequest_Guard)(0),        // 9: edgeward.v1.RestorePartitionRequest.Guard
+	(RestorePartitionResponse_Outcome)(0),     // 10: edgeward.v1.RestorePartitionResponse.Outcome
+	(InspectPartitionsResponse_Health)(0),     // 11: edgeward.v1.InspectPartitionsResponse.Health
+	(*GetTopologyRequest)(nil),                // 12: edgeward.v1.GetTopologyRequest
+	(*Topology)(nil),                          // 13: edgeward.v1.Topology
+	(*ListKeyspacesRequest)(nil),              // 14: edgeward.v1.ListKeyspacesRequest
+	(*ListKeyspacesResponse)(nil),             // 15: edgeward.v1.ListKeyspacesResponse
+	(*Keyspace)(nil),                          // 16: edgeward.v1.Keyspace
+	(*DropKeyspaceRequest)(nil),               // 17: edgeward.v1.DropKeyspaceRequest
+	(*DropKeyspaceResponse)(nil),              // 18: edgeward.v1.DropKeyspaceResponse
+	(*Rule)(nil),                              // 19: edgeward.v1.Rule
+	(*Grant)(nil),                             // 20: edgeward.v1.Grant
+	(*SigningKey)(nil),                        // 21: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),            // 22: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),           // 23: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),           // 24: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),                // 25: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 26: edgeward.v1.RevokeTokenResponse
+	(*VouchRequest)(nil),                      // 27: edgeward.v1.VouchRequest
+	(*VouchResponse)(nil),                     // 28: edgeward.v1.VouchResponse
+	(*InstallCertificateRequest)(nil),         // 29: edgeward.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil),        // 30: edgeward.v1.InstallCertificateResponse
+	(*OpenSuccessorRequest)(nil),              // 31: edgeward.v1.OpenSuccessorRequest
+	(*OpenSuccessorResponse)(nil),             // 32: edgeward.v1.OpenSuccessorResponse
+	(*GetStatusRequest)(nil),                  // 33: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 34: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 35: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 36: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 37: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 38: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 39: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 40: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 41: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 42: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 43: edgeward.v1.Reliance
+	(*FinalizeRequest)(nil),                   // 44: edgeward.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),                  // 45: edgeward.v1.FinalizeResponse
+	(*ListPartitionsRequest)(nil),             // 46: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 47: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 48: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 49: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 50: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 51: edgeward.v1.PartitionSummary
+	(*TradeRecord)(nil),                       // 52: edgeward.v1.TradeRecord
+	(*TimeRange)(nil),                         // 53: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 54: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 55: edgeward.v1.ExportPartitionResponse
+	(*ExportChangesRequest)(nil),              // 56: edgeward.v1.ExportChangesRequest
+	(*ExportChangesResponse)(nil),             // 57: edgeward.v1.ExportChangesResponse
+	(*KeepChangesRequest)(nil),                // 58: edgeward.v1.KeepChangesRequest
+	(*KeepChangesResponse)(nil),               // 59: edgeward.v1.KeepChangesResponse
+	(*End)(nil),                               // 60: edgeward.v1.End
+	(*Gap)(nil),                               // 61: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 62: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 63: edgeward.v1.TrackRestoreResponse
+	(*BeginEditionsRequest)(nil),              // 64: edgeward.v1.BeginEditionsRequest
+	(*Editions)(nil),                          // 65: edgeward.v1.Editions
+	(*AdvanceEditionsRequest)(nil),            // 66: edgeward.v1.AdvanceEditionsRequest
+	(*SealPartitionsRequest)(nil),             // 67: edgeward.v1.SealPartitionsRequest
+	(*SealPartitionsResponse)(nil),            // 68: edgeward.v1.SealPartitionsResponse
+	(*RestorePartitionRequest)(nil),           // 69: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 70: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 71: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 72: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 73: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 74: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 75: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 76: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 77: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 78: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 79: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 80: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 81: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 82: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 83: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 84: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 85: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 86: edgeward.v1.NodeStatus.Certificate
+	nil,                                       // 87: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 88: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 89: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 90: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 91: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 92: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 93: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 94: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 95: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 96: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 97: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 98: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 99: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 100: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 101: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 102: edgeward.v1.Item
+	(*Ballot)(nil), // 103: edgeward.v1.Ballot
+	(*Change)(nil), // 104: edgeward.v1.Change
+	(*Intent)(nil), // 105: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	72, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
-	12, // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
-	15, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
-	15, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
-	17, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
-	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	75, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	31, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	33, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	34, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	76, // 11: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	32, // 12: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	77, // 13: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
-	3,  // 14: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	78, // 15: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	78, // 16: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	83, // 17: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	48, // 18: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	4,  // 19: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	47, // 20: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	90, // 21: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	79, // 22: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	91, // 23: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	56, // 24: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	55, // 25: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	92, // 26: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	81, // 27: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	47, // 28: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	5,  // 29: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	47, // 30: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	90, // 31: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	82, // 32: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	60, // 33: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	6,  // 34: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	91, // 35: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	83, // 36: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	88, // 37: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	89, // 38: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	44, // 39: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	73, // 40: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	74, // 41: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	2,  // 42: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	91, // 43: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	44, // 44: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	80, // 45: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	93, // 46: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	87, // 47: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	91, // 48: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	86, // 49: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	7,  // 50: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	84, // 51: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	85, // 52: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	91, // 53: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	91, // 54: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	44, // 55: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	8,  // 56: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	29, // 57: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	10, // 58: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	12, // 59: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 60: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	42, // 61: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	18, // 62: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	17, // 63: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	20, // 64: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	21, // 65: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	35, // 66: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	36, // 67: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	37, // 68: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	38, // 69: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	40, // 70: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	23, // 71: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	25, // 72: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	27, // 73: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	45, // 74: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	49, // 75: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	51, // 76: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	53, // 77: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	57, // 78: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	59, // 79: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	62, // 80: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	64, // 81: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	66, // 82: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	68, // 83: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	70, // 84: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	9,  // 85: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	30, // 86: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	11, // 87: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	12, // 88: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 89: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	43, // 90: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	19, // 91: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	17, // 92: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 93: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	22, // 94: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	36, // 95: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 96: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	36, // 97: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	39, // 98: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	41, // 99: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	24, // 100: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	26, // 101: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	28, // 102: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	46, // 103: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	50, // 104: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	52, // 105: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	54, // 106: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	58, // 107: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	61, // 108: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	63, // 109: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	65, // 110: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	67, // 111: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	69, // 112: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	71, // 113: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	85, // [85:114] is the sub-list for method output_type
-	56, // [56:85] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	82,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
+	1,   // 2: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
+	0,   // 3: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
+	19,  // 4: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	19,  // 5: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	21,  // 6: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	2,   // 7: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
+	85,  // 8: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	35,  // 9: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	37,  // 10: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	38,  // 11: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	86,  // 12: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	36,  // 13: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	87,  // 14: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	4,   // 15: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	88,  // 16: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	88,  // 17: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	95,  // 18: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	53,  // 19: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	52,  // 20: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
+	89,  // 21: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	5,   // 22: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	51,  // 23: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	102, // 24: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	90,  // 25: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	103, // 26: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	61,  // 27: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	60,  // 28: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	104, // 29: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	92,  // 30: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	51,  // 31: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	93,  // 32: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	16,  // 33: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
+	6,   // 34: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
+	7,   // 35: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
+	8,   // 36: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	51,  // 37: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	102, // 38: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	94,  // 39: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	70,  // 40: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	9,   // 41: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
+	10,  // 42: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	52,  // 43: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
+	103, // 44: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	95,  // 45: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	100, // 46: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	101, // 47: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	48,  // 48: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	83,  // 49: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	84,  // 50: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	3,   // 51: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	103, // 52: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	48,  // 53: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	91,  // 54: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	105, // 55: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	99,  // 56: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	103, // 57: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	98,  // 58: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	11,  // 59: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	96,  // 60: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	97,  // 61: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	103, // 62: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	103, // 63: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	48,  // 64: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	12,  // 65: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	33,  // 66: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	14,  // 67: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	16,  // 68: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	17,  // 69: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	46,  // 70: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	22,  // 71: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	21,  // 72: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	24,  // 73: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	25,  // 74: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	39,  // 75: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	40,  // 76: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	41,  // 77: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	42,  // 78: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	44,  // 79: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	27,  // 80: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	29,  // 81: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	31,  // 82: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	49,  // 83: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	54,  // 84: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	56,  // 85: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	58,  // 86: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	62,  // 87: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	64,  // 88: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	66,  // 89: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	67,  // 90: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	69,  // 91: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	72,  // 92: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	74,  // 93: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	76,  // 94: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	78,  // 95: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	80,  // 96: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 97: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	34,  // 98: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 99: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 100: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	18,  // 101: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	47,  // 102: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	23,  // 103: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	21,  // 104: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	21,  // 105: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	26,  // 106: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	40,  // 107: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	40,  // 108: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	40,  // 109: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	43,  // 110: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	45,  // 111: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	28,  // 112: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	30,  // 113: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	32,  // 114: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	50,  // 115: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	55,  // 116: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	57,  // 117: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	59,  // 118: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	63,  // 119: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	65,  // 120: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	65,  // 121: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	68,  // 122: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	71,  // 123: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	73,  // 124: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	75,  // 125: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	77,  // 126: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	79,  // 127: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	81,  // 128: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	97,  // [97:129] is the sub-list for method output_type
+	65,  // [65:97] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -6880,25 +7837,27 @@ func file_edgeward_v1_cluster_proto_init() {
 		return
 	}
 	file_edgeward_v1_edgeward_proto_init()
+	file_edgeward_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[43].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[49].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[75].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[50].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[57].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[61].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[76].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[83].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   82,
+			NumEnums:      12,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,9 @@ const (
 	Cluster_ExportChanges_FullMethodName      = "/edgeward.v1.Cluster/ExportChanges"
 	Cluster_KeepChanges_FullMethodName        = "/edgeward.v1.Cluster/KeepChanges"
 	Cluster_TrackRestore_FullMethodName       = "/edgeward.v1.Cluster/TrackRestore"
+	Cluster_BeginEditions_FullMethodName      = "/edgeward.v1.Cluster/BeginEditions"
+	Cluster_AdvanceEditions_FullMethodName    = "/edgeward.v1.Cluster/AdvanceEditions"
+	Cluster_SealPartitions_FullMethodName     = "/edgeward.v1.Cluster/SealPartitions"
 	Cluster_RestorePartition_FullMethodName   = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_ListRecords_FullMethodName        = "/edgeward.v1.Cluster/ListRecords"
 	Cluster_InspectPartitions_FullMethodName  = "/edgeward.v1.Cluster/InspectPartitions"
@@ -111,6 +114,12 @@ type ClusterClient interface {
 	KeepChanges(ctx context.Context, in *KeepChangesRequest, opts ...grpc.CallOption) (*KeepChangesResponse, error)
 	// What every run of a restore must agree on. It needs level 3.
 	TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error)
+	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
+	BeginEditions(ctx context.Context, in *BeginEditionsRequest, opts ...grpc.CallOption) (*Editions, error)
+	// Takes them one step towards their publication, or abandons them. Repeating it is harmless.
+	AdvanceEditions(ctx context.Context, in *AdvanceEditionsRequest, opts ...grpc.CallOption) (*Editions, error)
+	// Makes some partitions of an edition that is being replaced refuse their clients, for good.
+	SealPartitions(ctx context.Context, in *SealPartitionsRequest, opts ...grpc.CallOption) (*SealPartitionsResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -366,6 +375,36 @@ func (c *clusterClient) TrackRestore(ctx context.Context, in *TrackRestoreReques
 	return out, nil
 }
 
+func (c *clusterClient) BeginEditions(ctx context.Context, in *BeginEditionsRequest, opts ...grpc.CallOption) (*Editions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Editions)
+	err := c.cc.Invoke(ctx, Cluster_BeginEditions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) AdvanceEditions(ctx context.Context, in *AdvanceEditionsRequest, opts ...grpc.CallOption) (*Editions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Editions)
+	err := c.cc.Invoke(ctx, Cluster_AdvanceEditions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) SealPartitions(ctx context.Context, in *SealPartitionsRequest, opts ...grpc.CallOption) (*SealPartitionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SealPartitionsResponse)
+	err := c.cc.Invoke(ctx, Cluster_SealPartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestorePartitionResponse)
@@ -483,6 +522,12 @@ type ClusterServer interface {
 	KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error)
 	// What every run of a restore must agree on. It needs level 3.
 	TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error)
+	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
+	BeginEditions(context.Context, *BeginEditionsRequest) (*Editions, error)
+	// Takes them one step towards their publication, or abandons them. Repeating it is harmless.
+	AdvanceEditions(context.Context, *AdvanceEditionsRequest) (*Editions, error)
+	// Makes some partitions of an edition that is being replaced refuse their clients, for good.
+	SealPartitions(context.Context, *SealPartitionsRequest) (*SealPartitionsResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -576,6 +621,15 @@ func (UnimplementedClusterServer) KeepChanges(context.Context, *KeepChangesReque
 }
 func (UnimplementedClusterServer) TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrackRestore not implemented")
+}
+func (UnimplementedClusterServer) BeginEditions(context.Context, *BeginEditionsRequest) (*Editions, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginEditions not implemented")
+}
+func (UnimplementedClusterServer) AdvanceEditions(context.Context, *AdvanceEditionsRequest) (*Editions, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceEditions not implemented")
+}
+func (UnimplementedClusterServer) SealPartitions(context.Context, *SealPartitionsRequest) (*SealPartitionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SealPartitions not implemented")
 }
 func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
@@ -1030,6 +1084,60 @@ func _Cluster_TrackRestore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_BeginEditions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginEditionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).BeginEditions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_BeginEditions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).BeginEditions(ctx, req.(*BeginEditionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_AdvanceEditions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceEditionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).AdvanceEditions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_AdvanceEditions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).AdvanceEditions(ctx, req.(*AdvanceEditionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_SealPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SealPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SealPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SealPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SealPartitions(ctx, req.(*SealPartitionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestorePartitionRequest)
 	if err := dec(in); err != nil {
@@ -1236,6 +1344,18 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrackRestore",
 			Handler:    _Cluster_TrackRestore_Handler,
+		},
+		{
+			MethodName: "BeginEditions",
+			Handler:    _Cluster_BeginEditions_Handler,
+		},
+		{
+			MethodName: "AdvanceEditions",
+			Handler:    _Cluster_AdvanceEditions_Handler,
+		},
+		{
+			MethodName: "SealPartitions",
+			Handler:    _Cluster_SealPartitions_Handler,
 		},
 		{
 			MethodName: "RestorePartition",

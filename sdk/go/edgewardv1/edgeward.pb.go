@@ -1492,7 +1492,7 @@ func (x *TransactRequest) GetActions() []*Action {
 type TradeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Each names another partition, and has no request ID of its own. Together they may take 256 KiB.
+	// Each names another partition, and has no request ID of its own. Together they may take 1,088 KiB, or 256 KiB below level 4.
 	Parts         []*TransactRequest `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4209,16 +4209,19 @@ func (x *Span) GetMicros() uint32 {
 // is a value like any other.
 type TransferRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The other end: the destination in the source's record, and the source in the destination's.
+	// Where the item is going. In a ticket, where it comes from.
 	Keyspace  string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	Partition []byte `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Key       []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// In the source's record: the item.
+	// The item.
 	Value []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	// In the destination's record: the version of the source's key that is being moved.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in a ticket: the version of the source's key that is being moved.
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Where the item left. A parcel that has a ticket lacks these.
+	SourceKeyspace string `protobuf:"bytes,6,opt,name=source_keyspace,json=sourceKeyspace,proto3" json:"source_keyspace,omitempty"`
+	SourceKey      []byte `protobuf:"bytes,7,opt,name=source_key,json=sourceKey,proto3" json:"source_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferRecord) Reset() {
@@ -4284,6 +4287,20 @@ func (x *TransferRecord) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *TransferRecord) GetSourceKeyspace() string {
+	if x != nil {
+		return x.SourceKeyspace
+	}
+	return ""
+}
+
+func (x *TransferRecord) GetSourceKey() []byte {
+	if x != nil {
+		return x.SourceKey
+	}
+	return nil
 }
 
 // Why a request failed.
@@ -5329,13 +5346,16 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\n" +
 	"STAGE_SYNC\x10\v\x12\x15\n" +
 	"\x11STAGE_REPLICATION\x10\f\x12\x0f\n" +
-	"\vSTAGE_REPLY\x10\r\"\x8c\x01\n" +
+	"\vSTAGE_REPLY\x10\r\"\xd4\x01\n" +
 	"\x0eTransferRecord\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\xe2\x01\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12'\n" +
+	"\x0fsource_keyspace\x18\x06 \x01(\tR\x0esourceKeyspace\x12\x1d\n" +
+	"\n" +
+	"source_key\x18\a \x01(\fR\tsourceKey\"\xe2\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.edgeward.v1.ReasonR\x06reason\x12%\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x11.edgeward.v1.FateR\x04fate\x12\x18\n" +

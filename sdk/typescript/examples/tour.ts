@@ -73,7 +73,7 @@ const paid = await client.trade([
 if (paid.applied) console.log(`Bob's gold: ${paid.results[1]}`);
 
 await ada.transfer("item/lantern", bob);
-// When a player logs in, or after a TransferError whose reason is "interrupted":
+// If you use beginTransfer, do this when a player logs in:
 for (const transfer of await ada.unfinishedTransfers()) await transfer.finish();
 console.log(`Bob's lantern is ${(await bob.get("item/lantern"))?.text}`);
 

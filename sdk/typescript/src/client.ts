@@ -128,10 +128,14 @@ export class Client {
     this.#session.dispatcher.setIdentity({ token: token.trim(), site: this.site }, this.topology);
   }
 
-  /** Call this when the player has travelled. Calls and watches carry on, and partitions follow. */
+  /**
+   * Call this when the player has travelled. Calls and watches carry on, and partitions follow.
+   *
+   * @throws `"no_such_site"` with the fate `"retry"` if the client has not heard of the site. It then
+   * asks the nodes, so a new site works a moment later.
+   */
   setSite(site: string): void {
-    const { dispatcher } = this.#session;
-    if (site !== this.site) dispatcher.setIdentity({ ...dispatcher.identity, site }, this.topology);
+    this.#session.setSite(site);
   }
 
   /** Fails the calls and watches under way as `"closed"`. Until then, a Node process does not exit. */

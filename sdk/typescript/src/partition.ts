@@ -200,7 +200,7 @@ export class Partition {
   }
 
   /**
-   * Moves a key's value to another partition, exactly once. It arrives without its expiry.
+   * Moves a key's value to another partition, by one trade. It arrives without its expiry.
    *
    * @throws {@link TransferError}, whose `reason` says where the item is.
    */
@@ -208,7 +208,7 @@ export class Partition {
     return transfers.transfer(this, key, to, copied(options));
   }
 
-  /** The first half of {@link transfer}, for an item that leaves only if it is as it was read. */
+  /** Puts an item in a parcel, if it is as it was read. Anyone can then finish the transfer. */
   beginTransfer(
     item: Item,
     to: Partition,
@@ -217,12 +217,12 @@ export class Partition {
     return transfers.begin(this, item, to, options);
   }
 
-  /** The transfers that have left this partition, and that nobody has seen to the end. */
+  /** The transfers whose parcels are in this partition. */
   unfinishedTransfers(options: CallOptions = {}): Promise<transfers.Transfer[]> {
     return transfers.unfinished(this, options);
   }
 
-  /** Removes the tickets of items that can no longer leave their sources, and counts them. */
+  /** Removes the unused tickets that callers left below level 4, and counts them. */
   sweepTickets(options: CallOptions = {}): Promise<number> {
     return transfers.sweep(this, options);
   }
@@ -230,6 +230,11 @@ export class Partition {
   /** @internal Another partition of the same client. */
   sibling({ keyspace, name }: requests.Address): Partition {
     return new Partition(this.#session, keyspace, name);
+  }
+
+  /** @internal A trade whose first part is this partition's. */
+  trade(parts: Parameters<typeof requests.trade>[1], options: CallOptions): Promise<Written> {
+    return this.#write(options, (id) => requests.trade(id, parts));
   }
 
   /** @internal */

@@ -4,7 +4,7 @@ import { parseAddresses } from "./address.js";
 import { type Detour, findDetour } from "./detour.js";
 import type { Kind, Operation, Route } from "./dispatch/call.js";
 import { Dispatcher } from "./dispatch/dispatcher.js";
-import { EdgewardError, aborted } from "./errors.js";
+import { EdgewardError, aborted, retryable } from "./errors.js";
 import { type Platform, jitter, sleep } from "./platform.js";
 import { newRequestId } from "./request-id.js";
 import { type Search, type Topology, findTopology } from "./topology.js";
@@ -59,6 +59,8 @@ export class Session {
   /** One listener serves all the calls of a signal, since Node warns of a leak beyond ten. */
   readonly #aborts = new WeakMap<AbortSignal, Set<() => void>>();
   #topology: Topology;
+  /** One that was asked for and that the topology lacks. The next check names it to the nodes. */
+  #unheardSite: string | undefined;
 
   static async open(platform: Platform, options: ConnectOptions, urlOf: Search["urlOf"]) {
     const { addresses, signal, timeoutMs = DEFAULT_TIMEOUT_MS } = options;
@@ -105,6 +107,18 @@ export class Session {
 
   newRequestId(): string {
     return newRequestId(this.#now());
+  }
+
+  setSite(site: string): void {
+    const { identity } = this.dispatcher;
+    if (site === identity.site) return;
+    // Only the root could say that there is no such site, and this call does not wait.
+    if (!this.#topology.zones.some((zone) => zone.sites.includes(site))) {
+      this.#unheardSite = site;
+      const message = `this client has not heard of a site named "${site}": if it is new, try again`;
+      throw new EdgewardError(retryable("no_such_site", message));
+    }
+    this.dispatcher.setIdentity({ ...identity, site }, this.#topology);
   }
 
   /** `Name` says which member of `Reply.response` answers this request. */
@@ -178,7 +192,9 @@ export class Session {
       const isStuck = checksAlone % CHECKS_PER_REDIAL === CHECKS_PER_REDIAL - 1;
       if (isStuck) this.dispatcher.redialAvoided();
       const isLost = checksAlone % CHECKS_PER_SEARCH === CHECKS_PER_SEARCH - 1;
-      if (newestCatalog.version <= this.#topology.catalogVersion && !isLost) continue;
+      const site = this.#unheardSite;
+      this.#unheardSite = undefined;
+      if (newestCatalog.version <= this.#topology.catalogVersion && !isLost && !site) continue;
       const near = [newestCatalog.node, nearestNode ?? -1].map((id) =>
         this.#topology.nodes.get(id),
       );
@@ -189,7 +205,7 @@ export class Session {
       const seeds = this.#search.urls.filter((url) => listed.has(url) || !wereListed.has(url));
       const urls = [...near.flatMap((node) => node?.url ?? []), ...(seeds.length ? seeds : listed)];
       try {
-        const search = { ...this.#search, urls, token: identity.token };
+        const search = { ...this.#search, urls, token: identity.token, site };
         const found = await findTopology(this.#platform, search);
         const lead = found.topology.catalogVersion - this.#topology.catalogVersion;
         const isNewWay = found.url !== this.#detour.url && this.#detour.seeds.includes(found.url);

@@ -1,40 +1,45 @@
 // Moves an item from one partition to another, exactly once. docs/reference/transfers.md is the specification,
 // which every SDK shares.
 //
-// 1. Expect: put a ticket in the destination.
-// 2. Depart: in the source, swap the item for a parcel that holds it.
-// 3. Arrive: in the destination, swap the ticket for the item.
-// 4. Clear: delete the parcel.
-//
-// Anyone may do the last two, any number of times and however late, because there is only one ticket.
+// An item is always in exactly one partition, and leaves it only by a trade. Between the two halves of a transfer
+// it waits in its source, in a parcel. The trade that delivers it uses the parcel up, so anyone may try that, any
+// number of times and however late.
 
 import { type Bytes, toText } from "./bytes.js";
-import { EdgewardError, hasReason, refused } from "./errors.js";
+import { EdgewardError, hasReason } from "./errors.js";
 import type { Partition } from "./partition.js";
+import * as tickets from "./tickets.js";
+import type { Action, Condition } from "./transaction.js";
 import { absent, exists, put, remove, versionIs } from "./transaction.js";
 import type { CallOptions, Item } from "./types.js";
-import { readRecord, writeRecord } from "./wire/transfer-record.js";
+import { type TransferRecord, writeRecord } from "./wire/transfer-record.js";
 
-const PARCELS = "~transfer/out/";
-const TICKETS = "~transfer/in/";
+const PARCELS = "~transfer/held/";
+const RECEIPTS = "~transfer/done/";
+const RECEIPT_LIFE_MS = 600_000;
+
+interface Steps {
+  when: Condition[];
+  do: Action[];
+}
 
 const MESSAGES = {
   missing: "the item is not in the source, or changed while the transfer began",
   occupied: "the destination's key is in use",
   not_begun: "the transfer did not begin",
   blocked: "the destination's key came into use: free it, or finish the transfer with another",
-  destination_finished: "the destination has finished, so the item may never have arrived",
+  destination_finished: "the destination has finished, and takes no item",
   interrupted: "the transfer was interrupted, so finish the source's unfinished transfers",
 };
 
-/** Why a transfer did not finish. The item is in exactly one place, unless that has finished. */
+/** Why a transfer did not finish. The item is in exactly one partition, unless it has ended with that. */
 export class TransferError extends Error {
   override readonly name = "TransferError";
   /**
    * - `"missing"`, `"occupied"` and `"not_begun"`: nothing was moved.
    * - `"blocked"`: the item waits among the source's unfinished transfers.
    * - `"interrupted"`: the item is in the source, among those transfers, or in the destination.
-   * - `"destination_finished"`: the item has ended with its destination, unless it had moved on.
+   * - `"destination_finished"`: the item is back at its old key, or among those transfers while that is in use.
    */
   readonly reason: keyof typeof MESSAGES;
   /** For `"not_begun"` and `"interrupted"`: the error of the step that failed. */
@@ -52,49 +57,75 @@ export interface TransferOptions extends CallOptions {
   as?: Bytes;
 }
 
-/** An item that has left its source, and that may not have arrived yet. */
+/** An item that was put in a parcel, and that may not have arrived yet. */
 export class Transfer {
   readonly id: string;
   readonly source: Partition;
+  /** The key that it had. A parcel that has a ticket does not say. */
+  readonly sourceKey: string | undefined;
   readonly destination: Partition;
   /** The key that it will have. */
   readonly key: string;
   readonly value: Uint8Array;
 
   /** @internal */
-  constructor(
-    id: string,
-    source: Partition,
-    destination: Partition,
-    key: string,
-    value: Uint8Array,
-  ) {
+  constructor(id: string, source: Partition, parcel: TransferRecord) {
+    const { keyspace, name, sourceKeyspace, sourceKey } = parcel;
     this.id = id;
     this.source = source;
-    this.destination = destination;
-    this.key = key;
-    this.value = value;
+    this.sourceKey = sourceKey || undefined;
+    this.value = parcel.value;
+    // A parcel that was copied to another keyspace must not deliver a second item outside the copy.
+    if (!sourceKey || sourceKeyspace === source.keyspace) {
+      [this.destination, this.key] = [source.sibling(parcel), parcel.key];
+    } else if (keyspace === sourceKeyspace) {
+      [this.destination, this.key] = [
+        source.sibling({ keyspace: source.keyspace, name }),
+        parcel.key,
+      ];
+    } else {
+      [this.destination, this.key] = [source, sourceKey];
+    }
   }
 
-  /** Delivers the item, unless somebody has, and clears up. It is safe to repeat and to race. */
+  /**
+   * Delivers the item, unless somebody has. It is safe to repeat and to race. Ten minutes after somebody
+   * else has finished, or once the source is gone, it can only fail as `"interrupted"`.
+   */
   async finish({ as: key = this.key, ...given }: TransferOptions = {}): Promise<void> {
     const options = forSteps(given);
-    const ticket = TICKETS + this.id;
-    const when = [exists(ticket), absent(key)];
-    const arrive = this.destination.transact([remove(ticket), put(key, this.value)], {
-      ...options,
-      when,
-    });
-    const arrived = await unlessFinished(arrive).catch(failAs("interrupted"));
-    if (arrived?.applied === false && arrived.failedCondition === 1) {
-      throw new TransferError("blocked");
+    const finishing = this.sourceKey
+      ? this.#deliver(toText(key), this.sourceKey, options)
+      : tickets.redeem(this, key, options);
+    const obstacle = await finishing.catch(failAs("interrupted"));
+    if (obstacle) throw new TransferError(obstacle);
+  }
+
+  /** Gives what was in the way. */
+  async #deliver(key: string, sourceKey: string, options: CallOptions) {
+    let obstacle: "blocked" | "destination_finished" = "blocked";
+    try {
+      if ((await this.#unpack(this.destination, key, "delivered", options)).applied) return;
+    } catch (error) {
+      if (!hasReason(error, "finished")) throw error;
+      // If it is the source that has finished, this fails too.
+      await this.#unpack(this.source, sourceKey, "returned", options);
+      obstacle = "destination_finished";
     }
-    // The parcel goes even if the destination has finished. Somebody else may have delivered the item
-    // before that, so giving it back could double it.
-    await unlessFinished(this.source.delete(PARCELS + this.id, options)).catch(
-      failAs("interrupted"),
-    );
-    if (!arrived) throw new TransferError("destination_finished");
+    // The failed condition does not tell, since a key in use may be this item's. The receipt is read
+    // second, as it replaces the parcel.
+    if (await this.source.get(PARCELS + this.id, options)) return obstacle;
+    const receipt = await this.source.get(RECEIPTS + this.id, options);
+    if (receipt) return receipt.text === "delivered" ? undefined : "destination_finished";
+    const message = "the source has neither the parcel nor its receipt";
+    throw new EdgewardError({ reason: "request_id_expired", fate: "unknown", message });
+  }
+
+  /** Swaps the parcel for a receipt and the item, if the parcel is there and the key is free. */
+  #unpack(to: Partition, key: string, says: "delivered" | "returned", options: CallOptions) {
+    const receipt = put(RECEIPTS + this.id, says, { ttlMs: RECEIPT_LIFE_MS });
+    const leave = { when: [exists(PARCELS + this.id)], do: [remove(PARCELS + this.id), receipt] };
+    return trade(this.source, leave, to, arrive(key, this.value), options);
   }
 }
 
@@ -107,7 +138,7 @@ export async function transfer(
 ) {
   const item = await source.get(key, options).catch(failAs("not_begun"));
   if (!item) throw new TransferError("missing");
-  await (await begin(source, item, destination, options)).finish(options);
+  await send(source, take(item), destination, arrive(options.as ?? item.key, item.value), options);
 }
 
 /** @internal */
@@ -115,75 +146,81 @@ export async function begin(
   source: Partition,
   item: Item,
   destination: Partition,
-  given: TransferOptions,
+  options: TransferOptions,
 ) {
-  const [id, key, options] = [source.newRequestId(), toText(given.as ?? item.key), forSteps(given)];
-  const value = Uint8Array.from(item.value);
-  const ticket = writeRecord({ ...source, key: item.key, version: item.version });
-  const expected = await destination
-    .transact([put(TICKETS + id, ticket)], { ...options, when: [absent(key)] })
-    .catch(failAs("not_begun"));
-  if (!expected.applied) throw new TransferError("occupied");
-
-  const parcel = writeRecord({ ...destination, key, value });
-  const when = [exists(item.key), versionIs(item.key, "==", item.version)];
-  let failure = new TransferError("missing");
-  try {
-    const departed = await source.transact([remove(item.key), put(PARCELS + id, parcel)], {
-      ...options,
-      when,
-    });
-    if (departed.applied) return new Transfer(id, source, destination, key, value);
-  } catch (error) {
-    if (!(error instanceof EdgewardError)) throw error;
-    // The item may yet leave, so its ticket must stay.
-    if (error.fate === "unknown") throw new TransferError("interrupted", error);
-    failure = new TransferError("not_begun", error);
-  }
-  // If this fails, the unused ticket is harmless, and `sweepTickets` removes it.
-  await destination.delete(TICKETS + id, options).catch(() => {});
-  throw failure;
+  const id = source.newRequestId();
+  const parcel = {
+    keyspace: destination.keyspace,
+    name: destination.name,
+    key: toText(options.as ?? item.key),
+    value: Uint8Array.from(item.value),
+    sourceKeyspace: source.keyspace,
+    sourceKey: item.key,
+  };
+  // It is a trade, and no smaller than the one that will deliver. So what would refuse that refuses this.
+  const pack = take(item);
+  pack.when.push(absent(PARCELS + id), absent(RECEIPTS + id));
+  pack.do.push(put(PARCELS + id, writeRecord(parcel)));
+  await send(source, pack, destination, { when: [absent(parcel.key)], do: [] }, options);
+  return new Transfer(id, source, parcel);
 }
 
 /** @internal */
-export async function unfinished(source: Partition, options: CallOptions): Promise<Transfer[]> {
-  const transfers = [];
-  for await (const { id, record } of records(source, PARCELS, options)) {
-    transfers.push(new Transfer(id, source, source.sibling(record), record.key, record.value));
+export async function unfinished(source: Partition, given: CallOptions): Promise<Transfer[]> {
+  const [transfers, options] = [[] as Transfer[], forSteps(given)];
+  for (const prefix of [tickets.PARCELS, PARCELS]) {
+    for await (const { id, record } of tickets.records(source, prefix, options)) {
+      transfers.push(new Transfer(id, source, record));
+    }
   }
   return transfers;
 }
 
 /** @internal */
-export async function sweep(destination: Partition, given: CallOptions): Promise<number> {
-  const options = forSteps(given);
-  let swept = 0;
-  for await (const { id, record } of records(destination, TICKETS, options)) {
-    const source = destination.sibling(record);
-    // In this order: once the version is gone no parcel can appear, as it never comes back.
-    const item = await unlessFinished(source.get(record.key, options));
-    if (item?.version === record.version) continue;
-    // A source that has finished may have had the parcel, and its reader can still deliver it.
-    const lacksParcel = source.get(PARCELS + id, options).then((parcel) => !parcel);
-    if (!(await unlessFinished(lacksParcel))) continue;
-    await destination.delete(TICKETS + id, options);
-    swept++;
-  }
-  return swept;
+export function sweep(destination: Partition, options: CallOptions): Promise<number> {
+  return tickets.sweep(destination, forSteps(options));
 }
 
-async function* records(partition: Partition, prefix: string, options: CallOptions) {
-  for await (const { key, value } of partition.scan({ ...forSteps(options), prefix })) {
-    let record;
-    try {
-      record = readRecord(value);
-    } catch {
-      throw new EdgewardError(
-        refused("malformed", `${key} in ${partition} is not a transfer's record`),
-      );
-    }
-    yield { id: key.slice(prefix.length), record };
-  }
+/** Deletes an item, if it is as it was read. */
+function take({ key, version }: Item): Steps {
+  return { when: [exists(key), versionIs(key, "==", version)], do: [remove(key)] };
+}
+
+function arrive(key: Bytes, value: Uint8Array): Steps {
+  return { when: [absent(key)], do: [put(key, value)] };
+}
+
+/** The trade that takes an item from its key. */
+async function send(
+  source: Partition,
+  own: Steps,
+  destination: Partition,
+  theirs: Steps,
+  options: CallOptions,
+) {
+  const sent = await trade(source, own, destination, theirs, forSteps(options)).catch((error) =>
+    failAs(error?.fate === "unknown" ? "interrupted" : "not_begun")(error),
+  );
+  if (sent.applied) return;
+  throw new TransferError(sent.failedCondition < own.when.length ? "missing" : "occupied");
+}
+
+/** `other` may be the source. */
+function trade(
+  source: Partition,
+  own: Steps,
+  other: Partition,
+  theirs: Steps,
+  options: CallOptions,
+) {
+  const parts =
+    source.keyspace === other.keyspace && source.name === other.name
+      ? [{ in: source, when: [...own.when, ...theirs.when], do: [...own.do, ...theirs.do] }]
+      : [
+          { in: source, ...own },
+          { in: other, ...theirs },
+        ];
+  return source.trade(parts, options);
 }
 
 /** An object that has been used for a write may hold a `requestId`, which no two steps may share. */
@@ -192,11 +229,6 @@ const forSteps = ({ signal, timeoutMs, onTrace }: CallOptions): CallOptions => (
   timeoutMs,
   onTrace,
 });
-
-/** A partition that has finished holds no ticket and no parcel, and never will. */
-function unlessFinished<Result>(call: Promise<Result>): Promise<Result | undefined> {
-  return call.catch((error) => (hasReason(error, "finished") ? undefined : Promise.reject(error)));
-}
 
 function failAs(reason: "not_begun" | "interrupted") {
   return (error: unknown): never => {

@@ -123,6 +123,17 @@ test("a call carries on through a new token and a new site", async () => {
   assert.deepEqual([call.state, call.attempts.length], ["succeeded", 2]);
 });
 
+test("a site of which no stream has told can be had by trying again", async () => {
+  const world = await World.create();
+  world.topology.zones[0]!.sites.push({ name: "annex", nodes: [] });
+  world.topology.catalog_version++;
+  await world.run(2000);
+  assert.throws(() => world.client.setSite("annex"), { reason: "no_such_site", fate: "retry" });
+  await world.run(600);
+  world.client.setSite("annex");
+  assert.equal(world.client.site, "annex");
+});
+
 test("calls fail with a stream's refusal once no node is usable", async () => {
   const world = await World.create();
   const call = world.start("a", "get");

@@ -352,7 +352,7 @@ test("an issued name is the same for a repeat from another zone, until it finish
   await partition.destroy();
   await assert.rejects(partition.get("turn"), { reason: "finished" });
   await assert.rejects(transfer.finish(), { reason: "destination_finished" });
-  assert.deepEqual(await keysOf(ada.scan()), []);
+  assert.deepEqual(await keysOf(ada.scan()), ["sword", `~transfer/done/${transfer.id}`]);
 });
 
 test("a trade changes all its partitions or none", async () => {
@@ -381,7 +381,6 @@ test("a transfer says where the item is when it cannot finish", async () => {
   await fails(ada.beginTransfer(stale, bob), "missing");
 
   await ada.beginTransfer((await ada.get("sword"))!, bob);
-  assert.equal(await bob.sweepTickets(), 0);
   await bob.put("sword", "his own");
   const [transfer] = await ada.unfinishedTransfers();
   await fails(transfer!.finish(), "blocked");
@@ -389,9 +388,11 @@ test("a transfer says where the item is when it cannot finish", async () => {
   await transfer!.finish({ as: "double" });
   assert.deepEqual(
     [await keysOf(ada.scan()), await keysOf(bob.scan())],
-    [[], ["shield", "spare", "sword"]],
+    [[`~transfer/done/${transfer!.id}`], ["shield", "spare", "sword"]],
   );
   assert.equal((await bob.get("spare"))?.text, "blunt");
+  await ada.destroy();
+  await fails(transfer!.finish({ as: "double" }), "interrupted");
 });
 
 test("connecting passes over a dead address, and says why it fails", async (t) => {

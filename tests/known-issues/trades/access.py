@@ -65,15 +65,6 @@ def removed_while_cut_off() -> Verdict:
         return code == 0, f"through the removed node, `keyspace list` gives {said!r}"
 
 
-def player_writes_a_parcel() -> Verdict:
-    """CONTROL=1: its rule is `edit`, and not `write`."""
-    with Rig(zones=1) as rig:
-        token, _ = create_token(rig, "--access", "edit" if CONTROL else "write", "--keyspace", "local", "--partition", "ada")
-        rig.txn(0, "local/ada", put("gold", 1))
-        reply = rig.call(0, "put", at("local/ada", key="~transfer/out/1", value="rare"), token=token)
-        return "error" not in reply, f"its put gives {reply}"
-
-
 def result_abroad() -> Verdict:
     """A trade reads a value that is confined to z2, and writes in z0. CONTROL=1: it reads another key."""
     with Rig(flags=["--no-follow"]) as rig:

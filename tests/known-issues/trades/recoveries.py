@@ -21,17 +21,6 @@ def lose_last_zone(rig: Rig) -> str:
     return backup
 
 
-def second_run() -> tuple[bool, str]:
-    """Only the run that restores a partition says what it lost."""
-    with Rig() as rig:
-        backup = lose_last_zone(rig)
-        for _ in range(1 if CONTROL else 2):
-            code, text = rig.cli("lost", "restore", "z2", "--from", backup, "--confirm", "z2", limit=100)
-            assert code == 0 and "local/ada" in text, text
-        lines = [line for line in text.splitlines() if "local/ada" in line]
-        return not any("writes after" in line for line in lines), " ".join(lines)
-
-
 def silent_host() -> tuple[bool, str]:
     """Nodes 6 and 7 share a host, so their silence is one failure."""
     with Rig(size=4) as rig:
@@ -48,4 +37,4 @@ def silent_host() -> tuple[bool, str]:
         return is_stopped, text.splitlines()[-1]
 
 
-run({"second-run": second_run, "silent-host": silent_host}[sys.argv[1]])
+run({"silent-host": silent_host}[sys.argv[1]])

@@ -57,9 +57,6 @@ struct Prune {
     /// Delete them, and not only check that it is safe
     #[arg(long)]
     yes: bool,
-    /// Do not ask the cluster. They may hold the last copy of a partition
-    #[arg(long)]
-    force: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -123,24 +120,22 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
     if remains.is_empty() {
         return output.line("No disk has been set aside.");
     }
-    if !args.force {
-        let label = folder::label(data)?;
-        let ask = async {
-            let client = args.options.connect().await?;
-            let cluster = Topology::parse(&topology_file(&client).await?.toml)?.cluster_id();
-            // What is said of another node, or by another cluster, is no reason to delete these.
-            label.check_owner(cluster, args.id.unwrap_or(label.node))?;
-            if let Some(path) = args.options.authorities() {
-                folder::check_tie(data, Secrets::authority_digests(&std::fs::read(path)?))?;
-            }
-            anyhow::Ok(reliance(&client, &[NodeId(label.node)], true).await?)
-        };
-        let runtime = crate::commands::runtime()?;
-        if let Some(why) = runtime.block_on(ask)?.obstacle {
-            bail!("they are kept, since not every partition has replaced them: {why}");
+    let label = folder::label(data)?;
+    let ask = async {
+        let client = args.options.connect().await?;
+        let cluster = Topology::parse(&topology_file(&client).await?.toml)?.cluster_id();
+        // What is said of another node, or by another cluster, is no reason to delete these.
+        label.check_owner(cluster, args.id.unwrap_or(label.node))?;
+        if let Some(path) = args.options.authorities() {
+            folder::check_tie(data, Secrets::authority_digests(&std::fs::read(path)?))?;
         }
-        output.line("No partition relies on them any more.")?;
+        anyhow::Ok(reliance(&client, &[NodeId(label.node)], true).await?)
+    };
+    let runtime = crate::commands::runtime()?;
+    if let Some(why) = runtime.block_on(ask)?.obstacle {
+        bail!("they are kept, since not every partition has replaced them: {why}");
     }
+    output.line("No partition relies on them any more.")?;
     if !args.yes {
         return output.line("Add --yes to delete them.");
     }

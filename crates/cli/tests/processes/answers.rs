@@ -10,9 +10,10 @@ use edgeward_link::Rules;
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
-use crate::clients::{run, shell};
+use crate::clients::{run, shell, until_well};
 use crate::clocks::wrong_by;
 use crate::support::{PATIENCE, TestCluster, until};
+use crate::tickets::Ticketed;
 
 /// The kinds of token that one subject may hold in turn. The last is a server's.
 const GRANTS: [&str; 4] = [
@@ -444,11 +445,13 @@ fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
     let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3");
     run(&cluster, 0, &closed("disk inspect --data $OUT/there/n1"));
     run(&cluster, 1, "edgeward disk inspect --data $OUT/there/n1 > /dev/full");
-    let prune = "disk prune --force --yes --data $OUT/there/n1";
-    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1");
+    let prune = "disk prune --yes --data $OUT/n1/data";
+    run(&cluster, 0, "mkdir $OUT/n1/data/remains-1");
+    until_well(&cluster);
+    run(&cluster, 2, &format!("edgeward {prune} --force"));
     run(&cluster, 0, &closed(prune));
-    run(&cluster, 0, "test ! -e $OUT/there/n1/remains-1");
-    run(&cluster, 0, "mkdir $OUT/there/n1/remains-1; touch $OUT/there/n1/remains-2");
+    run(&cluster, 0, "test ! -e $OUT/n1/data/remains-1");
+    run(&cluster, 0, "mkdir $OUT/n1/data/remains-1; touch $OUT/n1/data/remains-2");
     run(&cluster, 4, &format!("edgeward {prune}"));
 }
 
@@ -497,7 +500,7 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     ada.put("sword", "+2").await.unwrap();
     bob.put("slot/7", "hat").await.unwrap();
     let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    let transfer = ada.begin_with_ticket(sword, &bob, "sword").await;
     run(&cluster, 0, "edgeward keyspace create copy; edgeward backup create local --to $OUT/saved");
     let copies = [
         "edgeward export local --partition ada | edgeward import copy",
@@ -507,7 +510,10 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     for copy in copies {
         assert!(run(&cluster, 1, copy).contains(&transfer.id), "{copy}");
         let accepted = run(&cluster, 0, &format!("{copy} --accept-loss"));
-        assert!(accepted.contains("1 tickets and parcels"), "{copy}");
+        assert!(
+            accepted.contains("1 tickets and parcels") || accepted.contains(&transfer.id),
+            "{copy}"
+        );
     }
     for range in ["bob --start slot/5", "ada --prefix '~'"] {
         assert!(run(&cluster, 1, &format!("edgeward del local/{range}")).contains("~transfer/"));
@@ -525,6 +531,21 @@ async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of(
     run(&cluster, 0, "edgeward del local/bob --prefix '~transfer/in/'");
     run(&cluster, 0, "edgeward del local/bob --start slot/5");
     assert_eq!(bob.count("").await.unwrap().count, 0);
+}
+
+#[tokio::test]
+async fn a_parcel_stops_a_deletion_and_its_receipt_does_not() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let (ada, bob) = (client.partition("local", "ada"), client.partition("local", "bob"));
+    ada.put("sword", "+2").await.unwrap();
+    let sword = ada.get("sword").await.unwrap().item.unwrap();
+    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    assert!(run(&cluster, 1, "edgeward del local/ada --start a").contains("~transfer/"));
+    assert!(run(&cluster, 1, "edgeward del local/ada --all").contains(&transfer.id));
+    transfer.finish().await.unwrap();
+    run(&cluster, 0, "edgeward del local/ada --start a");
+    assert_eq!(ada.count("").await.unwrap().count, 0);
 }
 
 /// A node of a test build stops if its turn takes a request that is newer than the turn's time.

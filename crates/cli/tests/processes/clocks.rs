@@ -105,6 +105,7 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
         site: "z0-s0".into(),
         last: true,
         replaces: api::restore_partition_request::Replaces::Anything.into(),
+        guard: api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     let restored = client.cluster(Some(0)).await.unwrap().restore_partition(request).await;
@@ -129,6 +130,7 @@ async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_
         site: "z0-s0".into(),
         last: true,
         replaces: api::restore_partition_request::Replaces::Anything.into(),
+        guard: api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     let mut service = client.cluster(Some(0)).await.unwrap();
@@ -149,7 +151,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     run(&cluster, 0, "edgeward put local/ada gold 100 --site z0-s0");
     run(&cluster, 0, "edgeward put local/bob gold 100 --site z2-s0; edgeward pin local/bob z2-s0");
     run(&cluster, 0, "edgeward backup create local --to $OUT/backups");
-    let game = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
+    run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
     run(&cluster, 0, "edgeward export local --to $OUT/lines");
     run(&cluster, 0, "edgeward keyspace create copy");
     cluster.set_rules(&wrong_by(HOUR_MS / 2, cluster.nodes())).unwrap();
@@ -157,6 +159,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
 
     let refuse = |line| assert!(run(&cluster, 1, line).contains("ahead of this machine"));
     refuse("edgeward restore $OUT/backups/* --overwrite");
+    refuse("edgeward restore $OUT/backups/* --overwrite --delete-others");
     refuse("grep -vw -e ada -e bob $OUT/lines | edgeward import copy");
     far_zone.iter().for_each(|node| cluster.kill(*node).unwrap());
     refuse("edgeward lost restore z2 --keyspace local --from $OUT/backups/* --confirm z2");
@@ -165,9 +168,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     cluster.start_and_wait();
     until_agreed(&cluster, 0);
     run(&cluster, 0, "edgeward put local/bob gold 200");
-    let restore = run(&cluster, 0, "echo restore $OUT/backups/* --overwrite");
-    assert_eq!(cluster.only_sides(&restore), ["local/bob", game.lines().next().unwrap()]);
-    run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite --accept-loss");
+    run(&cluster, 0, "edgeward restore $OUT/backups/* --overwrite");
     run(&cluster, 0, "edgeward put local/ada gold 200");
 }
 

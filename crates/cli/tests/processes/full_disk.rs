@@ -290,3 +290,17 @@ mod known_issues {
         });
     }
 }
+
+#[test]
+fn a_whole_restore_does_not_begin_where_it_cannot_fit_beside_the_old_edition() {
+    on_small_disks(async |cluster, client, _| {
+        for number in 0..160 {
+            let partition = client.partition("local", format!("p{number}"));
+            partition.put("map", vec![number; VALUE_BYTES]).await.unwrap();
+        }
+        cluster.run("backup create local --to backups");
+        let restore = "edgeward restore $OUT/backups/* --overwrite --delete-others";
+        let said = crate::clients::run(cluster, 1, restore);
+        assert!(said.contains("zone z0 needs 172 MiB"), "{said}");
+    });
+}

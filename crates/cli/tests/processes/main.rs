@@ -39,6 +39,7 @@ mod stale_catalog;
 mod stopping;
 mod support;
 mod sync_order;
+mod tickets;
 mod tokens;
 mod tracing;
 mod trades;

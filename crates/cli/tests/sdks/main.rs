@@ -16,7 +16,7 @@ mod repeats;
 mod rolling;
 mod seeds;
 mod slow;
-mod sweeps;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -100,9 +100,14 @@ async fn histories_are_correct_and_items_are_conserved() -> Result<()> {
 
 /// Each zone has three sites of one node.
 fn start_cluster(folder: &Path, zones: usize) -> Result<Arc<Cluster>> {
+    start_cluster_with(folder, zones, &[])
+}
+
+fn start_cluster_with(folder: &Path, zones: usize, node_args: &[&str]) -> Result<Arc<Cluster>> {
+    let node_args = node_args.iter().map(|it| it.to_string()).collect();
     let file = TopologyFile::grid([zones, 3, 1], |_, _| 20, loopback_addresses());
     let spec = Spec::new(BINARY, folder, Topology::new(file)?);
-    let cluster = Cluster::create(Spec { rules: Some(Rules::default()), ..spec })?;
+    let cluster = Cluster::create(Spec { rules: Some(Rules::default()), node_args, ..spec })?;
     cluster.start_all()?;
     cluster.wait_ready(PATIENCE)?;
     Ok(Arc::new(cluster))

@@ -7,9 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
 use edgeward_client::api::{Item, ScanResponse, TransferRecord};
-use edgeward_client::{Client, Partition, RequestId, Transaction};
+use edgeward_client::{Client, Partition, Transaction};
 use edgeward_lab::sdks::{Answer, Driver, Order, Place, Task};
 use futures_util::future::{join_all, try_join_all};
 use prost::Message;
@@ -23,8 +22,7 @@ const ITEMS: usize = 16;
 const TRADERS_PER_SDK: u32 = 4;
 const HELPERS_PER_SDK: u32 = 3;
 const PATIENT_MS: u64 = 3000;
-const PARCELS: &str = "~transfer/out/";
-const TICKETS: &str = "~transfer/in/";
+const PARCELS: &str = "~transfer/held/";
 
 pub(crate) struct Market {
     sdks: Vec<Arc<Driver>>,
@@ -108,16 +106,14 @@ impl Market {
             let half = Task::Begin { key, to: place(to) };
             let [sdk, site] = [self.sdks.len(), 2].map(|count| rng.random_range(0..count));
             match rng.random_range(0..6) {
-                0 => self.leave_ticket(from, item, to).await,
-                1 => drop(self.ask(sdk, "depart", order(from, site, PATIENT_MS, half)).await),
-                2 => {
-                    self.ask(sdk, "depart", order(from, site, PATIENT_MS, half)).await;
-                    self.deliver_without_clearing(from).await.ok();
-                }
-                3 => drop(self.ask(sdk, "whole", order(from, site, PATIENT_MS, whole)).await),
+                0..2 => drop(self.ask(sdk, "begin", order(from, site, PATIENT_MS, half)).await),
+                2 => drop(self.ask(sdk, "whole", order(from, site, PATIENT_MS, whole)).await),
                 _ => {
                     let crash_ms = rng.random_range(1..200);
-                    let answer = self.sdks[sdk].ask(order(from, site, crash_ms, whole)).await;
+                    let finish = Task::Finish { dawdle_ms: 0 };
+                    let task =
+                        [whole, half, finish].choose(&mut rng).expect("there are three").clone();
+                    let answer = self.sdks[sdk].ask(order(from, site, crash_ms, task)).await;
                     self.note("cut short or refused", answer.failure.is_some().into());
                 }
             }
@@ -131,37 +127,12 @@ impl Market {
             sleep(Duration::from_millis(rng.random_range(0..50))).await;
             let (what, task) = match rng.random_range(0..10) {
                 0 => ("move", Task::Move { new_site: crate::any_site(&mut rng) }),
-                1..3 => ("sweep", Task::Sweep),
-                3 => ("finish late", Task::Finish { dawdle_ms: rng.random_range(300..1500) }),
+                1..3 => ("finish late", Task::Finish { dawdle_ms: rng.random_range(300..1500) }),
                 _ => ("finish", Task::Finish { dawdle_ms: 0 }),
             };
             let (stall, site) = (rng.random_range(0..STALLS), rng.random_range(0..2));
             self.ask(sdk, what, order(stall, site, PATIENT_MS, task)).await;
         }
-    }
-
-    /// A caller that crashes after the first step.
-    async fn leave_ticket(&self, from: usize, item: &Item, to: usize) {
-        let ((keyspace, name), id) = (place(from), RequestId::generate());
-        let (partition, key) = (name.into(), item.key.clone());
-        let ticket =
-            TransferRecord { keyspace, partition, key, version: item.version, value: Bytes::new() };
-        let left = self.stall(to).put(format!("{TICKETS}{id}"), ticket.encode_to_vec()).await;
-        self.note("crash after expecting", left.is_ok().into());
-    }
-
-    /// A caller that crashes after the third step.
-    async fn deliver_without_clearing(&self, from: usize) -> Result<()> {
-        for item in self.stall(from).scan(PARCELS).limit(1).await?.items {
-            let (ticket, parcel) = (ticket_of(&item.key), TransferRecord::decode(item.value)?);
-            let arrive = Transaction::new().if_exists(ticket.clone()).if_absent(parcel.key.clone());
-            let arrive = arrive.delete(ticket).put(parcel.key, parcel.value);
-            let arrived =
-                self.inspector.partition(parcel.keyspace, parcel.partition).transact(arrive);
-            let arrived = arrived.await?.failed_condition.is_none();
-            self.note("crash after arriving", arrived.into());
-        }
-        Ok(())
     }
 
     /// Every key of every stall at one moment: two passes in a row that see the same versions.
@@ -182,7 +153,7 @@ impl Market {
     }
 
     async fn ask(&self, sdk: usize, what: &str, order: Order) -> Answer {
-        let counts = matches!(order.task, Task::Finish { .. } | Task::Sweep);
+        let counts = matches!(order.task, Task::Finish { .. });
         let answer = self.sdks[sdk].ask(order).await;
         let done = if counts { answer.count } else { answer.failure.is_none().into() };
         self.note(&format!("{} {what}", self.sdks[sdk].name()), done);
@@ -199,12 +170,11 @@ impl Market {
     }
 }
 
-/// The items that are held, or in a parcel that still has its ticket, and the number of parcels.
+/// The items that are held, or in a parcel, and the number of parcels.
 fn count(keys: &[Item]) -> (Vec<usize>, usize) {
     let with =
         |prefix: &'static str| keys.iter().filter(move |it| it.key.starts_with(prefix.as_bytes()));
     let travelling = with(PARCELS)
-        .filter(|parcel| keys.iter().any(|it| it.key == ticket_of(&parcel.key)))
         .map(|parcel| TransferRecord::decode(&parcel.value[..]).expect("it is a record").value);
     let values = with("item/").map(|it| it.value.clone()).chain(travelling);
     let mut items: Vec<_> = values
@@ -212,10 +182,6 @@ fn count(keys: &[Item]) -> (Vec<usize>, usize) {
         .collect();
     items.sort_unstable();
     (items, with(PARCELS).count())
-}
-
-fn ticket_of(parcel: &[u8]) -> Bytes {
-    [TICKETS.as_bytes(), &parcel[PARCELS.len()..]].concat().into()
 }
 
 fn order(stall: usize, site: usize, timeout_ms: u64, task: Task) -> Order {

@@ -122,7 +122,7 @@ mod tests {
         let other = catalog.topology.zones()[1].name.clone();
         catalog.fence(&other, "local", true);
         assert_eq!(by_zone(&catalog), [2, 0]);
-        catalog.note_return(&other, 0);
+        catalog.note_return(&other);
         assert_eq!(by_zone(&catalog), [0, 3]);
     }
 

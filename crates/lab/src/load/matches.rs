@@ -52,7 +52,7 @@ pub(crate) async fn prepare_matches(generator: Rc<Generator>) -> Result<()> {
     };
     if let Some(ttl_s) = matches.result_ttl_s {
         let (name, result_ttl_ms) = (keyspace(matches, Class::Local).into(), micros(ttl_s) / 1000);
-        let keyspace = Keyspace { name, f_d: 1, f_z: 0, result_ttl_ms, zones: Vec::new() };
+        let keyspace = Keyspace { name, f_d: 1, f_z: 0, result_ttl_ms, ..Keyspace::default() };
         let create = || client.create_keyspace(keyspace.clone());
         insist(SET_UP_PATIENCE, create).await.context("cannot create the matches' keyspace")?;
     }

@@ -23,11 +23,10 @@ use crate::tally::Count;
 
 const KEYSPACES: [&str; 4] = ["local", "local", "local", "regional"];
 const ITEMS: u8 = 12;
-/// A read, and then the four writes of `docs/reference/transfers.md`.
-const REQUESTS_PER_TRANSFER: u32 = 5;
+/// A read, and then the two trades of `docs/reference/transfers.md`.
+const REQUESTS_PER_TRANSFER: u32 = 3;
 const ITEM: &str = "item/";
-const PARCELS: &str = "~transfer/out/";
-const TICKETS: &str = "~transfer/in/";
+const PARCELS: &str = "~transfer/held/";
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Puts every item in the first stall.
@@ -65,7 +64,14 @@ async fn send(generator: &Generator, stalls: &[Partition], rng: &mut SmallRng) -
     let [from, to] = &stalls.choose_multiple_array(rng).expect("there are enough");
     let page = from.scan(ITEM).await?;
     let Some(item) = page.items.choose(rng) else { return Ok(()) };
-    let mut transfer = pin!(from.transfer(item.key.clone(), to, item.key.clone()));
+    let (key, is_in_halves) = (item.key.clone(), rng.random_bool(0.5));
+    let mut transfer = pin!(async {
+        if !is_in_halves {
+            return Ok(from.transfer(key.clone(), to, key).await?);
+        }
+        let item = from.get(key.clone()).await?.item.context("the item has left")?;
+        anyhow::Ok(from.begin_transfer(item, to, key).await?.finish().await?)
+    });
     let mut polls_left = match rng.random() {
         true => rng.random_range(1..=REQUESTS_PER_TRANSFER),
         false => u32::MAX,
@@ -93,10 +99,9 @@ async fn help(generator: &Generator, stalls: &[Partition], rng: &mut SmallRng) -
             let site = generator.plan.topology.sites().choose(rng).expect("there are some");
             stall.move_to(site.name.clone()).await?;
         }
-        1..4 => drop(stall.sweep_tickets().await?),
         chance => {
             for transfer in stall.unfinished_transfers().await? {
-                if chance < 6 {
+                if chance < 3 {
                     sleep(Duration::from_millis(rng.random_range(0..2000))).await;
                 }
                 transfer.finish().await?;
@@ -143,15 +148,11 @@ async fn snapshot(stalls: &[Partition]) -> Option<Vec<Item>> {
     is_still.then(|| second.into_iter().flat_map(|page| page.items).collect())
 }
 
-/// Those that are held, or in a parcel that still has its ticket, in order. `None` is garbage.
+/// Those that are held, or in a parcel, in order. `None` is garbage.
 fn items(keys: &[Item]) -> Vec<Option<u8>> {
-    let has_ticket = |parcel: &&Item| {
-        let id = &parcel.key[PARCELS.len()..];
-        with_prefix(keys, TICKETS).any(|ticket| ticket.key[TICKETS.len()..] == *id)
-    };
     let unwrap =
         |parcel: &Item| TransferRecord::decode(&parcel.value[..]).unwrap_or_default().value;
-    let travelling = with_prefix(keys, PARCELS).filter(has_ticket).map(unwrap);
+    let travelling = with_prefix(keys, PARCELS).map(unwrap);
     let values = with_prefix(keys, ITEM).map(|item| item.value.clone()).chain(travelling);
     let mut items: Vec<_> = values.map(|value: Bytes| value.first().copied()).collect();
     items.sort_unstable();

@@ -86,7 +86,7 @@ pub enum Task {
         key: String,
         to: Place,
     },
-    /// Reads the item, and does a transfer's first two steps.
+    /// Reads the item, and puts it in a parcel.
     Begin {
         key: String,
         to: Place,

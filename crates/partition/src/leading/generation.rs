@@ -225,6 +225,7 @@ impl Generation {
     }
 
     /// Answers a request with what the state said, unless the state was closed to it, or its keys held.
+    /// A fence that has come since the request was taken holds the answer back, as it would the request.
     #[inline]
     pub(super) fn answer(
         &mut self,
@@ -234,6 +235,7 @@ impl Generation {
         env: &mut Env,
     ) {
         match result {
+            _ if self.fence(core, env.view()).is_some() => return self.hold(key, core, env),
             Err(Rejection::Closed) => {}
             Err(Rejection::Held) => return env.reroute([key]),
             result => return env.answer(key, result.map_err(Failure::Rejected)),
@@ -384,7 +386,7 @@ pub(super) fn being_restored() -> Failure {
 /// Whether a partition that is being restored takes this write.
 #[cold]
 pub(super) fn is_taken_closed(body: &Body, core: &mut Core, env: &mut Env) -> bool {
-    body.is_restore()
+    body.is_taken_closed()
         || body.settles_trade()
             && core.with_state(env, |it, _| Ok(it.settles_while_restored())) == Some(true)
 }

@@ -60,7 +60,10 @@ fn cost_nanos(answer: &Answer) -> usize {
     let edit = |edit: &Edit| match edit {
         Edit::Put { key, value, .. } => cost(key.len() + value.len()),
         Edit::Deleted { key, .. } => cost(key.len()),
-        Edit::PartitionDeleted { .. } | Edit::Traded { .. } | Edit::ExpiryBefore { .. } => cost(0),
+        Edit::PartitionDeleted { .. }
+        | Edit::Traded { .. }
+        | Edit::ExpiryBefore { .. }
+        | Edit::SumBefore(_) => cost(0),
     };
     match answer {
         Answer::Found(Found { finding, .. }) => match finding {

@@ -164,7 +164,7 @@ fn answer(
     }
     let now_ms = env.view().agreed_ms();
     let changes = core.with_state(env, |state, pages| {
-        if state.stage() == Stage::Open && !state.is_finished() {
+        if state.stage() == Stage::Open && !state.is_finished() && !state.is_sealed() {
             let (until_ms, now_ms) = (state.changes_kept_until_ms(), state.now_ms().max(now_ms));
             if after == Operation::FROM_NOW {
                 let mark = || Ok(Changes { changes: vec![], through: state.version() });

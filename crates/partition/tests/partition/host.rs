@@ -48,6 +48,23 @@ impl Host {
         self.cluster.adopt_catalog(Catalog { version, level, ..old });
     }
 
+    pub(crate) fn change_catalog(&mut self, change: impl FnOnce(&mut Catalog)) {
+        let mut catalog = Catalog::clone(self.cluster.view().catalog());
+        change(&mut catalog);
+        catalog.version += 1;
+        self.cluster.adopt_catalog(catalog);
+    }
+
+    pub(crate) fn hear_of_newer_catalog(&mut self) {
+        let header = serving(member(3)).header(Load::default());
+        let catalog_version = self.cluster.view().catalog().version + 1;
+        self.cluster.on_frame(
+            &Header { sequence: 1, catalog_version, ..header },
+            &[],
+            Route::Direct,
+        );
+    }
+
     /// One of the three members of a new partition. It has heard from no peer, so all count as up.
     pub(crate) fn new(node: usize) -> Self {
         let (me, members) = (member(node), (0..3).map(member).collect());

@@ -1,6 +1,7 @@
 //! Scripts for one partition's state machines: give an input, and look at the effects.
 
 mod disk;
+mod fences;
 mod group;
 mod host;
 mod leading;

@@ -444,6 +444,7 @@ fn assert_restores_only() {
             items,
             provisional_ttls_ms: [].into(),
             unsettled: Default::default(),
+            terms: None,
         };
         let body = Body::encode(&Write::Restore(Box::new(part))).unwrap();
         let restored = write(&mut state, RequestId::new(NOW_MS, 4), body).unwrap();

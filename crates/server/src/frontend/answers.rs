@@ -148,7 +148,9 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
         Rejection::Finished => Reason::Finished,
         Rejection::TransferInRange { .. } => Reason::UnsafeChange,
-        Rejection::Closed | Rejection::Held | Rejection::Abandoned => Reason::Unavailable,
+        Rejection::Closed | Rejection::Held | Rejection::Abandoned | Rejection::Sealed => {
+            Reason::Unavailable
+        }
         Rejection::NotRestored(_) => Reason::Overtaken,
     };
     Error::new(reason, rejection)
@@ -216,18 +218,15 @@ fn found(found: Found, leader: Option<u32>) -> Reply {
     }
 }
 
-/// Takes the marks of trades out of some changes. A party has no name unless the caller `may_read` its keyspace.
+/// Takes the marks of trades out of some changes. A party has no name unless its keyspace has a `label` for the caller.
 pub(super) fn take_trades(
     changes: &mut [store::Change],
-    may_read: impl Fn(&str) -> bool,
+    label: impl Fn(&str) -> Option<String>,
 ) -> Vec<api::export_changes_response::Trade> {
     use api::export_changes_response::{Party, Trade};
-    let party = |it: store::Party| {
-        if may_read(&it.keyspace) {
-            Party { keyspace: it.keyspace, partition: it.name }
-        } else {
-            Party::default()
-        }
+    let party = |it: store::Party| match label(&it.keyspace) {
+        Some(keyspace) => Party { keyspace, partition: it.name },
+        None => Party::default(),
     };
     let take = |change: &mut store::Change| {
         let mark = change.edits.extract_if(.., |it| matches!(it, Edit::Traded { .. })).next();
@@ -245,7 +244,13 @@ pub(super) fn take_expiries(changes: &mut [store::Change]) -> Vec<api::Partition
             return None;
         };
         let (version, issue_times) = (change.version.0 - 1, Vec::new());
-        Some(api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times })
+        Some(api::PartitionSummary {
+            version,
+            expires_at_ms,
+            provisional_ttl_ms,
+            issue_times,
+            trades: None,
+        })
     };
     changes.iter_mut().filter_map(take).collect()
 }
@@ -258,7 +263,7 @@ pub(super) fn change(change: store::Change) -> api::Change {
         let (kind, key, value, expired) = match edit {
             Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
             Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
-            Edit::Traded { .. } | Edit::ExpiryBefore { .. } => {
+            Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {
                 unreachable!("a backup is told of these apart")
             }
             Edit::PartitionDeleted { expired } => {

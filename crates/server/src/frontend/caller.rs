@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::{Access, Error, Reason, Span, TradeRequest, call, reply};
 use edgeward_link::now_us;
+use edgeward_node::edition::{self, public_name};
 use edgeward_node::{
     Address, Catalog, Client, Failure, Operation, Request, Response, TradePart, is_registry,
 };
@@ -18,6 +19,7 @@ use super::answers::{self, Asked};
 use super::connection::Connection;
 use super::denials::Denials;
 use super::issuing::{self, Terms};
+use super::keyspaces::{Keyspaces, check_id};
 use super::player::{Cost, Piece, Player};
 use super::quota::{Pool, Room};
 use super::token::Token;
@@ -30,7 +32,6 @@ const STARTING_TIME: Duration = Duration::from_secs(3);
 pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long a request can hold its room.
 pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(300);
-const MAX_CACHED_KEYSPACES: usize = 8;
 
 pub(super) struct Caller {
     pub(super) handle: NodeHandle,
@@ -61,13 +62,6 @@ pub(super) struct Admitted {
     room: Room,
     /// The name that it is issued, once [`Caller::send`] knows it, if it asks for one.
     issued: Option<Arc<OnceLock<Bytes>>>,
-}
-
-/// Keyspace names that have been checked, kept so that a stream's requests can share them.
-#[derive(Default)]
-pub(super) struct Keyspaces {
-    names: Vec<Arc<str>>,
-    catalog_version: u64,
 }
 
 impl Caller {
@@ -176,14 +170,14 @@ impl Caller {
         }
     }
 
-    /// Checks for `access` in one keyspace, or in all. A player may have it for only a part.
+    /// Checks for `access` in one keyspace, whichever edition, or in all. A player may have it for only a part.
     pub(super) fn check_keyspace(
         &self,
         access: Access,
         keyspace: Option<&str>,
     ) -> Result<(), Error> {
         match self.token() {
-            Some(token) => token.claims().scope().check_keyspace(access, keyspace),
+            Some(token) => token.claims().scope().check_keyspace(access, keyspace.map(public_name)),
             // A node's answers are filtered by the node that asked, for each of its viewers.
             None if access == Access::Read => Ok(()),
             None => Err(Error::new(Reason::Forbidden, "a node may only read")),
@@ -243,7 +237,10 @@ impl Caller {
         };
         let parts: Vec<Request> =
             call.parts.drain(..).enumerate().map(check).collect::<Result<_, Error>>()?;
-        let operation = requests::operation(call::Request::Trade(call), || self.handle.unix_ms())?;
+        let published = parts.iter().map(|it| catalog.published_ms(it.address.keyspace()));
+        let published_ms = published.max().unwrap_or(0);
+        let now_ms = || edition::time_for_id(published_ms, self.handle.unix_ms());
+        let operation = requests::operation(call::Request::Trade(call), now_ms)?;
         if let (Some(_), Operation::Trade(trade)) = (self.player(), &operation) {
             super::player::check_id(trade.id, &self.handle)?;
         }
@@ -263,6 +260,7 @@ impl Caller {
         {
             trade.parts.iter_mut().for_each(|it| it.origin = NodeId::NOBODY);
         }
+        check_id(published_ms, asked, &request.operation, &self.handle)?;
         Ok((asked, request, false))
     }
 
@@ -278,6 +276,7 @@ impl Caller {
         let (keyspace, partition) = request.address();
         self.check_keyspace(request.access(), Some(keyspace))?;
         let role = self.player().map(|player| player.check(&request)).transpose()?;
+        super::tickets::check(&request, catalog.level)?;
         let role = role.map(|role| (role, Cost::of(&request)));
         let (name, terms) = match &request {
             call::Request::IssuePartition(call) => {
@@ -285,10 +284,14 @@ impl Caller {
             }
             _ => (requests::partition_name(partition)?, None),
         };
-        let address = Address::new(keyspaces.check(keyspace, catalog)?, name);
+        let check_admin = || self.check_keyspace(Access::Admin, Some(keyspace));
+        let resolved = keyspaces.resolve(keyspace, catalog, check_admin)?;
+        let address = Address::new(resolved.edition, name);
         let is_change = request.access() > Access::Read;
-        let operation = requests::operation(request, || self.handle.unix_ms())?;
+        let now_ms = || edition::time_for_id(resolved.published_ms, self.handle.unix_ms());
+        let operation = requests::operation(request, now_ms)?;
         let asked = Asked::of(&operation);
+        check_id(resolved.published_ms, asked, &operation, &self.handle)?;
         let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
         let timeout_ms = self.handle.lateness().time_left_ms(timeout_ms);
         let origin = match asked {
@@ -391,6 +394,16 @@ impl Caller {
         self.spans.get().map_or(&[], Vec::as_slice)
     }
 
+    /// Whether this node knows no edition for one of the names. A later catalog may bind it to any.
+    fn lacks_keyspace(&self, request: &call::Request) -> bool {
+        let catalog = self.handle.catalog();
+        let lacks = |name| !catalog.keyspaces.contains_key(&catalog.resolve(name));
+        match request {
+            call::Request::Trade(trade) => trade.parts.iter().any(|it| lacks(&it.keyspace)),
+            request => lacks(request.address().0),
+        }
+    }
+
     /// Serves one request by itself.
     pub(super) async fn call<T>(
         &self,
@@ -403,6 +416,9 @@ impl Caller {
         let arrived_us = now_us();
         let left =
             move || timeout.saturating_sub(Duration::from_millis((now_us() - arrived_us) / 1000));
+        if self.lacks_keyspace(&request) {
+            self.denials.catch_up(timeout).await;
+        }
         let admit = move || {
             self.admit(request.clone(), left(), &mut Keyspaces::default(), &self.handle.catalog())
         };
@@ -441,21 +457,5 @@ impl Admitted {
     /// Whether the node may have changed something for it.
     pub(super) fn changes_things(&self) -> bool {
         !matches!(self.asked, Asked::Question)
-    }
-}
-
-impl Keyspaces {
-    fn check(&mut self, name: &str, catalog: &Catalog) -> Result<Arc<str>, Error> {
-        if std::mem::replace(&mut self.catalog_version, catalog.version) != catalog.version {
-            self.names.clear();
-        }
-        if let Some(known) = self.names.iter().find(|known| ***known == *name) {
-            return Ok(known.clone());
-        }
-        requests::check_keyspace_name(name)?;
-        requests::check_not_dropping(name, catalog)?;
-        self.names.truncate(MAX_CACHED_KEYSPACES - 1);
-        self.names.insert(0, name.into());
-        Ok(self.names[0].clone())
     }
 }

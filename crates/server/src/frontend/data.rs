@@ -100,7 +100,7 @@ impl Data for Service {
         let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         let api::CreatePartitionsRequest { keyspace, partitions, site } = request.into_inner();
         caller.check_keyspace(Access::Write, Some(&keyspace))?;
-        requests::check_keyspace_name(&keyspace)?;
+        requests::check_edition_name(&keyspace)?;
         let site = requests::site(site)?;
         if partitions.len() > MAX_CREATIONS {
             let message = format!("one request creates at most {MAX_CREATIONS} partitions");

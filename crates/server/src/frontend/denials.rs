@@ -89,6 +89,16 @@ impl Denials {
         }
     }
 
+    /// Waits a while for the node to have the root's catalog.
+    pub(super) async fn catch_up(&self, within: Duration) {
+        let newest = async {
+            if let Some(newest) = self.newest_version().await {
+                self.handle.until_catalog(newest).await;
+            }
+        };
+        timeout((within / 2).min(PATIENCE), Box::pin(newest)).await.ok();
+    }
+
     /// What the caller is told of an `error` that came from the catalog with this `version`.
     pub(super) async fn confirm(&self, error: Error, version: u64, within: Duration) -> Error {
         if !rests_on_catalog(&error) {

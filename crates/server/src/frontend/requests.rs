@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use edgeward_api::call::Request;
 use edgeward_api::{self as api, Error, Reason};
-use edgeward_node::{Catalog, Operation, Trade};
+use edgeward_node::{Catalog, Operation, Trade, edition};
 use edgeward_store::{
     Action, Body, Compare, Condition, Read, RequestId, Test, Transaction, Version, Write, limits,
 };
@@ -34,13 +34,22 @@ pub(super) fn check_keyspace_name(name: &str) -> Result<(), Error> {
     Err(Error::new(Reason::BadName, message))
 }
 
+/// A keyspace's name, or that of one of its editions.
+pub(super) fn check_edition_name(given: &str) -> Result<(), Error> {
+    let name = edition::public_name(given);
+    check_keyspace_name(name)?;
+    if name != given && edition::full_name(given) != given {
+        let message = "an edition is named like \"local@17\": see `edgeward keyspace list`";
+        return Err(Error::new(Reason::BadName, message));
+    }
+    Ok(())
+}
+
 /// To clients, a keyspace is gone as soon as its drop has begun.
-pub(super) fn check_not_dropping(name: &str, catalog: &Catalog) -> Result<(), Error> {
-    if catalog.dropping().any(|it| it == name) {
-        return Err(Error::new(
-            Reason::NoSuchKeyspace,
-            format!("keyspace {name} is being dropped"),
-        ));
+pub(super) fn check_not_dropping(edition: &str, catalog: &Catalog) -> Result<(), Error> {
+    if catalog.is_closed(edition) {
+        let message = format!("keyspace {} is being dropped", catalog.label(edition));
+        return Err(Error::new(Reason::NoSuchKeyspace, message));
     }
     Ok(())
 }

@@ -160,28 +160,43 @@ async fn a_player_cannot_store_results_for_a_day_with_ids_from_the_future() {
 }
 
 #[tokio::test]
-async fn transfers_need_a_rule_that_names_their_records() {
+async fn no_rule_lets_a_player_change_a_transfers_records() {
     let server = Server::start().await;
-    let player = async |partitions: &[&str], prefixes: &[&str]| {
+    for access in ["edit", "write"] {
         let rule = json!({
-            "access": "edit", "keyspaces": ["local"], "partitions": partitions, "key_prefixes": prefixes,
+            "access": access, "keyspaces": ["local"], "partitions": ["ada", "bob"], "key_prefixes": ["", "~transfer/"],
         });
         let client = server.client_with(&sign(&KEY, "ada", &json!({ "rules": [rule] }))).await;
-        (client.partition("local", "ada"), client.partition("local", "bob"))
-    };
-    let (ada, bob) = player(&["ada", "bob"], &["", "~"]).await;
-    ada.put("sword", "sharp").await.unwrap();
-    assert_forbidden(ada.put("~transfer/out/forged", "gold").await);
-    assert_forbidden(bob.delete("~transfer/in/1").await);
+        let [ada, bob, eve] = ["ada", "bob", "eve"].map(|it| client.partition("local", it));
+        let new = Transaction::new;
+        for key in ["in", "out", "held", "done"].map(|it| format!("~transfer/{it}/1")) {
+            assert_forbidden(ada.put(key.clone(), "gold").await);
+            assert_forbidden(ada.delete(key.clone()).await);
+            let changes = [
+                new().put(key.clone(), "gold"),
+                new().delete(key.clone()),
+                new().add(key.clone(), 1),
+                new().max(key.clone(), 1),
+                new().delete_prefix(key),
+                new().delete_prefix("~"),
+            ];
+            for change in changes {
+                assert_forbidden(ada.transact(change.clone()).await);
+                assert_forbidden(client.trade([(&bob, new().put("k", "")), (&ada, change)]).await);
+            }
+        }
 
-    let (ada, stranger) = player(&["ada"], &["", "~transfer/"]).await;
-    let refused = ada.transfer("sword", &stranger, "sword").await;
-    assert!(
-        matches!(&refused, Err(TransferError::NotBegun(it)) if it.reason() == Reason::Forbidden)
-    );
-
-    let (ada, bob) = player(&["ada", "bob"], &["", "~transfer/"]).await;
-    ada.transfer("sword", &bob, "sword").await.unwrap();
+        // A whole transfer has no record, and is allowed where its trade is.
+        ada.put(access, "sharp").await.unwrap();
+        let item = ada.get(access).await.unwrap().item.unwrap();
+        let begun = ada.begin_transfer(item, &bob, access).await.map(drop);
+        for refused in [begun, ada.transfer(access, &eve, access).await] {
+            assert!(
+                matches!(refused, Err(TransferError::NotBegun(it)) if it.reason() == Reason::Forbidden)
+            );
+        }
+        ada.transfer(access, &bob, access).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -57,14 +57,39 @@ async fn anyone_finishes_a_transfer_and_a_late_helper_delivers_nothing() {
     let (ada, bob) = traders().await;
     let sword = ada.get("sword").await.unwrap().item.unwrap();
     let late = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
-    assert_eq!(bob.sweep_tickets().await, Ok(0));
 
     let [transfer] = &ada.unfinished_transfers().await.unwrap()[..] else { panic!() };
     transfer.finish().await.unwrap();
     assert_eq!(bob.get("sword").await.unwrap().item.unwrap().value, "sharp");
     bob.delete("sword").await.unwrap();
     late.finish().await.unwrap();
-    assert_eq!((keys(&ada).await, keys(&bob).await), (vec![], vec![]));
+    let receipt = format!("~transfer/done/{}", late.id);
+    assert_eq!((keys(&ada).await, keys(&bob).await), (vec![receipt], vec![]));
+}
+
+#[tokio::test]
+async fn a_transfer_reports_success_only_if_its_item_outlasts_the_deletion_of_an_end() {
+    for is_source in [false, true] {
+        let (ada, bob) = traders().await;
+        let sword = ada.get("sword").await.unwrap().item.unwrap();
+        let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+        if is_source { &ada } else { &bob }.delete_partition().await.unwrap();
+        for finished in join_all([transfer.finish(), transfer.finish()]).await {
+            match finished {
+                Ok(()) => assert!(!is_source),
+                Err(it) => assert!(is_source && matches!(it, TransferError::Interrupted(_))),
+            }
+        }
+        assert_eq!(keys(&bob).await == ["sword"], !is_source);
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_with_a_ticket_fails_at_its_first_step() {
+    let (_, bob) = traders().await;
+    let expect = Transaction::new().if_absent("sword").put("~transfer/in/1", "");
+    let refusal = bob.transact(expect).await.unwrap_err();
+    assert_eq!((refusal.reason(), keys(&bob).await), (Reason::UnsafeChange, vec![]));
 }
 
 #[tokio::test]

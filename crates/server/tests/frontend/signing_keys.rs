@@ -144,7 +144,6 @@ async fn a_login_key_grants_nothing_beyond_its_limits() {
         json!({ "keyspaces": ["*"] }),
         json!({ "partitions": ["bank"] }),
         json!({ "partition_prefixes": ["player"] }),
-        json!({ "key_prefixes": ["~transfer/"] }),
     ] {
         let token =
             sign(&login, "ada", &json!({ "rules": [rule(json!({})), rule(changes.clone())] }));

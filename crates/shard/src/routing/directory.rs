@@ -9,8 +9,9 @@ use edgeward_cluster::{View, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
+use edgeward_schema::edition::marker;
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Address, Operation, Request, SYSTEM_KEYSPACE};
+use edgeward_schema::{Address, Level, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Read, RequestId};
 use edgeward_topology::{NodeId, Topology, Zone};
 
@@ -28,6 +29,14 @@ pub(super) fn look_up(
 ) {
     let key = Entry::key(address.id());
     send(kind, address, Operation::Read(Read::Get { key }), traffic, view);
+}
+
+/// The lookup of a search, which must also learn whether the name's edition is sealed.
+pub(super) fn search(address: &Address, traffic: &mut Traffic, view: View) {
+    if view.catalog().level < Level::FOURTH {
+        return look_up(DirectoryRequest::Look, address, traffic, view);
+    }
+    send(DirectoryRequest::Look, address, Operation::Read(marker::look_up(address)), traffic, view);
 }
 
 /// Asks an issued name's registry what it remembers of the request ID in it.

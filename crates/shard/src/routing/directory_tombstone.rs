@@ -16,7 +16,7 @@ use edgeward_schema::{
 };
 use edgeward_store::{
     Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore,
-    Retention, State, Version,
+    Retention, State, TradeRecord, Version, Written,
 };
 use edgeward_topology::{NodeId, Topology};
 
@@ -39,7 +39,8 @@ pub struct Listing {
     pub is_abandoned: bool,
     /// If it began as deleted, for a write that might change nothing: the version at which it did.
     pub tentative_at: Option<Version>,
-    first_version: Version,
+    /// The version at which its generation began, or for a tombstone, at which the last one ended.
+    pub first_version: Version,
 }
 
 /// How a partition is given up.
@@ -202,6 +203,9 @@ pub(super) fn answer(
     let issued = IssuedName::parse(address.name());
     let needs_fence = matches!(operation, Operation::Write { body, .. } if body.is_inquiry());
     let finding = match operation {
+        Operation::Write { body, .. } if body.is_seal() => {
+            return Some(Ok(Answer::Written(Written::nothing(version))));
+        }
         _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
             return Some(Err(ended(operation)));
         }
@@ -213,8 +217,8 @@ pub(super) fn answer(
         }
         _ if drops::is_step(request) => return Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. } if let Some(part) = body.restore() => {
-            let marks = descriptor.as_ref().map_or(&[][..], |it| &it.restore_marks[..]);
-            let obstacle = obstacle(&part, marks)?;
+            let ended = descriptor.unwrap_or_else(|| Descriptor::new(address));
+            let obstacle = obstacle(&part, &ended, now_ms)?;
             return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
         }
         _ if let Some(zone) =
@@ -258,14 +262,21 @@ pub(super) fn answer(
         | Operation::Trade(_)
         | Operation::LearnEnd(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
-        Operation::Read(Read::Get { .. }) => Finding::Item(None),
-        Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {
-            Finding::Items { items: Vec::new(), next: None }
-        }
-        Operation::Read(Read::Count { .. }) => Finding::Count(0),
-        Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => Finding::Outcome(None),
+        Operation::Read(read) => nothing(read),
     };
     Some(Ok(Answer::Found(Found { version, finding })))
+}
+
+/// What a read finds where there are no keys.
+fn nothing(read: &Read) -> Finding {
+    match read {
+        Read::Get { .. } => Finding::Item(None),
+        Read::Scan { .. } | Read::ReverseScan { .. } | Read::GetBoth { .. } => {
+            Finding::Items { items: Vec::new(), next: None }
+        }
+        Read::Count { .. } => Finding::Count(0),
+        Read::Outcome(_) | Read::OutcomeFor(..) => Finding::Outcome(None),
+    }
 }
 
 /// What an issued name says once nothing is left of it. To a watcher, `Finished` means that it has had
@@ -279,15 +290,22 @@ fn ended(operation: &Operation) -> Failure {
     }
 }
 
-/// What keeps a restore from a name that has no partition, after the restores with these `marks`.
-fn obstacle(part: &Restore, marks: &[u64]) -> Option<Obstacle> {
-    match part.replaces {
+/// What keeps a restore from a name that has no partition, and of which `ended` is all that is left.
+fn obstacle(part: &Restore, ended: &Descriptor, now_ms: u64) -> Option<Obstacle> {
+    let (marks, is_lost) = (&ended.restore_marks, ended.lost_with.is_some() && !ended.is_abandoned);
+    let occupied = match part.replaces {
+        Replaces::Unfinished => !marks.is_empty(),
+        Replaces::Empty => part.has_passed_over(marks),
+        Replaces::Anything => false,
+    };
+    let trades = TradeRecord::of_sum(ended.trade_sum.unwrap_or(0), now_ms);
+    let objection = part.objection(trades, ended.issued_name().is_some());
+    match part.number {
         _ if marks.contains(&part.mark) => Some(Obstacle::Done),
+        0 | Restore::PROBE if objection.is_some() && !occupied && !is_lost => objection,
         // Only a first part creates a generation. A later one may only be asking whether its restore is done.
-        _ if part.number > 0 => Some(Obstacle::Overtaken),
-        Replaces::Empty if part.has_passed_over(marks) => Some(Obstacle::Occupied),
-        Replaces::Unfinished if !marks.is_empty() => Some(Obstacle::Occupied),
-        _ => None,
+        1.. => Some(Obstacle::Overtaken),
+        0 => occupied.then_some(Obstacle::Occupied),
     }
 }
 

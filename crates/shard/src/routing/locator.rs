@@ -7,11 +7,12 @@ use edgeward_cluster::{Instant, View, founding_floors, ms, registrars, timeouts}
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
 use edgeward_schema::creation::{Entry, Update, is_birth, took_effect};
+use edgeward_schema::edition::marker;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::shares::{Player, Shortage};
 use edgeward_schema::{
-    Address, Answer, Failure, Hint, Operation, PeerMessage, Request, Response, SYSTEM_KEYSPACE,
-    is_directory_tombstone,
+    Address, Answer, Failure, Hint, Level, Operation, PeerMessage, Request, Response,
+    SYSTEM_KEYSPACE, is_directory_tombstone,
 };
 use edgeward_store::{Finding, Rejection, Version};
 use edgeward_topology::NodeId;
@@ -21,7 +22,7 @@ use super::absent_watches::{self, AbsentWatches, Watched};
 use super::creation::{Creation, plan_creation};
 use super::forward::forward;
 use super::hints::{Hints, is_defunct};
-use super::{abandoned, directory, directory_tombstone};
+use super::{abandoned, directory, directory_tombstone, sealed};
 use crate::pacer::Pacer;
 use crate::partitions::Partitions;
 use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
@@ -52,6 +53,8 @@ struct Search {
     pointer: Option<Hint>,
     /// What the directory last held, if the name was used before and is free.
     tombstone: Option<Floor>,
+    /// Whether the directory had the marker of the name's edition then.
+    is_sealed: bool,
     /// Whether this node's watch marker for the name was there when the directory was last asked.
     was_marked: bool,
     watched: Watched,
@@ -240,6 +243,13 @@ impl Locator {
             return self.create(id, traffic, view);
         }
         let Ok(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
+        let (found, is_sealed) = match marker::split(&found) {
+            Some(both) => both,
+            None if view.catalog().level < Level::FOURTH => (found, false),
+            // It was sent before this node knew that editions could be sealed.
+            None => return self.ask_directory(id, traffic, view),
+        };
+        self.searches.entry(id).and_modify(|search| search.is_sealed = is_sealed);
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
@@ -279,7 +289,8 @@ impl Locator {
             }
             // The name is still free, but its partition must keep changes from the start.
             (Stage::Putting(update, _), Ok(Answer::Written(put)))
-                if let Some(marker) = update.failed_marker(&put) =>
+                if search.watched != Watched::Now
+                    && let Some(marker) = update.failed_marker(&put) =>
             {
                 if marker == 1 && search.watched == Watched::No {
                     search.stage = Stage::LookingAtMarker;
@@ -440,7 +451,7 @@ impl Locator {
         }
         (search.stage, search.was_marked) = (Stage::Looking, is_marked);
         search.watched = if is_marked { Watched::Now } else { Watched::No };
-        directory::look_up(DirectoryRequest::Look, &search.address, traffic, view);
+        directory::search(&search.address, traffic, view);
     }
 
     fn on_entry(
@@ -571,6 +582,12 @@ impl Locator {
         for &waiting in &search.asking {
             traffic.requests_mut().update(waiting, |it| it.stage_timer().on_creating());
         }
+        // An inquiry leaves its fence in the directory instead.
+        if search.is_sealed
+            && matches!(traffic.requests()[key].operation(), Operation::Write { body, .. } if body.is_inquiry())
+        {
+            traffic.requests_mut()[key].forbid_creation();
+        }
         search.stage = Stage::Resting { until: view.now() + timeouts::HEARTBEAT };
         match plan_creation(key, search.tombstone.as_ref(), search.watched, traffic, view) {
             Ok(Creation::Here(update)) => {
@@ -633,6 +650,7 @@ impl Search {
             waiting,
             pointer,
             tombstone,
+            is_sealed: false,
             was_marked,
             watched,
             may_be_issued: true,
@@ -687,6 +705,7 @@ impl Search {
         matches!(request.operation, Operation::Changes { after: Version(0), .. })
             && IssuedName::parse(self.address.name()).is_some()
             && self.tombstone.is_none()
+            && !self.is_sealed
     }
 
     /// Those watchers have missed nothing if the registry knows that it has had no `birth` under the name's ID.
@@ -711,12 +730,13 @@ impl Search {
     fn answer(&self, request: &Request, view: View) -> Option<Result<Answer, Failure>> {
         let tombstone = self.tombstone.as_ref();
         let least = Version(view.catalog().first_version(request.address.keyspace()));
-        directory_tombstone::answer(
+        let usual = directory_tombstone::answer(
             request,
             tombstone,
             self.may_be_issued,
             least,
             view.surely_past_ms(),
-        )
+        );
+        if self.is_sealed { sealed::answer(request, tombstone, usual) } else { usual }
     }
 }

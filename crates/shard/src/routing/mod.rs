@@ -19,6 +19,7 @@ pub(crate) mod left_behind;
 mod locator;
 mod own_records;
 mod recheck;
+mod sealed;
 mod sweeps;
 
 use edgeward_cluster::{

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use edgeward_cluster::timeouts;
 use edgeward_cluster::{View, zone_disks};
 use edgeward_partition::RequestKey;
+use edgeward_schema::edition::public_name;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Level, Operation, Request, SYSTEM_KEYSPACE,
 };
-use edgeward_store::{Finding, Found, Read};
+use edgeward_store::{Finding, Found, Read, Rejection};
 use edgeward_topology::NodeId;
 
 use crate::requests::{DirectoryRequest, ReplyTo};
@@ -118,8 +119,14 @@ impl Recheck {
                 }
                 continue;
             }
-            match unknown_name(pending.request(), newer.as_ref().unwrap_or(view.catalog())) {
+            let catalog = newer.as_ref().unwrap_or(view.catalog());
+            match unknown_name(pending.request(), catalog) {
                 None => traffic.requests_mut().reroute(key),
+                Some(Failure::NoSuchKeyspace(name))
+                    if was_read && catalog.is_published(&catalog.resolve(public_name(&name))) =>
+                {
+                    refuse(key, Failure::Rejected(Rejection::Sealed), traffic, view);
+                }
                 Some(failure) if was_read => refuse(key, failure, traffic, view),
                 Some(failure) => {
                     let why = format!("{failure} in this node's catalog, which may be old");

@@ -12,7 +12,7 @@
 
 use edgeward_schema::trade::{self, Leftover, Standing, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
-use edgeward_store::limits::MAX_HELD_READ_BYTES;
+use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_SMALL_TRADE_BYTES};
 use edgeward_store::{
     ActionResult, Body, Decision, Finding, Found, Level, Party, Prepared, Read, Rejection,
     RequestId, Stopped, TradeStep, Verdict, Written,
@@ -138,6 +138,7 @@ impl Attempt {
     fn on_failure(&mut self, number: usize, failure: Failure, errand: &mut Errand) -> Progress {
         let progress = match failure {
             Failure::Rejected(Rejection::Abandoned) => Progress::Again,
+            Failure::Rejected(Rejection::Sealed) => Progress::Done(Err(failure)),
             Failure::Rejected(rejection) => return self.on_rejected(number, rejection, errand),
             Failure::Finished => return self.on_rejected(number, Rejection::Finished, errand),
             // A hold whose fate is unknown still changes nothing.
@@ -197,8 +198,10 @@ impl Attempt {
         if self.trade.only_reads() {
             return self.ask_decider(Verdict::Prepared(bare), errand);
         }
-        if self.read_bytes > MAX_HELD_READ_BYTES {
-            let (size, limit) = (self.read_bytes as u64, MAX_HELD_READ_BYTES as u64);
+        let own_bytes = self.trade.parts[self.decider].body.size();
+        let limit = MAX_HELD_READ_BYTES - own_bytes.saturating_sub(MAX_SMALL_TRADE_BYTES);
+        if self.read_bytes > limit {
+            let (size, limit) = (self.read_bytes as u64, limit as u64);
             let too_large = Rejection::TransactionTooLarge { size, limit };
             return drop(self.on_rejected(self.results.len() - 1, too_large, errand));
         }

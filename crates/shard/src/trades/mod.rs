@@ -66,7 +66,7 @@ impl Trades {
         let Some(pending) = traffic.requests_mut().get_mut(key) else { return };
         pending.stage_timer().enter(Stage::Replication, view.now());
         let Operation::Trade(trade) = pending.operation().clone() else { return };
-        if let Err(rejection) = edgeward_schema::trade::check(&trade) {
+        if let Err(rejection) = edgeward_schema::trade::check(&trade, view.catalog().level) {
             return traffic.fail(key, Failure::Rejected(rejection), view);
         }
         self.last_number += 1;

@@ -41,6 +41,8 @@ impl Answers {
     pub(crate) fn asked(&mut self, node: NodeId, ticket: Ticket, request: &Request, now: Micros) {
         let write =
             if let Operation::Write { id, .. } = request.operation { Some(id) } else { None };
+        // The cluster's own writes have that ID too.
+        let write = write.filter(|id| *id != RequestId::REPEATABLE);
         if let Some(id) = write {
             self.writes.entry(id).or_default().attempts.insert(ticket, now);
         }

@@ -29,7 +29,7 @@ pub(super) fn check_tick(before: &Sight, after: &Sight, clock: Clock) -> Result<
         return Err(format!("key {key} expired early"));
     }
     let is_late = has_ended(after, clock) || due_keys(after, clock).next().is_some();
-    if is_late && after.holds.is_empty() {
+    if is_late && after.holds.is_empty() && !after.is_sealed {
         return Err("something outlived its time, although nothing is held".into());
     }
     Ok(())

@@ -149,8 +149,8 @@ impl History {
             return;
         }
         let (write, expiry) = match body.decode().expect("clients send valid writes") {
-            Write::Trade { .. } => unreachable!("no client sends one"),
-            Write::DeletePartition => (Some(history::Write::DeletePartition), None),
+            Write::Trade { .. } | Write::Seal => unreachable!("no client sends one"),
+            Write::DeletePartition | Write::Drop => (Some(history::Write::DeletePartition), None),
             Write::Restore(_) => unreachable!("clients do not restore"),
             Write::ExpirePartition(_) => (None, Some(history::Write::DeletePartition)),
             Write::Transaction(it) => {
@@ -310,7 +310,9 @@ fn change(change: &Change) -> history::Change {
         Edit::Put { key, value, .. } => Some((number(key), Some(Value::of(value)))),
         Edit::Deleted { key, .. } => Some((number(key), None)),
         Edit::PartitionDeleted { .. } => None,
-        Edit::Traded { .. } | Edit::ExpiryBefore { .. } => unreachable!("no watcher sees it"),
+        Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {
+            unreachable!("no watcher sees it")
+        }
     };
     match change.edits.iter().map(edit).collect() {
         Some(edits) => history::Change::Edits { version, edits },

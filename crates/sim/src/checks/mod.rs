@@ -5,6 +5,7 @@ mod answers;
 mod commits;
 mod disks;
 mod durability;
+mod editions;
 mod expiry;
 mod floods;
 mod history;
@@ -71,6 +72,7 @@ pub(crate) struct Checks {
     pub(crate) durability: durability::Durability,
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
+    pub(crate) editions: editions::Editions,
     pub(crate) floods: floods::Floods,
     pub(crate) history: history::History,
     pub(crate) hosts: hosts::Hosts,
@@ -89,6 +91,7 @@ impl Checks {
             durability: durability::Durability::new(plan, topology),
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
+            editions: editions::Editions::default(),
             floods: floods::Floods::default(),
             history: history::History::default(),
             hosts: hosts::Hosts::new(plan),

@@ -23,6 +23,7 @@ pub(super) struct Shadow {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sight {
     pub(super) version: u64,
+    pub(super) is_sealed: bool,
     pub(super) items: Items,
     pub(super) expiries_ms: Vec<(Key, u64)>,
     /// When the whole partition expires.
@@ -54,7 +55,7 @@ impl Shadow {
 
     fn look(&mut self) -> Sight {
         let (version, is_deleted) = (self.state.version().0, self.state.is_deleted());
-        let mut sight = Sight { version, ..Sight::default() };
+        let mut sight = Sight { version, is_sealed: self.state.is_sealed(), ..Sight::default() };
         let mut unread = Some(Bytes::new());
         while let Some(start) = unread {
             let page = self.state.export(&start, &mut self.pages).expect("no page is read");

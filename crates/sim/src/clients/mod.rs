@@ -145,6 +145,7 @@ impl Cluster {
         let catalog = self.node(node).expect("it runs").catalog().clone();
         let partition = self.clients.calls[number].partition;
         self.checks.replaced.asked(ticket, partition, &request.operation, &catalog);
+        self.checks.editions.asked(&request.operation);
         self.clients.attempts.insert(ticket, (number, now));
         self.checks.answers.asked(node, ticket, &request, now);
         if let (Operation::Trade(trade), true) = (&request.operation, self.plan.has_trades) {
@@ -212,6 +213,9 @@ impl Cluster {
         let (number, began) = self.clients.attempts.remove(&ticket).expect("it was owed");
         let call = &self.clients.calls[number];
         let (span, operation) = (began..self.agenda.now(), &call.operation);
+        if let Some(it) = call.partition {
+            self.checks.editions.ended((&self.addresses[it], operation), began, &result)?;
+        }
         match call.partition {
             _ if let (Operation::Trade(trade), true) = (operation, self.plan.has_trades) => {
                 self.checks.trades.answered((ticket, trade), &result, self.plan.first_level())?;

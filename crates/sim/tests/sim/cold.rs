@@ -56,7 +56,7 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => {
             Operation::Read(Read::Get { key: "k01".into() })
         }
-        Operation::Read(Read::Get { .. }) => scan(),
+        Operation::Read(Read::Get { .. } | Read::GetBoth { .. }) => scan(),
         Operation::Read(Read::Scan { .. }) => {
             Operation::Read(Read::ReverseScan { start, end, limit: 0 })
         }

@@ -24,8 +24,17 @@ fn put() -> Write {
 
 fn restore(mark: u64, replaces: Replaces, is_last: bool) -> Write {
     let (number, items, provisional_ttls_ms, source, unsettled) = Default::default();
-    let part =
-        Restore { mark, number, replaces, is_last, items, provisional_ttls_ms, source, unsettled };
+    let part = Restore {
+        mark,
+        number,
+        replaces,
+        is_last,
+        items,
+        provisional_ttls_ms,
+        source,
+        unsettled,
+        terms: None,
+    };
     Write::Restore(Box::new(part))
 }
 

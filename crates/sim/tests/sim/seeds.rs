@@ -8,8 +8,14 @@ use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
 const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
-const OF_SEEDS_WITH_TRADES: [Rare; 4] =
-    [Rare::Traded, Rare::DueBesideHold, Rare::LevelRose, Rare::KeyspaceClosed];
+const OF_SEEDS_WITH_TRADES: [Rare; 6] = [
+    Rare::Traded,
+    Rare::DueBesideHold,
+    Rare::LevelRose,
+    Rare::KeyspaceClosed,
+    Rare::Published,
+    Rare::PublishedAmidFaults,
+];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {

@@ -5,6 +5,7 @@ mod endings;
 mod expiry;
 mod known_issues;
 mod neighbours;
+mod restores;
 
 use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,

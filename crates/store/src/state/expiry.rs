@@ -25,7 +25,7 @@ impl State {
     /// When the whole partition expires, if that is known.
     #[inline]
     pub fn end_ms(&self) -> Option<u64> {
-        let is_open = self.contents.stage == super::Stage::Open;
+        let is_open = self.contents.stage == super::Stage::Open && !self.is_sealed();
         Some(self.contents.deletion_ms()).filter(|it| *it != NEVER && is_open)
     }
 
@@ -130,7 +130,10 @@ impl Contents {
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<bool, Damage> {
-        if self.keys.next_expiry_ms() > self.now_ms || !clock.is_agreed || self.level < Level::THIRD
+        if self.keys.next_expiry_ms() > self.now_ms
+            || !clock.is_agreed
+            || self.level < Level::THIRD
+            || self.is_sealed
         {
             return Ok(false);
         }

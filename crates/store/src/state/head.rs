@@ -14,6 +14,7 @@ use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
+use crate::trade_record::PackedRecord;
 use crate::{Damage, Level, RestoreTime, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
@@ -83,12 +84,18 @@ impl Contents {
         if let Some(history) = &mut self.history {
             history.seal(sealer);
         }
-        if self.level != Level::default() || self.holds.is_some() {
-            sealer.head.push(self.level.above_first);
+        // What a later level has added is left out, as long as all that follows is empty too.
+        let (head, has_fourth) = (&mut sealer.head, self.is_sealed || self.trades.is_some());
+        if self.level != Level::default() || self.holds.is_some() || has_fourth {
+            head.push(self.level.above_first);
         }
-        if let Some(holds) = &self.holds {
-            sealer.head.string(&holds.encode());
+        if self.holds.is_some() || has_fourth {
+            head.string(&self.holds.as_deref().map(Holds::encode).unwrap_or_default());
         }
+        if has_fourth {
+            head.push(self.is_sealed.into());
+        }
+        self.trades.iter().for_each(|it| it.seal(head));
     }
 
     fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
@@ -123,9 +130,14 @@ impl Contents {
                 _ => Some(Box::new(History::open(head, ledger)?)),
             },
             level: Level { above_first: head.byte().unwrap_or(0) },
-            holds: match head.is_empty() {
+            holds: match if head.is_empty() { &[] } else { head.string()? } {
+                [] => None,
+                holds => Some(Box::new(Holds::decode(holds)?)),
+            },
+            is_sealed: head.byte().unwrap_or(0) != 0,
+            trades: match head.is_empty() {
                 true => None,
-                false => Some(Box::new(Holds::decode(head.string()?)?)),
+                false => Some(Box::new(PackedRecord::open(head)?)),
             },
         })
     }

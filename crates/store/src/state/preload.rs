@@ -86,6 +86,10 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         match read {
             Read::Get { key } => contents.keys.preload_value(key, &mut pager),
+            Read::GetBoth { key, other } => {
+                contents.keys.preload_value(key, &mut pager)?;
+                contents.keys.preload_value(other, &mut pager)
+            }
             Read::Scan { start, end, limit } | Read::ReverseScan { start, end, limit } => {
                 let (range, limit) = (KeyRange::new(start, end), at_most(*limit, MAX_SCAN_ITEMS));
                 contents.keys.preload_scan(range, direction(read), limit, &mut pager)
@@ -173,7 +177,9 @@ impl Contents {
             Ok(
                 WriteView::DeletePartition
                 | WriteView::ExpirePartition(_)
-                | WriteView::Trade { .. },
+                | WriteView::Trade { .. }
+                | WriteView::Seal
+                | WriteView::Drop,
             )
             | Err(_) => {
                 return Ok(());

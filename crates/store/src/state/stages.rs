@@ -18,7 +18,7 @@ use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
     Damage, Finding, Item, Obstacle, PageId, Pages, Rejection, Replaces, RequestId, Restore,
-    RestoreTime, Retention, Summary, Version, Written,
+    RestoreTime, Retention, Summary, TradeRecord, Version, Written,
 };
 
 /// How many finished restores a partition knows again, so that running one again undoes nothing.
@@ -52,6 +52,9 @@ pub struct Export {
     /// Its holds and decisions, encoded, in the last page. Only the node that has read it has this.
     #[serde(skip)]
     pub unsettled: Bytes,
+    /// If the state counts them. Likewise.
+    #[serde(skip)]
+    pub trades: Option<TradeRecord>,
 }
 
 /// The restores that a partition has taken. Few have any, so it is boxed.
@@ -70,6 +73,7 @@ pub(super) struct Restores {
 
 impl Restore {
     /// The number of a part that loads nothing. From level 3, it succeeds if its restore is under way there.
+    /// Otherwise it meets the guard's objection, if a first part would.
     pub const PROBE: u32 = u32::MAX;
 
     /// Whether an earlier run left alone the partition that has these `marks`. It left its mark there, inverted.
@@ -162,6 +166,7 @@ impl State {
             provisional_ttls_ms,
             next,
             unsettled,
+            trades: contents.counted_trades(),
         }))
     }
 
@@ -174,8 +179,10 @@ impl State {
         let provisional_ttls_ms = ttls.collect();
         let items = spared.items.into_iter().map(|(item, _)| item).collect();
         let (summary, deleted, next) = (contents.summary(), contents.deleted, spared.next);
-        let unsettled = Bytes::new();
-        (Export { summary, deleted, items, provisional_ttls_ms, next, unsettled }, spared.gaps)
+        (
+            Export { summary, deleted, items, provisional_ttls_ms, next, ..Export::default() },
+            spared.gaps,
+        )
     }
 
     /// For [`State::export_spared`] alone: the keys in one page of a state whose head is lost.
@@ -230,7 +237,7 @@ impl Contents {
             it.awaits_trades =
                 self.stage == Stage::Restoring && (it.awaits_trades || !part.unsettled.is_empty());
         }
-        Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
+        Ok(Ok(Written::nothing(self.version)))
     }
 
     /// The answer to a request that finished the last restore, if it comes again. That restore made its ID
@@ -240,9 +247,8 @@ impl Contents {
         let last = self.restores.as_deref().filter(|it| it.time.refuses(id) && is_restore(body))?;
         let WriteView::Restore(part) = WriteView::parse(body).ok()? else { return None };
         let is_same = part.mark == last.mark && part.number.checked_add(1) == Some(last.parts);
-        let written =
-            Written { version: self.version, failed_condition: None, results: Vec::new() };
-        (is_same && part.is_last && self.stage == Stage::Open).then_some(written)
+        (is_same && part.is_last && self.stage == Stage::Open)
+            .then(|| Written::nothing(self.version))
     }
 
     fn restore_marks(&self) -> Vec<u64> {
@@ -285,15 +291,33 @@ impl Contents {
             {
                 None
             }
+            _ if (is_allowed || self.stage != Stage::Open)
+                && let Some(objection) = self.objection_to(part) =>
+            {
+                Some(objection)
+            }
             _ if part.number > self.parts_applied(part.mark) => Some(Obstacle::Overtaken),
             Stage::Open if !is_allowed => Some(Obstacle::Occupied),
             _ => None,
         }
     }
 
+    /// One that has yet to load anything has lost its trades with its keys, so there is nothing to compare.
+    fn objection_to(&self, part: &Restore) -> Option<Obstacle> {
+        let is_first =
+            [0, Restore::PROBE].contains(&part.number) && self.parts_applied(part.mark) == 0;
+        let is_lost =
+            self.stage == Stage::Restoring && self.restores.as_ref().is_none_or(|it| it.parts == 0);
+        (is_first && !is_lost)
+            .then(|| part.objection(self.trade_record(self.now_ms), self.is_finished()))?
+    }
+
     fn begin_restore(&mut self, part: &Restore, pager: &mut Pager) {
         let earlier_marks = self.restore_marks();
         self.keys.clear(pager.ledger);
+        if self.counts_trades() || part.terms.is_some() {
+            self.set_trades(&part.trades(self.now_ms));
+        }
         // An issued name that has finished leaves no trace, so nobody knows what it had applied.
         if self.ends_ms.is_some() && self.version == Version(0) {
             self.retention.refuse(0..self.now_ms, self.now_ms);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Contents;
 use crate::body::{ActionView, WriteView};
 use crate::holds::{Holds, Unsettled};
-use crate::limits::{MAX_STRANDED_BYTES, MAX_TRADE_PARTS};
+use crate::limits::{MAX_STRANDED_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
 use crate::paged::Pager;
 use crate::transaction::Plan;
 use crate::{Clock, Damage, Party, RequestId, Restore, Version};
@@ -37,7 +37,8 @@ impl Restore {
             return Some(Holds::default());
         }
         // The last hold that a partition takes may go past its limit.
-        let is_sound = |it: &Holds| it.have_deciders() && it.memory() <= 2 * MAX_STRANDED_BYTES;
+        let most = MAX_STRANDED_BYTES + 2 * MAX_TRADE_BYTES;
+        let is_sound = |it: &Holds| it.have_deciders() && it.memory() <= most;
         Holds::decode(&self.unsettled).filter(is_sound)
     }
 }

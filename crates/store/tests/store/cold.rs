@@ -36,11 +36,11 @@ macro_rules! kinds {
 }
 
 kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish);
-kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade);
+kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Seal, Drop);
 kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
 kinds!(Action: Put, Delete, Add, Get, Max, DeleteRange);
-kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor);
+kinds!(Read: Get, Scan, Outcome, ReverseScan, Count, OutcomeFor, GetBoth);
 
 /// Draws what reaches furthest: ranges of many leaves, mass expiry, large values and late IDs.
 struct Dice {
@@ -54,6 +54,8 @@ struct Dice {
     restore: Option<(u64, u32)>,
     /// The attempts at trades that may hold keys.
     prepared: Vec<RequestId>,
+    /// Little can follow a seal, so it comes last.
+    may_seal: bool,
     drawn: BTreeSet<&'static str>,
 }
 
@@ -65,9 +67,19 @@ impl Dice {
             2 => (20_000, &[300, 1]),
             _ => (300, &[1, 900, 9000]),
         };
-        let (random, (sent, restore, prepared, drawn)) =
+        let (random, (sent, restore, prepared, may_seal, drawn)) =
             (SmallRng::seed_from_u64(seed), Default::default());
-        Self { random, now_ms: START_MS, key_count, value_sizes, sent, restore, prepared, drawn }
+        Self {
+            random,
+            now_ms: START_MS,
+            key_count,
+            value_sizes,
+            sent,
+            restore,
+            prepared,
+            may_seal,
+            drawn,
+        }
     }
 
     fn below(&mut self, bound: u32) -> u32 {
@@ -189,6 +201,7 @@ impl Dice {
                 _ if self.restore.is_some() && self.below(4) > 0 => self.restore_part(),
                 0 => self.restore_part(),
                 1 => Write::DeletePartition,
+                3..20 if self.may_seal => self.pick(&[Write::Seal, Write::Drop]),
                 2 => Write::ExpirePartition(self.pick(&[None, Some(3000)])),
                 3..50 => self.bulk(),
                 _ => {
@@ -243,6 +256,7 @@ impl Dice {
             items,
             provisional_ttls_ms,
             unsettled: Default::default(),
+            terms: None,
         };
         Write::Restore(Box::new(part))
     }
@@ -290,6 +304,7 @@ impl Dice {
         let ((start, end), limit) = (self.range(), self.pick(&[0, 1, 1, 7, 7, 100]));
         let id = if self.sent.is_empty() { self.id() } else { self.earlier().0 };
         let read = match self.below(6) {
+            0 if limit % 2 == 1 => Read::GetBoth { key: self.key(), other: start },
             0 => Read::Get { key: self.key() },
             1 => Read::Scan { start, end, limit },
             2 => Read::ReverseScan { start, end, limit },
@@ -349,7 +364,8 @@ fn play(seed: u64, levels: [Level; 2]) -> BTreeSet<&'static str> {
     let mut twins = Twins { cold: new(), warm: new(), pages: Distant::default() };
     // In most histories every step is cold. The others mix pages in memory with stored ones.
     let ways = if seed % 3 == 2 { 8 } else { 1 };
-    for step in 0..500 {
+    for step in 0..530 {
+        dice.may_seal = step >= 500;
         let (command, read, (start, _)) = (dice.command(levels), dice.read(), dice.range());
         let (what, bytes) = (format!("seed {seed}, step {step}"), command.encode());
         twins.chill(dice.below(ways));

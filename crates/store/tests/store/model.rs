@@ -86,6 +86,7 @@ impl Model {
                 let next = next.map(|item| item.key.clone());
                 Finding::Items { items, next }
             }
+            Read::GetBoth { .. } => unreachable!("only the directory is asked this"),
             Read::OutcomeFor(..) => unreachable!("senders are tested through the frontend"),
             Read::Outcome(id) if self.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);
@@ -169,7 +170,7 @@ impl Model {
     fn write(&mut self, write: Write) -> Outcome {
         let (mut failed_condition, mut results) = (None, Vec::new());
         match write {
-            Write::Trade { .. } => unreachable!("none is drawn"),
+            Write::Trade { .. } | Write::Seal | Write::Drop => unreachable!("none is drawn"),
             Write::Restore(_) => unreachable!("restores are tested in `stages`"),
             Write::DeletePartition => self.delete_partition(false),
             Write::ExpirePartition(ttl) => {
@@ -238,7 +239,8 @@ impl Model {
                     }
                     Edit::PartitionDeleted { .. }
                     | Edit::Traded { .. }
-                    | Edit::ExpiryBefore { .. } => {
+                    | Edit::ExpiryBefore { .. }
+                    | Edit::SumBefore(_) => {
                         unreachable!("no action does that")
                     }
                 }

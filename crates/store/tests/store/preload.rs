@@ -141,6 +141,7 @@ fn the_parts_of_a_restore_find_their_leaves() {
             },
             items: (0..50).map(item).collect(),
             unsettled: Default::default(),
+            terms: None,
         };
         write_cold(&mut state, &mut pages, &Write::Restore(Box::new(part)));
     }

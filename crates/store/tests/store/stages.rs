@@ -26,6 +26,7 @@ fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
         items,
         provisional_ttls_ms: [].into(),
         unsettled: Default::default(),
+        terms: None,
     }))
 }
 
@@ -47,6 +48,7 @@ fn restore_backup(original: &mut Replica, copy: &mut Replica) {
         items,
         provisional_ttls_ms,
         unsettled: Default::default(),
+        terms: None,
     };
     copy.write(&Write::Restore(Box::new(part))).expect("the copy is empty");
 }

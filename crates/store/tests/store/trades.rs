@@ -9,11 +9,11 @@ fn party() -> Party {
     Party { keyspace: "local".into(), name: text("other") }
 }
 
-fn part(actions: impl IntoIterator<Item = Action>) -> Body {
+pub(crate) fn part(actions: impl IntoIterator<Item = Action>) -> Body {
     Body::encode(&actions_only(actions)).expect("it is within the limits")
 }
 
-fn decision(attempt: RequestId) -> Body {
+pub(crate) fn decision(attempt: RequestId) -> Body {
     let (holders, verdict) = (vec![party()], Verdict::Prepared(Prepared::default()));
     let step = TradeStep::Decide(Decision { attempt, fingerprint: 7, holders, verdict });
     Body::of_trade(Some(&part([add("gold", 1)])), step)
@@ -31,23 +31,23 @@ impl Replica {
     }
 
     /// Every step is followed by a restart, so all that it leaves must be in the head.
-    fn step(&mut self, id: RequestId, part: Option<&Body>, step: TradeStep) -> Outcome {
+    pub(crate) fn step(&mut self, id: RequestId, part: Option<&Body>, step: TradeStep) -> Outcome {
         let outcome = self.send(id, Body::of_trade(part, step));
         self.reopen();
         outcome
     }
 
-    fn prepare_as(&mut self, attempt: RequestId, action: Action) -> Outcome {
+    pub(crate) fn prepare_as(&mut self, attempt: RequestId, action: Action) -> Outcome {
         let step = TradeStep::Prepare { decider: party(), others: vec![party()] };
         self.step(attempt, Some(&part([action])), step)
     }
 
-    fn hold(&mut self, action: Action) -> RequestId {
+    pub(crate) fn hold(&mut self, action: Action) -> RequestId {
         let attempt = self.next_id();
         self.prepare_as(attempt, action).map(|_| attempt).expect("nothing is in its way")
     }
 
-    fn end(&mut self, attempt: RequestId, step: TradeStep) {
+    pub(crate) fn end(&mut self, attempt: RequestId, step: TradeStep) {
         self.step(attempt, None, step).expect("it cannot fail");
     }
 }
@@ -330,6 +330,7 @@ fn empty_restore() -> Write {
         items: vec![],
         provisional_ttls_ms,
         unsettled: Default::default(),
+        terms: None,
     };
     Write::Restore(Box::new(restore))
 }

@@ -44,6 +44,7 @@ impl Pair {
             items,
             provisional_ttls_ms: [].into(),
             unsettled: Default::default(),
+            terms: None,
         };
         _ = self.write(id, &Write::Restore(Box::new(part)), clock);
     }

@@ -48,14 +48,15 @@ namespace Edgeward.Net
         /// <summary>Fetches it again if it lacks the site. A node then asks the root, and refuses for good only if that lacks it too.</summary>
         public Task<Topology> InsistAsync(Topology first, string site, string token, CancellationToken cancellationToken)
         {
-            bool fitsHeader = !string.IsNullOrEmpty(site) && site.All(it => it >= ' ' && it <= '~');
-            if (!fitsHeader || first.Zones.Any(zone => zone.Sites.Contains(site))) return Task.FromResult(first);
+            if (!FitsHeader(site) || first.HasSite(site)) return Task.FromResult(first);
             return SearchAsync(_seeds, _timeout, token, cancellationToken, site);
         }
 
-        /// <summary>Like <see cref="FetchAsync"/>, for a client that has a topology.</summary>
-        public Task<Topology> RefreshAsync(Topology known, IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken) =>
-            SearchAsync(preferred.Concat(UsableSeeds(known)), _timeout, token, cancellationToken);
+        /// <summary>Like <see cref="FetchAsync"/>, for a client that has a topology. A node that lacks <paramref name="site"/> asks the root.</summary>
+        public Task<Topology> RefreshAsync(Topology known, IEnumerable<Uri> preferred, string token, CancellationToken cancellationToken, string site) =>
+            SearchAsync(preferred.Concat(UsableSeeds(known)), _timeout, token, cancellationToken, FitsHeader(site) ? site : null);
+
+        private static bool FitsHeader(string site) => !string.IsNullOrEmpty(site) && site.All(it => it >= ' ' && it <= '~');
 
         /// <summary>Leaves out the addresses of removed nodes, whose certificates are still valid. If that leaves none, the nodes take their place. It must be shown every topology.</summary>
         public IEnumerable<Uri> UsableSeeds(Topology known)

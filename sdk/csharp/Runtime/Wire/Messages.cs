@@ -19,18 +19,22 @@ namespace Edgeward.Wire
 
     internal struct TransferRecordMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? key = null, Bytes? value = null, long? version = null) =>
-            to.Text(1, keyspace).Blob(2, partition).Blob(3, key).Blob(4, value).Integer(5, version);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? key = null, Bytes? value = null, long? version = null, string sourceKeyspace = null, Bytes? sourceKey = null) =>
+            to.Text(1, keyspace).Blob(2, partition).Blob(3, key).Blob(4, value).Integer(5, version).Text(6, sourceKeyspace).Blob(7, sourceKey);
         public string Keyspace => _keyspace.Text();
         public Bytes Partition => _partition.Blob();
         public Bytes Key => _key.Blob();
         public Bytes Value => _value.Blob();
         public long Version => _version.Integer;
+        public string SourceKeyspace => _sourceKeyspace.Text();
+        public Bytes SourceKey => _sourceKey.Blob();
         private readonly ProtoReader _keyspace;
         private readonly ProtoReader _partition;
         private readonly ProtoReader _key;
         private readonly ProtoReader _value;
         private readonly ProtoReader _version;
+        private readonly ProtoReader _sourceKeyspace;
+        private readonly ProtoReader _sourceKey;
         public TransferRecordMessage(ProtoReader from) : this()
         {
             while (from.MoveNext())
@@ -42,6 +46,8 @@ namespace Edgeward.Wire
                     case 3: _key = from; break;
                     case 4: _value = from; break;
                     case 5: _version = from; break;
+                    case 6: _sourceKeyspace = from; break;
+                    case 7: _sourceKey = from; break;
                 }
             }
         }

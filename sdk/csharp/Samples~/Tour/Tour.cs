@@ -108,7 +108,7 @@ namespace Edgeward.Samples
 
             await ada.TransferAsync("item/lantern", bob);
 
-            // Do this when a player logs in, and after a TransferException whose reason is Interrupted.
+            // If you use BeginTransferAsync, do this when a player logs in.
             foreach (Transfer transfer in await ada.GetUnfinishedTransfersAsync()) await transfer.FinishAsync();
             Console.WriteLine($"Bob's lantern is {(await bob.GetAsync("item/lantern")).Value}");
 

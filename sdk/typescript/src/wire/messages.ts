@@ -132,6 +132,8 @@ export interface TransferRecordOut {
   readonly key: Bytes;
   readonly value: Bytes;
   readonly version?: bigint;
+  readonly sourceKeyspace: string;
+  readonly sourceKey: Bytes;
 }
 
 export function writeTransferRecord(to: Writer, it: TransferRecordOut): Writer {
@@ -140,6 +142,8 @@ export function writeTransferRecord(to: Writer, it: TransferRecordOut): Writer {
   to.bytes(3, it.key);
   to.bytes(4, it.value);
   to.uint64(5, it.version);
+  to.text(6, it.sourceKeyspace);
+  to.bytes(7, it.sourceKey);
   return to;
 }
 
@@ -578,16 +582,20 @@ export interface TransferRecord {
   key: string;
   value: Uint8Array;
   version: bigint;
+  sourceKeyspace: string;
+  sourceKey: string;
 }
 
 export function readTransferRecord(from: Reader): TransferRecord {
-  const it: TransferRecord = { keyspace: "", partition: "", key: "", value: EMPTY, version: 0n };
+  const it: TransferRecord = { keyspace: "", partition: "", key: "", value: EMPTY, version: 0n, sourceKeyspace: "", sourceKey: "" };
   for (let field; (field = from.next());) {
     if (field === 1) it.keyspace = from.text();
     else if (field === 2) it.partition = from.text();
     else if (field === 3) it.key = from.text();
     else if (field === 4) it.value = from.bytes();
     else if (field === 5) it.version = from.uint64();
+    else if (field === 6) it.sourceKeyspace = from.text();
+    else if (field === 7) it.sourceKey = from.text();
   }
   return it;
 }

@@ -1,4 +1,4 @@
-// The `TransferRecord` of edgeward.proto: a transfer's ticket, or its parcel.
+// The `TransferRecord` of edgeward.proto: a transfer's parcel, or a ticket from before level 4.
 
 import { readTransferRecord, writeTransferRecord } from "./messages.js";
 import { Reader, encode } from "./protobuf.js";
@@ -9,15 +9,16 @@ export interface TransferRecord {
   name: string;
   key: string;
   /** A parcel's item. */
-  value?: Uint8Array;
+  value: Uint8Array;
   /** In a ticket: the version of the source's key that is being moved. */
   version?: bigint;
+  /** Where the item left. They are empty in a parcel that has a ticket. */
+  sourceKeyspace: string;
+  sourceKey: string;
 }
 
-export function writeRecord({ keyspace, name, key, value, version }: TransferRecord): Uint8Array {
-  return encode((to) =>
-    writeTransferRecord(to, { keyspace, partition: name, key, value: value ?? "", version }),
-  );
+export function writeRecord({ name, ...rest }: TransferRecord): Uint8Array {
+  return encode((to) => writeTransferRecord(to, { ...rest, partition: name }));
 }
 
 export function readRecord(bytes: Uint8Array): Required<TransferRecord> {

@@ -3,13 +3,13 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Tally, Target};
+use edgeward_backup::{Backup, Place, Restored, Tally, Target};
 use serde_json::json;
 
 use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use super::schedule::Schedule;
-use super::transfers::{warn_of_cut, warn_of_loose_ends, warn_of_others, warn_of_transfers};
+use super::transfers::warn_of_cut;
 use super::{Run, bytes};
 use crate::connection::Options;
 
@@ -46,9 +46,9 @@ enum Action {
 
 #[derive(clap::Args)]
 pub(crate) struct Restore {
-    /// As `edgeward backup list` shows it
+    /// As `edgeward backup list` shows it. A whole restore also takes the rest of its cut, from the same folder
     backup: String,
-    /// It is created if need be [default: the backup's own]
+    /// Restore only this backup of its cut, and into this keyspace. It is created if need be
     #[arg(long, value_name = "KEYSPACE")]
     into: Option<String>,
     /// Restore only this partition, such as to roll one player back. It may be given several times
@@ -57,10 +57,10 @@ pub(crate) struct Restore {
     /// Replace partitions that have keys, and lose what they hold now
     #[arg(long)]
     overwrite: bool,
-    /// Also delete every partition that is not in the backup, so that no item exists twice
+    /// Take whole keyspaces back, at one moment. Their old editions keep their data until you drop them
     #[arg(long, requires = "overwrite", conflicts_with = "partition")]
     delete_others: bool,
-    /// Go on although the restore has named partitions, trades or transfers whose items it may lose or double
+    /// Go on although the restore has named partitions or keyspaces whose items it may lose or double
     #[arg(long)]
     accept_loss: bool,
     /// Repeating a restore resumes it. To load the same backup afresh, give a new label
@@ -118,55 +118,63 @@ impl Run for Restore {
             pacing,
         } = self;
         let (backup, admin) = (open(&backup).await?, pacing.connect(options).await?);
-        let keyspace = into.unwrap_or_else(|| backup.manifest.keyspace.clone());
         let partitions = partition.into_iter().map(bytes).collect();
+        let accept_loss = accept_loss.then_some::<fn(&str)>(|risk| eprintln!("warning: {risk}"));
         let target =
-            Target { keyspace, overwrite, delete_others, accept_loss, label, sites, partitions };
+            Target { into, overwrite, delete_others, accept_loss, label, sites, partitions };
         let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
-        warn_of_transfers(&restored.stray_transfers);
-        warn_of_cut(&backup.manifest);
-        warn_of_loose_ends(&restored.loose_ends);
-        for name in &backup.manifest.cut_with {
-            eprintln!(
-                "note: {name} is of the same cut. Restore it too, if items move between the two"
-            );
-        }
-        let Tally { loaded, done_before, finished, occupied, unpinned, .. } = restored.tally;
-        let is_whole = occupied.is_empty() && unpinned.is_empty();
-        let occupied: Vec<_> = occupied.iter().map(|name| printable(name)).collect();
-        let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
-        let others: Vec<_> = restored.others.iter().map(|name| printable(name)).collect();
-        warn_of_others(keyspace, &others);
-        if output.is_json {
-            output.line(json!({
-                "others": others, "deleted": restored.deleted,
-                "loaded": loaded, "done_before": done_before, "occupied": occupied,
-                "missing": missing, "finished": finished, "unpinned": unpinned,
-            }))?;
-            return Ok(is_whole);
-        }
-        output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
-        if restored.deleted > 0 {
-            output.line(format!("Deleted {} that are not in the backup.", restored.deleted))?;
-        }
-        if finished > 0 {
-            output.line(format!(
-                "{finished} have issued names whose lifetime is over, and were left out."
-            ))?;
-        }
-        if done_before > 0 {
-            let advice = "To load them afresh, give a new --label";
-            output.line(format!("An earlier run had restored {done_before}. {advice}."))?;
-        }
-        if !missing.is_empty() {
-            output.line(format!("The backup is partial: it lacks {}.", missing.join(", ")))?;
-        }
-        if !occupied.is_empty() {
-            output.line("These had keys when this restore first met them, and were left alone. --overwrite replaces them:")?;
-            occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
-        }
-        Ok(is_whole)
+        let Tally { occupied, traded, unpinned, .. } = &restored.tally;
+        report(&restored, &backup.manifest.missing, output)?;
+        Ok(occupied.is_empty() && traded.is_empty() && unpinned.is_empty())
     }
+}
+
+fn report(restored: &Restored, missing: &[String], output: &mut Output) -> Result<()> {
+    let Restored { keyspaces, tally, published, replaced, others } = restored;
+    let Tally { loaded, done_before, finished, occupied, traded, unpinned, .. } = tally;
+    let [others, occupied, traded] = [others, occupied, traded]
+        .map(|names| Vec::from_iter(names.iter().map(|it| printable(it))));
+    let keyspace = keyspaces.join(", ");
+    if let Some(first) = others.first() {
+        eprintln!(
+            "warning: {} partitions, such as {keyspace}/{first}, are not in the backup and were left \
+             alone. --overwrite --delete-others leaves them out, and --json names them all",
+            others.len()
+        );
+    }
+    if output.is_json {
+        return output.line(json!({
+            "loaded": loaded, "done_before": done_before, "finished": finished, "missing": missing,
+            "occupied": occupied, "traded": traded, "others": others, "unpinned": unpinned,
+            "published": published, "replaced": replaced,
+        }));
+    }
+    output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
+    if *finished > 0 {
+        output.line(format!("{finished} are matches that have finished, and were left out."))?;
+    }
+    if *done_before > 0 {
+        let advice = "To load them afresh, give a new --label";
+        output.line(format!("An earlier run had restored {done_before}. {advice}."))?;
+    }
+    if !missing.is_empty() {
+        output.line(format!("The backup is partial: it lacks {}.", missing.join(", ")))?;
+    }
+    for edition in replaced {
+        output.line(format!(
+            "{edition} keeps what was there before, until `edgeward keyspace drop {edition}`."
+        ))?;
+    }
+    for (names, why) in [
+        (occupied, "had keys when this restore first met them, and were left alone. --overwrite"),
+        (traded, "have traded since the backup, and were left alone. --accept-loss"),
+    ] {
+        if !names.is_empty() {
+            output.line(format!("These {why} replaces them:"))?;
+        }
+        names.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
+    }
+    Ok(())
 }
 
 pub(super) async fn open(location: &str) -> Result<Backup> {

@@ -20,7 +20,7 @@ pub(crate) struct Args {
 enum Action {
     /// List the forked replicas of the nodes that answer. It changes nothing
     List(Pacing),
-    /// Back up the newest of each partition, and then drop them all
+    /// Back up the newest of each partition, and then drop the copies that it stands for
     ///
     /// The partitions go on without those writes. Load the backup with `edgeward restore`: with --into to
     /// compare the two histories, or with --overwrite to go back to this one.
@@ -28,6 +28,9 @@ enum Action {
         /// A folder, or s3://BUCKET/PREFIX
         #[arg(long, value_name = "LOCATION")]
         to: String,
+        /// Also drop the copies that cannot be saved: damaged ones, and those of the cluster's own partitions
+        #[arg(long)]
+        accept_loss: bool,
         #[command(flatten)]
         pacing: Pacing,
     },
@@ -39,17 +42,28 @@ impl Run for Args {
         let admin = pacing.connect(options).await?;
         let all = Forks::find(&admin).await?;
         list(&all, output)?;
-        if let Action::Release { to, .. } = &self.action {
+        let mut is_whole = true;
+        if let Action::Release { to, accept_loss, .. } = &self.action {
             let root = Place::open(to)?;
-            for forks in &all {
+            for mut forks in all {
                 if let Some(backup) = forks.save(&admin, &root).await? {
                     show(&backup, "complete", output)?;
                 }
-                options.footprint.add();
-                forks.release(&admin).await?;
+                for (name, node) in if *accept_loss { Vec::new() } else { forks.spare_unsaved() } {
+                    let (keyspace, name) = (&forks.keyspace, printable(&name));
+                    eprintln!(
+                        "warning: the copy of {keyspace}/{name} on n{node} cannot be saved, so it is kept. \
+                         Copy that node's data folder if you need it, and add --accept-loss to drop it."
+                    );
+                    is_whole = false;
+                }
+                if !forks.copies.is_empty() {
+                    options.footprint.add();
+                    forks.release(&admin).await?;
+                }
             }
         }
-        Ok(true)
+        Ok(is_whole)
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use edgeward_backup::{Admin, Pace};
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     Keyspace, ListKeyspacesResponse, ListPartitionsRequest, ListPartitionsResponse,
@@ -15,7 +16,7 @@ use super::output::{Output, printable};
 use super::{Run, bytes};
 use crate::connection::Options;
 
-const HEADING: &str = "NAME\tF_D\tF_Z\tRESULTS KEPT\tZONES\n";
+const HEADING: &str = "NAME\tF_D\tF_Z\tRESULTS KEPT\tZONES";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -25,7 +26,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// List the keyspaces
+    /// List the keyspaces, and the editions that restores have replaced or are filling
     List,
     /// Add a keyspace. Its settings cannot be changed later
     Create {
@@ -45,6 +46,7 @@ enum Action {
     },
     /// Delete a keyspace and all its partitions, for good. Without --confirm it only says what would go
     Drop {
+        /// A keyspace, or one edition, such as local@0
         name: String,
         /// The keyspace's name again
         #[arg(long, value_name = "NAME")]
@@ -57,19 +59,25 @@ impl Run for Args {
         let client = options.connect().await?;
         if let Some(Action::Create { name, f_d, f_z, result_ttl, zones }) = self.action {
             let result_ttl_ms = result_ttl.as_millis().try_into()?;
-            let keyspace =
-                Keyspace { name, f_d: f_d.into(), f_z: f_z.into(), result_ttl_ms, zones };
+            let keyspace = Keyspace {
+                name,
+                f_d: f_d.into(),
+                f_z: f_z.into(),
+                result_ttl_ms,
+                zones,
+                ..Keyspace::default()
+            };
             let keyspace = client.create_keyspace(keyspace).await?;
-            output.show(&keyspace, &format!("{HEADING}{}", row(&keyspace)))?;
+            output.show(&keyspace, &table(std::slice::from_ref(&keyspace)))?;
         } else if let Some(Action::Drop { name, confirm }) = self.action {
             let admin = Admin::new(client, Pace::default(), |_, _| {});
             drop_keyspace(&admin, &name, confirm.as_ref() == Some(&name)).await?;
             let text = format!("Dropped keyspace {name}.\n");
             output.show(&Keyspace { name, ..Keyspace::default() }, &text)?;
         } else {
-            let keyspaces = client.keyspaces().await?;
-            let rows: String = keyspaces.iter().map(row).collect();
-            output.show(&ListKeyspacesResponse { keyspaces }, &format!("{HEADING}{rows}"))?;
+            let keyspaces = client.editions().await?;
+            let text = table(&keyspaces);
+            output.show(&ListKeyspacesResponse { keyspaces }, &text)?;
         }
         Ok(true)
     }
@@ -134,9 +142,22 @@ impl Run for Ls {
     }
 }
 
-fn row(keyspace: &Keyspace) -> String {
-    let Keyspace { name, f_d, f_z, result_ttl_ms, zones } = keyspace;
-    let kept = humantime::format_duration(Duration::from_millis(*result_ttl_ms));
-    let zones = if zones.is_empty() { "any".into() } else { zones.join(", ") };
-    format!("{name}\t{f_d}\t{f_z}\t{kept}\t{zones}\n")
+/// It tells of editions only if there is one besides those that serve.
+fn table(keyspaces: &[Keyspace]) -> String {
+    let has_editions = keyspaces.iter().any(|it| it.state() != State::Published);
+    let last = |column: &str| if has_editions { format!("\t{column}\n") } else { "\n".into() };
+    let row = |it: &Keyspace| {
+        let Keyspace { name, f_d, f_z, result_ttl_ms, zones, edition, .. } = it;
+        let kept = humantime::format_duration(Duration::from_millis(*result_ttl_ms));
+        let zones = if zones.is_empty() { "any".into() } else { zones.join(", ") };
+        let state = match it.state() {
+            State::Published => format!("serving, as {edition}"),
+            State::Sealing => format!("{edition} is being sealed: finish its restore"),
+            State::Replaced => "replaced, and kept until it is dropped".into(),
+            State::Hidden => "being restored".into(),
+            State::Abandoned => "abandoned, and kept until it is dropped".into(),
+        };
+        format!("{name}\t{f_d}\t{f_z}\t{kept}\t{zones}{}", last(&state))
+    };
+    format!("{HEADING}{}{}", last("EDITION"), String::from_iter(keyspaces.iter().map(row)))
 }

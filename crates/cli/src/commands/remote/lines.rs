@@ -116,7 +116,7 @@ fn open_checked(path: &Path, import: &Import) -> Result<(File, Option<u64>)> {
     let size = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
     if size.is_some() {
         let input = BufReader::new(text::reader(&file));
-        edgeward_backup::check_import(&import.keyspace, input, import.accept_loss)?;
+        edgeward_backup::check_import(input, import.accept_loss)?;
         file.rewind()?;
     }
     Ok((file, size))

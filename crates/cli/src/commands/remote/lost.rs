@@ -15,7 +15,6 @@ use super::Run;
 use super::backup::{open, show};
 use super::output::{Output, printable};
 use super::pacing::Pacing;
-use super::transfers::warn_of_loose_ends;
 use crate::connection::Options;
 
 #[derive(clap::Args)]
@@ -43,7 +42,7 @@ enum Action {
         /// The zone's name again, to confirm that what the backups lack is given up
         #[arg(long, value_name = "ZONE")]
         confirm: Option<String>,
-        /// Start again with no keys those partitions that the backup lacks
+        /// Start again with no keys those partitions that the backup lacks, or that only a lost directory listed
         #[arg(long)]
         empty_if_missing: bool,
         /// Where to restore them [default: where they were, or the nearest zone if that one is gone]
@@ -80,8 +79,9 @@ impl Run for Args {
             backups.push(salvage);
         }
         let admin = pacing.connect(options).await?;
-        let holdings = &Holdings::read(&admin, keyspace, &backups).await?;
-        let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+        let edition = &admin.edition(keyspace).await?;
+        let holdings = &Holdings::read(&admin, edition, &backups).await?;
+        let survey = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
         warn_of_directory(&survey);
         let mut is_whole = survey.unread.is_empty();
         match &self.action {
@@ -95,7 +95,7 @@ impl Run for Args {
             }
             Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
                 list(&survey, holdings, output)?;
-                warn_of_loose_ends(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
+                warn_of_risks(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
                 bail!(
                     "this gives up, for good, every write to the lost partitions that the backups \
                      lack. Items that those writes finished trading with other partitions are then lost or \
@@ -105,13 +105,13 @@ impl Run for Args {
             Action::Restore { empty_if_missing, at, .. } => {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { holdings, empty_if_missing, sites };
-                let mut before = Before::of(&survey);
-                let (replaced, loose_ends, unpinned) =
+                let mut before = Before::of(&survey, holdings);
+                let (replaced, risks, unpinned) =
                     edgeward_backup::replace(&admin, &recovery, survey).await?;
-                warn_of_loose_ends(&loose_ends);
+                warn_of_risks(&risks);
                 // The zone's own registries could not be read until its fence was settled.
                 if before.cause == Cause::Returned && !is_whole {
-                    let now = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+                    let now = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
                     if now.awaiting.is_empty() {
                         (is_whole, before.unread) = (now.unread.is_empty(), names(&now.unread));
                     }
@@ -131,13 +131,15 @@ struct Before {
     cause: Cause,
     /// A node of the zone that answers, if nothing more is given up.
     returned: Option<u32>,
-    replaced: Vec<String>,
+    replaced: Vec<Replacement>,
     abandoned: Vec<String>,
     unread: Vec<String>,
 }
 
 impl Before {
-    fn of(survey: &Survey) -> Self {
+    fn of(survey: &Survey, holdings: &Holdings) -> Self {
+        let replacement =
+            |it: &Bytes| Replacement { partition: it.clone(), saved: holdings.get(it) };
         Self {
             cause: survey.cause(),
             returned: survey
@@ -145,7 +147,7 @@ impl Before {
                 .first()
                 .copied()
                 .filter(|_| survey.lost.is_empty() && survey.lost_system_partitions() == 0),
-            replaced: names(&survey.replaced),
+            replaced: survey.replaced.iter().map(replacement).collect(),
             abandoned: names(&survey.abandoned),
             unread: names(&survey.unread),
         }
@@ -207,40 +209,37 @@ fn report(
     output: &mut Output,
 ) -> Result<()> {
     let Subject { zone, keyspace, .. } = subject;
-    let (mut table, mut objects) = ("PARTITION\tWHAT MAY BE LOST\n".to_owned(), Vec::new());
-    let mut restored = 0;
-    for Replacement { partition, saved } in replaced {
-        let (name, has_finished) =
-            (printable(partition), saved.is_none() && registry_of(partition).is_some());
-        let loss = match saved {
-            _ if is_registry(partition) => {
-                "its matches that neither a backup nor a node has: they have finished".into()
-            }
-            Some(saved) if registry_of(partition).is_some() => {
-                format!("writes after {}, and so its end, if it had finished", describe(*saved))
-            }
-            Some(saved) => format!("writes after {}", describe(*saved)),
-            None if has_finished => "everything: it has finished".into(),
-            None => "everything: it starts again empty".into(),
-        };
-        restored += usize::from(!has_finished);
-        table += &format!("{keyspace}/{name}\t{loss}\n");
-        objects
-            .push(json!({ "partition": name, "saved": object(*saved), "finished": has_finished }));
-    }
+    let restored = replaced.iter().filter(|it| !has_finished(it)).count();
     if output.is_json {
-        let mut all = json!({ "restored": objects, "restored_earlier": before.replaced });
+        let object = |it: &Replacement| {
+            let (name, saved) = (printable(&it.partition), object(it.saved));
+            json!({ "partition": name, "saved": saved, "finished": has_finished(it) })
+        };
+        let earlier = Vec::from_iter(before.replaced.iter().map(|it| printable(&it.partition)));
+        let mut all = json!({ "restored": Vec::from_iter(replaced.iter().map(object)), "restored_earlier": earlier });
+        if !before.replaced.is_empty() {
+            all["lost_earlier"] = before.replaced.iter().map(object).collect();
+        }
         if !before.abandoned.is_empty() {
             all["finished_earlier"] = json!(before.abandoned);
         }
         output.line(all)?;
     } else {
-        output.table(if replaced.is_empty() { "" } else { &table })?;
+        let row =
+            |it: &Replacement| format!("{keyspace}/{}\t{}\n", printable(&it.partition), loss(it));
+        if !replaced.is_empty() {
+            output.table(&format!(
+                "PARTITION\tWHAT MAY BE LOST\n{}",
+                String::from_iter(replaced.iter().map(row))
+            ))?;
+        }
         let how = if before.cause == Cause::Disks { "were lost in" } else { "went with" };
         output.line(format!("Restored {restored} partitions that {how} zone {zone}."))?;
-        for name in before.replaced {
-            output
-                .line(format!("{keyspace}/{name} was given up and restored by an earlier run."))?;
+        for it in &before.replaced {
+            let (name, loss) = (printable(&it.partition), loss(it));
+            output.line(format!(
+                "{keyspace}/{name} was given up and restored by an earlier run. By these backups, it lost {loss}."
+            ))?;
         }
         for name in before.abandoned {
             output.line(format!(
@@ -262,6 +261,28 @@ fn report(
         );
     }
     Ok(())
+}
+
+fn has_finished(Replacement { partition, saved }: &Replacement) -> bool {
+    saved.is_none() && registry_of(partition).is_some()
+}
+
+fn loss(replacement @ Replacement { partition, saved }: &Replacement) -> String {
+    match saved {
+        _ if is_registry(partition) => {
+            "its matches that neither a backup nor a node has: they have finished".into()
+        }
+        Some(saved) if registry_of(partition).is_some() => {
+            format!("writes after {}, and so its end, if it had finished", describe(*saved))
+        }
+        Some(saved) => format!("writes after {}", describe(*saved)),
+        None if has_finished(replacement) => "everything: it has finished".into(),
+        None => "everything: it starts again empty".into(),
+    }
+}
+
+fn warn_of_risks(risks: &[String]) {
+    risks.iter().for_each(|risk| eprintln!("warning: {risk}."));
 }
 
 fn warn_of_directory(survey: &Survey) {

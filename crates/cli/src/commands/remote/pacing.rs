@@ -13,7 +13,7 @@ pub(super) struct Pacing {
     /// The most mebibytes a second to copy
     #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// The most partitions to work on at once [default: 1000 to back up or export, and otherwise 64]
+    /// The most partitions to work on at once [default: 1000 to back up, restore or export, and otherwise 64]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
     parallel: Option<u16>,
 }

@@ -1,8 +1,10 @@
 //! Warnings of the transfers that a backup or a copy does not hold whole, or that a deletion would cut.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
-use edgeward_backup::{Crossing, LooseEnds, Manifest, StrayTransfers};
-use edgeward_client::{Fate, Partition};
+use edgeward_backup::{Crossing, Manifest};
+use edgeward_client::{Error, Fate, Partition, Transfer};
 
 const MOST_WARNINGS: usize = 20;
 
@@ -25,43 +27,7 @@ pub(super) fn warn_of_cut(Manifest { crossings, unsettled, without_expiry, .. }:
     }
 }
 
-/// Says what a restore beside live partitions could not mend.
-pub(super) fn warn_of_loose_ends(
-    LooseEnds { live, doubts, unchecked, dropped_trades }: &LooseEnds,
-) {
-    for name in dropped_trades.iter().map(|it| it.escape_ascii()) {
-        eprintln!(
-            "warning: {name} had trades under way, which in a copy or below level 3 may be left half applied"
-        );
-    }
-    if *live > 0 {
-        eprintln!(
-            "warning: {live} partitions were not taken back. An item that a trade or a transfer moved \
-             since the backup exists twice if it went to one of them from a restored partition, and \
-             is lost if it went the other way"
-        );
-    }
-    doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
-    for name in unchecked.iter().take(MOST_WARNINGS) {
-        eprintln!("warning: the transfers of {name} could not be checked, and may be cut in two");
-    }
-    if let more @ 1.. = unchecked.len().saturating_sub(MOST_WARNINGS) {
-        eprintln!("warning: nor could those of {more} more partitions");
-    }
-}
-
-pub(super) fn warn_of_others(keyspace: &str, others: &[String]) {
-    if let Some(first) = others.first() {
-        eprintln!(
-            "warning: {} partitions, such as {keyspace}/{first}, are not in the backup and were left \
-             alone. Items that have moved to them since now exist twice. --overwrite --delete-others \
-             deletes them, and --json names them all",
-            others.len()
-        );
-    }
-}
-
-pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
+pub(super) fn warn_of_transfers(strays: &BTreeMap<String, u64>) {
     for (keyspace, count) in strays {
         eprintln!(
             "warning: {count} tickets and parcels under ~transfer/ have their other ends in {keyspace:?}, so \
@@ -71,20 +37,21 @@ pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
     }
 }
 
-/// Deleting either end of a transfer destroys its item.
+/// Deleting a partition destroys the items in its parcels, and those for which it has tickets.
 pub(super) async fn refuse_if_travelling(partition: &Partition) -> Result<()> {
-    let records = match partition.transfer_records().await {
-        // The deletion has an answer of its own for a finished match, or for a token that may not read.
-        Err(error) if error.fate() == Fate::Refused => Vec::new(),
-        records => records?,
+    let first = async {
+        let ticketed = partition.transfer_records().await?.into_iter().map(|(key, _)| key.id);
+        let parcels = partition.scan(Transfer::parcel_key("")).limit(1).await?.items;
+        Ok::<_, Error>(ticketed.chain(parcels.into_iter().map(|it| it.key)).next())
     };
-    let Some((key, record)) = records.first() else { return Ok(()) };
+    let id = match first.await {
+        // The deletion has an answer of its own for a finished match, or for a token that may not read.
+        Err(error) if error.fate() == Fate::Refused => None,
+        first => first?,
+    };
+    let Some(id) = id.map(|it| it.escape_ascii().to_string()) else { return Ok(()) };
     bail!(
-        "it has {} transfers under way, such as {} with {}/{}, and their items would be lost. Nothing \
-         was changed: finish them first, or add --accept-loss",
-        records.len(),
-        key.id.escape_ascii(),
-        record.keyspace,
-        record.partition.escape_ascii()
+        "it has transfers under way, such as {id}, and their items would be lost. Nothing was \
+         changed: finish them first, or add --accept-loss"
     )
 }

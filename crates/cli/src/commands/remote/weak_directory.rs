@@ -12,7 +12,7 @@ pub(super) fn weak_directory(
     keyspaces: Vec<api::Keyspace>,
 ) -> Option<String> {
     let mut catalog = Catalog::founding(layout(topology)?);
-    for api::Keyspace { name, f_d, f_z, result_ttl_ms, zones } in keyspaces {
+    for api::Keyspace { name, f_d, f_z, result_ttl_ms, zones, .. } in keyspaces {
         let tolerance = Tolerance { f_d: f_d.try_into().ok()?, f_z: f_z.try_into().ok()? };
         catalog.keyspaces.insert(name, Keyspace { tolerance, result_ttl_ms, zones });
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::text;
 use crate::support::TestCluster;
+use crate::tickets::Ticketed;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_transfer_that_is_copied_with_both_its_ends_delivers_in_the_copy() {
@@ -11,18 +12,30 @@ async fn a_transfer_that_is_copied_with_both_its_ends_delivers_in_the_copy() {
     let client = cluster.client().await;
     let players = |keyspace| ["ada", "bob"].map(|it| client.partition(keyspace, it));
     let [ada, bob] = players("local");
-    ada.put("sword", "rare").await.unwrap();
-    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    let mint = async |key| {
+        ada.put(key, "rare").await.unwrap();
+        ada.get(key).await.unwrap().item.unwrap()
+    };
+    ada.begin_with_ticket(mint("ring").await, &bob, "ring").await;
+    ada.begin_transfer(mint("sword").await, &bob, "sword").await.unwrap();
     cluster.run(&format!("restore {} --into restored", cluster.back_up("local", "")));
+    assert_eq!(text(&players("restored")[1], "ring").await.as_deref(), Some("rare"));
     for words in ["keyspace create imported", "export local --to lines", "import imported lines"] {
         cluster.run(words);
     }
     for keyspace in ["restored", "imported", "local"] {
+        if keyspace == "local" {
+            cluster.run("import local lines");
+        }
         let [ada, bob] = players(keyspace);
         assert_eq!(bob.sweep_tickets().await.unwrap(), 0, "{keyspace}");
         assert_eq!(text(&bob, "sword").await, None, "{keyspace}");
-        ada.unfinished_transfers().await.unwrap()[0].finish().await.unwrap();
-        assert_eq!(text(&bob, "sword").await.as_deref(), Some("rare"), "{keyspace}");
+        for transfer in ada.unfinished_transfers().await.unwrap() {
+            transfer.finish().await.unwrap();
+        }
+        let keys = Vec::from_iter(bob.scan("").await.unwrap().items.into_iter().map(|it| it.key));
+        assert_eq!(keys, ["ring", "sword"], "{keyspace}");
+        assert!(ada.unfinished_transfers().await.unwrap().is_empty(), "{keyspace}");
     }
 }
 
@@ -32,19 +45,18 @@ async fn a_parcel_whose_ticket_is_not_loaded_with_it_keeps_its_keyspace_and_is_n
     let client = cluster.client().await;
     let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
     ada.put("sword", "rare").await.unwrap();
-    ada.begin_transfer(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await.unwrap();
+    let transfer =
+        ada.begin_with_ticket(ada.get("sword").await.unwrap().item.unwrap(), &bob, "sword").await;
     let restore = format!("restore {} --into", cluster.back_up("local", ""));
     cluster.run("keyspace create used");
     client.partition("used", "bob").put("gold", "1").await.unwrap();
+    let risk =
+        format!("ada has the parcel of transfer {}, whose other end is local/bob", transfer.id);
     for words in ["used", "halves --partition ada"] {
-        cluster.refused(&format!("{restore} {words}"), "ada is copied with one end of transfer");
-    }
-    let both = "halves --partition ada --partition bob --overwrite";
-    for words in ["used", "used", "halves --partition ada", both] {
+        cluster.refused(&format!("{restore} {words}"), &risk);
         let output =
             cluster.operator(&format!("{restore} {words} --accept-loss")).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(said.contains("have their other ends in \"local\""), "{words}: {said}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&risk), "{output:?}");
     }
     client.partition("used", "ada").unfinished_transfers().await.unwrap()[0]
         .finish()
@@ -63,7 +75,7 @@ async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers_amid_sweeps(
     for [ada, bob] in (0..20).map(|it| players("local", it)) {
         ada.put("sword", "v".repeat(100_000)).await.unwrap();
         let sword = ada.get("sword").await.unwrap().item.unwrap();
-        ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+        ada.begin_with_ticket(sword, &bob, "sword").await;
     }
     cluster.run("export local --to lines");
     let restore = format!("restore {} --into restored", cluster.back_up("local", ""));
@@ -75,6 +87,9 @@ async fn a_parcel_that_is_finished_as_soon_as_it_is_copied_delivers_amid_sweeps(
             let [ada, bob] = players(keyspace, number);
             loop {
                 bob.sweep_tickets().await.ok();
+                if bob.get("sword").await.is_ok_and(|it| it.item.is_some()) {
+                    break;
+                }
                 if let Some(it) = ada.unfinished_transfers().await.unwrap_or_default().pop()
                     && it.finish().await.is_ok()
                 {

@@ -3,10 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use edgeward_client::api::TransferRecord;
-use edgeward_client::{
-    Client, Partition, Reason, Transaction, Transfer, TransferError, TransferKey,
-};
+use edgeward_client::{Client, Partition, Reason, Transaction, Transfer, TransferError};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 use serde_json::{Value as Json, json};
@@ -14,6 +11,7 @@ use serde_json::{Value as Json, json};
 use super::issued::{HOUR, issue};
 use super::text;
 use crate::support::{PATIENCE, TestCluster};
+use crate::tickets::Ticketed;
 
 pub(super) const KEYSPACES: [&str; 2] = ["local", "other"];
 pub(super) const SWORDS: usize = 24;
@@ -27,7 +25,13 @@ pub(super) async fn pass_round(
 ) {
     let sword = format!("sword/{number:02}");
     let pass = async |from: &Partition, to: &Partition| {
-        from.transfer(sword.clone(), to, sword.clone()).await.unwrap();
+        let item = from.get(sword.clone()).await.unwrap().item.unwrap();
+        match number % 4 {
+            0 => from.transfer(sword.clone(), to, sword.clone()).await,
+            1 => from.begin_transfer(item, to, sword.clone()).await.unwrap().finish().await,
+            _ => from.begin_with_ticket(item, to, sword.clone()).await.finish().await,
+        }
+        .unwrap();
         tokio::time::sleep(Duration::from_millis(4 * number as u64)).await;
     };
     let [ada, bob] = KEYSPACES.map(|it| client.partition(it, format!("player-{number}")));
@@ -119,7 +123,7 @@ async fn a_backup_names_the_transfers_that_leave_its_keyspaces() {
         ada.put("sword", "rare").await.unwrap();
         let (item, bob) =
             (ada.get("sword").await.unwrap().item.unwrap(), client.partition(keyspace, "bob"));
-        ids.push(ada.begin_transfer(item, &bob, "sword").await.unwrap().id);
+        ids.push(ada.begin_with_ticket(item, &bob, "sword").await.id);
     }
     ada.put("~transfer/out/scribble", "no record").await.unwrap();
     for keyspace in KEYSPACES {
@@ -149,10 +153,10 @@ async fn a_restore_names_or_deletes_the_partitions_that_have_been_given_its_item
     cluster.refused(&restore, "local/mule");
     let output = cluster.operator(&format!("{restore} --accept-loss")).output().unwrap();
     assert_eq!(super::printed(&output, 0)["others"], json!(super::sorted([&mule, &game])));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("exist twice"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("local/mule"), "{output:?}");
 
     let restore = format!("{restore} --delete-others");
-    assert_eq!(cluster.run(&restore)["deleted"], 2);
+    assert_eq!(cluster.run(&restore)["loaded"], 1);
     assert_eq!(swords(&cluster).await, all);
 
     late.put("gold", "1").await.unwrap();
@@ -168,7 +172,7 @@ async fn send(from: &Partition, sword: &'static str, to: &Partition) -> Transfer
     from.begin_transfer(from.get(sword).await.unwrap().item.unwrap(), to, sword).await.unwrap()
 }
 
-/// Backs up amid transfers at each step to and from `local/ada`, who lives at `site`, and has `take_back` restore her alone.
+/// Backs up amid transfers to and from `local/ada`, who lives at `site`, and has `take_back` restore her alone.
 async fn cut_transfers(cluster: &TestCluster, site: &str, take_back: impl FnOnce(&str) -> String) {
     cluster.run("keyspace create other");
     let client = cluster.client_at("z0-s0").await;
@@ -177,49 +181,29 @@ async fn cut_transfers(cluster: &TestCluster, site: &str, take_back: impl FnOnce
     ada.pin(site).await.unwrap();
     let [ada, bob, eve] = [("local", "ada"), ("local", "bob"), ("other", "eve")]
         .map(|it| client.partition(it.0, it.1));
-    let [cleared, blocked] =
-        [send(&eve, "sword/cleared", &ada).await, send(&bob, "sword/blocked", &ada).await];
-    ada.put("sword/blocked", "in the way").await.unwrap();
-    let given = send(&ada, "sword/given", &bob).await;
-    // Its caller crashes between the arrival and the clearing.
-    let arrived = send(&bob, "sword/arrived", &ada).await;
-    Transfer { source: eve.clone(), ..arrived }.finish().await.unwrap();
+    send(&eve, "sword/coming", &ada).await;
+    send(&ada, "sword/going", &bob).await;
+    send(&bob, "sword/arrived", &ada).await.finish().await.unwrap();
 
     let output = cluster.operator("backup create local other --to backups").output().unwrap();
     let mut printed = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Json>();
     let backup = printed.next().unwrap().unwrap();
-    for transfer in [cleared, given, Transfer { key: "sword/aside".into(), ..blocked }] {
-        transfer.finish().await.unwrap();
-    }
     send(&bob, "sword/late", &ada).await;
     send(&eve, "sword/later", &ada).await;
     let recalled = send(&ada, "sword/recalled", &bob).await;
 
     let output = cluster.operator(&take_back(backup["backup"].as_str().unwrap())).output().unwrap();
     super::printed(&output, 0);
-    recalled.finish().await.unwrap();
-    assert_eq!(ada.sweep_tickets().await.unwrap(), 0);
-    for blocked in ada.unfinished_transfers().await.unwrap() {
-        if matches!(blocked.finish().await, Err(TransferError::Blocked)) {
-            ada.delete(blocked.key).await.unwrap();
-        }
-    }
-    let all = ["arrived", "blocked", "cleared", "given", "late", "later", "recalled"];
+    assert!(matches!(recalled.finish().await, Err(TransferError::Interrupted(_))));
+    let all = ["arrived", "coming", "going", "late", "later", "recalled"];
     assert_eq!(swords(cluster).await, all.map(|it| format!("sword/{it}")));
-    assert_eq!(text(&ada, "sword/blocked").await.unwrap(), "rare");
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(said.contains("2 partitions were not taken back"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_one_player_back_keeps_each_item_that_is_under_way() {
     let cluster = TestCluster::running(1, &[]);
-    let restore = |backup: &str| {
-        let restore = format!("restore {backup} --partition ada --overwrite");
-        assert_eq!(cluster.only_sides(&restore), ["local/ada", "all of other, local/bob"]);
-        restore + " --accept-loss"
-    };
-    cut_transfers(&cluster, "z0-s1", restore).await;
+    cut_transfers(&cluster, "z0-s1", |it| format!("restore {it} --partition ada --overwrite"))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -233,57 +217,25 @@ async fn giving_a_zone_up_keeps_each_item_that_is_under_way() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_player_is_not_rolled_back_unasked_if_a_record_shows_that_an_item_is_at_risk() {
-    let cluster = TestCluster::running(1, &[]);
-    let client = cluster.client().await;
-    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
-    let version = ada.put("sword", "rare").await.unwrap().version;
-    let record = |is_parcel, other: &'static str| {
-        let (keyspace, partition, key) = ("local".into(), other.into(), "sword".into());
-        let record = TransferRecord { keyspace, partition, key, version, value: "rare".into() };
-        let item = TransferKey { id: "the-id".into(), is_parcel }.item(&record);
-        Transaction::new().put(item.key, item.value)
-    };
-    bob.transact(record(false, "ada")).await.unwrap();
-    let backup = cluster.back_up("local", "");
-    let restore = |name| format!("restore {backup} --overwrite --partition {name}");
-    ada.transact(record(true, "bob").delete("sword")).await.unwrap();
-    let later = cluster.back_up("local", "");
-    bob.transact(Transaction::new().delete("~transfer/in/the-id").put("sword", "rare"))
-        .await
-        .unwrap();
-    cluster.refused(&restore("ada"), "transfer the-id left");
-    ada.delete("~transfer/out/the-id").await.unwrap();
-    cluster.refused(&restore("bob"), "transfer the-id came");
-    assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [None, Some("rare".into())]);
-
-    cluster.run(&restore("bob --accept-loss"));
-    assert_eq!(text(&bob, "sword").await, None);
-    cluster.run(&restore("bob --partition ada --label both"));
-    assert_eq!(text(&ada, "sword").await.unwrap(), "rare");
-
-    // The repeat of a finished restore must not take the older backup's ticket for its own.
-    for backup in [&later, &backup, &later] {
-        cluster.run(&format!("restore {backup} --overwrite"));
-    }
-    assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [Some("rare".into()), None]);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nor_is_a_whole_keyspace_if_the_other_end_is_outside_the_cut() {
+async fn neither_end_of_a_transfer_with_a_ticket_is_rolled_back_unasked_once_it_has_gone_on() {
     let cluster = TestCluster::running(1, &[]);
     cluster.run("keyspace create other");
     let client = cluster.client().await;
     let [ada, bob] = KEYSPACES.map(|it| client.partition(it, "player"));
     ada.put("sword", "rare").await.unwrap();
-    let source = format!("restore {} --overwrite", cluster.back_up("local", ""));
-    let transfer = send(&ada, "sword", &bob).await;
-    let destination = format!("restore {} --overwrite", cluster.back_up("other", ""));
-    let arrive = Transaction::new().delete(format!("~transfer/in/{}", transfer.id));
-    bob.transact(arrive.put("sword", "rare")).await.unwrap();
-    cluster.refused(&source, "it exists twice");
+    let before = format!("restore {} --overwrite", cluster.back_up("local", ""));
+    let sword = ada.get("sword").await.unwrap().item.unwrap();
+    let transfer = ada.begin_with_ticket(sword, &bob, "sword").await;
+    let during = KEYSPACES.map(|it| format!("restore {} --overwrite", cluster.back_up(it, "")));
+    for restore in &during {
+        assert_eq!(cluster.run(restore)["loaded"], 1);
+    }
+    cluster.refused(&before, "local/player may not have made the same trades");
     transfer.finish().await.unwrap();
-    cluster.refused(&destination, "the item is lost");
+    for restore in &during {
+        cluster.refused(&format!("{restore} --label again"), &transfer.id);
+        cluster.refused(&format!("{restore} --delete-others"), &transfer.id);
+    }
     assert_eq!([text(&ada, "sword").await, text(&bob, "sword").await], [None, Some("rare".into())]);
 }
 
@@ -297,14 +249,15 @@ async fn an_item_stays_in_its_parcel_if_the_restored_destination_is_full() {
         vault.put(format!("k{number:03}"), vec![0; (1 << 20) - 40]).await.unwrap();
     }
     ada.put("map", vec![1; 5000]).await.unwrap();
-    let transfer = send(&ada, "map", &vault).await;
+    let transfer =
+        ada.begin_with_ticket(ada.get("map").await.unwrap().item.unwrap(), &vault, "map").await;
     assert!(transfer.finish().await.is_err());
     let restore =
         format!("restore {} --overwrite --rate 1000", cluster.back_up("single", "--rate 1000"));
-    assert_eq!(cluster.run(&restore)["loaded"], 2);
+    assert_eq!(cluster.run(&format!("{restore} --delete-others"))["loaded"], 2);
     vault.delete("k000").await.unwrap();
     ada.unfinished_transfers().await.unwrap()[0].finish().await.unwrap();
-    cluster.refused(&format!("{restore} --partition vault"), "has no room");
+    cluster.refused(&format!("{restore} --partition vault"), "has the ticket of");
     assert!(vault.get("map").await.unwrap().item.is_some());
 }
 
@@ -413,7 +366,8 @@ async fn below_level_3_a_backup_ends_although_guests_with_expiries_keep_coming()
         while guests.load(Relaxed) < 160 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        let mut command = cluster.operator("backup create local --to backups");
+        let mut command = cluster
+            .operator(&format!("backup create local --to {}/backups", cluster.folder().display()));
         let output = tokio::task::spawn_blocking(move || command.output().unwrap());
         let output = tokio::time::timeout(PATIENCE, output).await;
         is_over.store(true, Relaxed);
@@ -422,6 +376,7 @@ async fn below_level_3_a_backup_ends_although_guests_with_expiries_keep_coming()
     let (output, _) = tokio::join!(back_up, join_all((0..80).map(play)));
     let is_complete = !String::from_utf8_lossy(&output.stdout).contains("without_expiry");
     let backup = super::printed(&output, if is_complete { 0 } else { 3 });
+    let cluster = TestCluster::running(1, &[]);
     let restore = format!("restore {} --into copy", backup["backup"].as_str().unwrap());
     if is_complete {
         cluster.run(&restore);

@@ -17,7 +17,7 @@ use crate::scrub::{MARK, plant};
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// A partition in z2 whose `gold` is newer than the backup, as is a `relic` with a page of its own.
-async fn with_news() -> (TestCluster, Partition, String) {
+pub(super) async fn with_news() -> (TestCluster, Partition, String) {
     let cluster = TestCluster::running(3, &["--checkpoint-mb", "1"]);
     let ada = cluster.client_at("z2-s0").await.partition("local", "ada");
     ada.put("gold", "1").await.unwrap();
@@ -30,7 +30,7 @@ async fn with_news() -> (TestCluster, Partition, String) {
 }
 
 /// Leaves the zone stopped, with the relic's page damaged on these nodes.
-async fn damage(cluster: &TestCluster, nodes: &[NodeId]) {
+pub(super) async fn damage(cluster: &TestCluster, nodes: &[NodeId]) {
     let filler = cluster.client_at("z2-s0").await.partition("local", "filler");
     // The value must have left the log for the engine, which takes a checkpoint.
     for attempt in 1..=8 {

@@ -64,6 +64,7 @@ async fn the_true_copy_outlasts_a_revived_group_and_comes_back_as_the_runbook_sa
 
     let release =
         format!("edgeward forks release --json --to {}/saved", cluster.folder().display());
+    let release = format!("{release} --accept-loss");
     let released = run(&cluster, 0, &release);
     let saved: serde_json::Value = serde_json::from_str(released.lines().last().unwrap()).unwrap();
     until("all to be well", || {

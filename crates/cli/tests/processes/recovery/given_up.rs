@@ -1,15 +1,18 @@
 //! No copy of a zone that was given up is dropped unsaved, however that zone comes back.
 
+use std::time::Duration;
+
 use edgeward_backup::{Admin, Forks, Pace};
 use edgeward_client::Partition;
 use edgeward_topology::NodeId;
 use serde_json::Value as Json;
 
+use super::damaged::{damage, with_news};
 use super::issued::{HOUR, issue, seen_by};
 use super::premises::until_whole;
 use super::{names, text};
-use crate::clients::until_well;
-use crate::support::{TestCluster, until};
+use crate::clients::{check, until_well};
+use crate::support::{PATIENCE, TestCluster, grid, until};
 
 /// A partition in z2, and a backup that lacks its last write.
 async fn ahead_of_its_backup(cluster: &TestCluster) -> (Partition, String) {
@@ -125,5 +128,86 @@ async fn a_copy_that_was_salvaged_makes_room_for_the_restore_even_behind_an_earl
         assert_eq!(text(&ada, "gold").await.unwrap(), "2");
         until_whole(&cluster, &[&ada]).await;
         until_well(&cluster);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_match_on_disks_that_were_given_up_and_come_back_is_kept() {
+    let cluster = TestCluster::running(3, &[]);
+    let (game, zone) =
+        (issue(&cluster.client_at("z2-s0").await, "local", HOUR).await, cluster.zone("z2"));
+    until_whole(&cluster, &[&game]).await;
+    let swap_folders = |from: &str, to: &str| {
+        zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+        for folder in zone.iter().map(|node| cluster.data_folder(*node)) {
+            std::fs::rename(&folder, folder.with_extension(to)).unwrap();
+            std::fs::create_dir_all(folder.with_extension(from)).unwrap();
+            std::fs::rename(folder.with_extension(from), &folder).unwrap();
+        }
+        zone.iter().for_each(|node| cluster.start(*node).unwrap());
+        until("the other disks", || zone.iter().all(|node| cluster.is_ready(*node)));
+    };
+    swap_folders("second", "first");
+    cluster.run("lost restore z2 --confirm z2 --empty-if-missing --at z0-s0");
+    swap_folders("first", "second");
+    until("a fork", || {
+        _ = cluster
+            .operator_for(
+                &format!("get local/{} gold", game.name().escape_ascii()),
+                Duration::from_secs(1),
+            )
+            .output();
+        !names(&cluster.run("forks list")["forked"]).is_empty()
+    });
+    assert_eq!(saved_gold(&cluster, &game).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_copies_are_kept_until_the_operator_accepts_their_loss() {
+    let (cluster, _, backup) = with_news().await;
+    damage(&cluster, &cluster.zone("z2")).await;
+    give_up(&cluster, "z2", &format!("--from {backup} --empty-if-missing"));
+    cluster.start_and_wait();
+    let forks_of = |name: &str| {
+        let listed = cluster.run("forks list");
+        let all = listed["forked"].as_array().unwrap().iter().filter(|it| it["partition"] == name);
+        Vec::from_iter(all.map(|it| it["node"].as_u64().unwrap()))
+    };
+    until("the forks", || forks_of("ada").len() == 3);
+    // The first read of a damaged page is that of a save, which then fails.
+    until("each copy to be found out", || {
+        let output = cluster.operator("forks release --to backups").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).matches("cannot be saved, so it is kept").count()
+            == 3
+    });
+    assert_eq!(forks_of("ada"), [6, 7, 8]);
+    cluster.run_to_last("forks release --to backups --accept-loss");
+    assert_eq!(forks_of("ada"), [0; 0]);
+}
+
+/// The release of level 2 drops a fork whose generation has ended.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_node_goes_back_to_level_2_after_a_zone_is_given_up_unless_one_still_runs_it() {
+    let cluster = TestCluster::create(grid(3), &["--no-follow"]);
+    let (old, laggard) = (["--pretend-level", "2"], NodeId(0));
+    cluster.nodes().iter().for_each(|node| cluster.start_with(*node, &old).unwrap());
+    cluster.wait_ready(PATIENCE).unwrap();
+    let (ada, backup) = ahead_of_its_backup(&cluster).await;
+    let upgrade = |node| {
+        assert!(cluster.terminate(node).unwrap().success());
+        cluster.start(node).unwrap();
+        until("its return", || cluster.is_ready(node));
+    };
+    cluster.nodes()[1..].iter().copied().for_each(upgrade);
+    for level in [2, 3] {
+        give_up(&cluster, "z2", &format!("--from {backup}"));
+        check(&cluster, &[("status", 0, &format!("at level {level}."))]);
+        cluster.start_and_wait();
+        until_forked(&cluster, &cluster.zone("z2"));
+        cluster.run_to_last("forks release --to backups");
+        upgrade(laggard);
+        ada.pin("z2-s0").await.unwrap();
+        until_whole(&cluster, &[&ada]).await;
     }
 }

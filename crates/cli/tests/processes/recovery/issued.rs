@@ -9,6 +9,7 @@ use edgeward_client::{Client, Partition, Reason, RequestId, Transaction, Transfe
 use super::premises::until_forgotten;
 use super::text;
 use crate::support::{TestCluster, until};
+use crate::tickets::Ticketed;
 
 pub(super) const HOUR: Duration = Duration::from_secs(3600);
 
@@ -74,6 +75,7 @@ async fn no_reader_draws_a_registry_out_of_its_zone_and_no_restore_overwrites_it
         partition: list.registry,
         site: "z0-s0".into(),
         replaces: Replaces::Anything.into(),
+        guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
         last: true,
         ..Default::default()
     };
@@ -103,14 +105,27 @@ async fn a_transfer_that_is_pending_when_either_end_finishes_is_settled_and_doub
     let (ada, game) = (client.partition("local", "ada"), issue(&client, "local", HOUR).await);
     ada.put("sword", "sharp").await.unwrap();
     let item = async |from: &Partition, key| from.get(key).await.unwrap().item.unwrap();
+    let keys = async |of: &Partition| {
+        let all = of.scan("").await.unwrap().items.into_iter().map(|it| it.key);
+        Vec::from_iter(all.filter(|it| !it.starts_with(b"~transfer/done/")))
+    };
     let inbound = ada.begin_transfer(item(&ada, "sword").await, &game, "sword").await.unwrap();
     let outbound = game.begin_transfer(item(&game, "gold").await, &ada, "gold").await.unwrap();
+    game.delete_partition().await.unwrap();
+    assert!(matches!(outbound.finish().await, Err(TransferError::Interrupted(_))));
+    for _ in 0..2 {
+        assert!(matches!(inbound.finish().await, Err(TransferError::DestinationFinished)));
+    }
+    assert_eq!(keys(&ada).await, ["sword"]);
+
+    let game = issue(&client, "local", HOUR).await;
+    let inbound = ada.begin_with_ticket(item(&ada, "sword").await, &game, "sword").await;
+    let outbound = game.begin_with_ticket(item(&game, "gold").await, &ada, "gold").await;
     game.delete_partition().await.unwrap();
     outbound.finish().await.unwrap();
     outbound.finish().await.unwrap();
     assert!(matches!(inbound.finish().await, Err(TransferError::DestinationFinished)));
-    let keys: Vec<_> = ada.scan("").await.unwrap().items.into_iter().map(|it| it.key).collect();
-    assert_eq!(keys, ["gold"]);
+    assert_eq!(keys(&ada).await, ["gold"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -131,7 +146,7 @@ async fn a_backup_brings_back_a_match_that_has_finished_unless_its_lifetime_is_o
     until_forgotten(&cluster, &over).await;
     cluster.until_metric(cluster.nodes()[0], "tombstones", |count| count == 1.0);
 
-    let restored = cluster.run(&format!("restore {backup} --overwrite"));
+    let restored = cluster.run(&format!("restore {backup} --overwrite --delete-others"));
     assert_eq!(restored["loaded"], 2);
     assert!(deleted.get("gold").await.unwrap().item.is_some_and(|it| it.version > last));
     assert_eq!(text(&live, "gold").await.unwrap(), "1");

@@ -1,25 +1,9 @@
-//! Restores and transfers that still lose or double an item, use a version again, or revive a match.
+//! Restores that still double an item, or revive a match.
 
+use super::in_place::give;
 use super::lost_matches::{check_only_live_is_restored, one_finished};
-use super::sides::give;
 use super::text;
 use crate::support::TestCluster;
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the sword is nowhere")]
-async fn a_transfer_that_reports_success_outlasts_the_deletion_of_its_destination() {
-    let cluster = TestCluster::running(1, &[]);
-    let client = cluster.client().await;
-    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
-    ada.put("sword", "rare").await.unwrap();
-    let sword = ada.get("sword").await.unwrap().item.unwrap();
-    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
-    bob.delete_partition().await.unwrap();
-    if transfer.finish().await.is_ok() {
-        let sword = text(&ada, "sword").await.or(text(&bob, "sword").await);
-        assert!(sword.is_some(), "the sword is nowhere");
-    }
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "there are two swords")]
@@ -33,20 +17,6 @@ async fn a_partial_restore_doubles_no_traded_item() {
     cluster.run(&format!("restore {backup} --partition ada --overwrite --accept-loss"));
     let second = text(&ada, "sword").await.and(text(&bob, "sword").await);
     assert!(second.is_none(), "there are two swords");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "version 1 is used again")]
-async fn a_name_that_is_written_before_the_restore_uses_no_version_again() {
-    let [old, new] = [(); 2].map(|()| TestCluster::running(1, &[]));
-    old.run("put local/ada gold 1");
-    let backup = old.back_up("local", "");
-    let seen = old.client().await.partition("local", "bob").put("gold", "1").await.unwrap().version;
-    let bob = new.client().await.partition("local", "bob");
-    bob.put("gold", "2").await.unwrap();
-    new.run(&format!("restore {backup}"));
-    let version = bob.get("gold").await.unwrap().item.unwrap().version;
-    assert!(version > seen, "version {version} is used again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

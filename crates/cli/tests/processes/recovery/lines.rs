@@ -79,9 +79,8 @@ async fn one_partition_is_rolled_back_and_the_others_are_left_alone() {
 
     let restore = format!("restore {backup} --overwrite --partition ada");
     cluster.refused(&format!("{restore} --partition cy"), "has no partition named cy");
-    cluster.refused(&restore, "would not: local/bob");
     assert_eq!(text(&ada, "gold").await.unwrap(), "2");
-    assert_eq!(cluster.run(&format!("{restore} --accept-loss"))["loaded"], 1);
+    assert_eq!(cluster.run(&restore)["loaded"], 1);
     assert_eq!([text(&ada, "gold").await.unwrap(), text(&bob, "gold").await.unwrap()], ["1", "2"]);
     assert_eq!(text(&ada, "stolen").await, None);
 

@@ -54,7 +54,8 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     cluster.refused(&format!("lost restore z2 --from {backup}"), "--confirm z2");
     cluster.refused(&restore, "the backup lacks 1 of the partitions, such as young");
     let restore = format!("{restore} --empty-if-missing");
-    assert_eq!(names(&cluster.run(&restore)["restored"]), ["idle", "kept", "young"]);
+    let first = cluster.run(&restore);
+    assert_eq!(names(&first["restored"]), ["idle", "kept", "young"]);
 
     let [new_kept, new_fled, new_young] =
         ["kept", "fled", "young"].map(|name| outside.partition("local", name));
@@ -84,7 +85,11 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     cluster.run_to_last("forks release --to backups");
     assert_eq!(text(&new_kept, "gold").await.unwrap(), "7");
     let again = cluster.run(&restore);
-    assert_eq!(again, json!({ "restored": [], "restored_earlier": ["idle", "kept", "young"] }));
+    let earlier = json!(["idle", "kept", "young"]);
+    assert_eq!(
+        again,
+        json!({ "restored": [], "restored_earlier": earlier, "lost_earlier": first["restored"] })
+    );
     assert_eq!(kept.pin("z2-s0").await.unwrap().zone, "z2", "the zone is of use again");
     // Only that very command is a repeat. Any other means to give up a zone that is well.
     let newer = format!("--from {}", cluster.back_up("local", ""));

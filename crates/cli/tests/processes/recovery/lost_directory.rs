@@ -67,6 +67,8 @@ async fn lose_one_of_two(gone: &str) {
     let restore = format!("lost restore {gone} --confirm {gone} --from {local}");
     cluster.refused(&restore, "no backup is of game");
     let restore = format!("{restore} --from {game}");
+    cluster.refused(&restore, "cannot be named");
+    let restore = format!("{restore} --empty-if-missing");
     let registry = outside.partition("local", format!("~issued~{gone}"));
     assert_eq!(
         names(&cluster.run(&restore)["restored"]),
@@ -161,6 +163,8 @@ async fn a_single_zone_that_has_lost_two_disks_comes_back_from_the_third() {
     let salvaged = cluster.run("lost salvage z0 --to backups");
     let restore =
         format!("lost restore z0 --confirm z0 --from {}", salvaged["backup"].as_str().unwrap());
+    cluster.refused(&restore, "cannot be named");
+    let restore = format!("{restore} --empty-if-missing");
     assert_eq!(names(&cluster.run(&restore)["restored"]), ["ada"]);
     assert_eq!(text(&ada, "gold").await.unwrap(), "1");
     cluster.run("keyspace create later");
@@ -186,21 +190,62 @@ async fn a_lost_partition_that_nothing_is_left_of_uses_no_version_again() {
 }
 
 /// Partitions in `zone`, of which no backup has any.
-async fn unsaved_in(cluster: &TestCluster, zone: &str) -> Vec<Partition> {
+async fn unsaved_in(cluster: &TestCluster, keyspace: &str, zone: &str) -> Vec<Partition> {
     let inside = cluster.client_of(&cluster.zone(zone), &format!("{zone}-s0")).await;
-    let all = Vec::from_iter((0..12).map(|it| inside.partition("local", format!("young{it}"))));
+    let all = Vec::from_iter((0..12).map(|it| inside.partition(keyspace, format!("young{it}"))));
     try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
     all
+}
+
+/// Takes z2 and most of the directory. Returns the command that recovers from that, with the salvage that it demands.
+async fn lose_all_but_a_copy_of_each_entry(cluster: &TestCluster, keyspace: &str) -> String {
+    until_directory_is_whole(cluster).await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    // Each partition of the directory has its data in two zones, so z0 or the last disk of z1 has a copy.
+    wipe(cluster, &cluster.zone("z1")[1..]);
+    let restore = format!("lost restore z2 --keyspace {keyspace} --confirm z2 --empty-if-missing");
+    cluster.refused(&restore, "only the last copies of the directory know of");
+    let salvaged = cluster.run(&format!("lost salvage z2 --keyspace {keyspace} --to backups"));
+    format!("{restore} --from {}", salvaged["backup"].as_str().unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_partition_is_named_if_only_the_last_copy_of_its_entry_knows_it() {
     let cluster = TestCluster::running(3, &[]);
-    let unsaved = unsaved_in(&cluster, "z2").await;
-    until_directory_is_whole(&cluster).await;
-    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
-    // Each partition of the directory has its data in two zones, so z0 or the last disk of z1 has a copy.
-    wipe(&cluster, &cluster.zone("z1")[1..]);
-    let restored = cluster.run("lost restore z2 --confirm z2 --empty-if-missing");
-    assert_eq!(names(&restored["restored"]), sorted(&unsaved));
+    let unsaved = unsaved_in(&cluster, "local", "z2").await;
+    let restore = lose_all_but_a_copy_of_each_entry(&cluster, "local").await;
+    assert_eq!(names(&cluster.run(&restore)["restored"]), sorted(&unsaved));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_is_named_too_if_other_nodes_saw_an_earlier_use_of_its_name_end() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let first = unsaved_in(&cluster, "game", "z0").await;
+    try_join_all(first.iter().map(|it| it.delete_partition().into_future())).await.unwrap();
+    until("they retire", || names(&cluster.run("ls game")["entries"]).is_empty());
+    let unsaved = unsaved_in(&cluster, "game", "z2").await;
+    let restore = lose_all_but_a_copy_of_each_entry(&cluster, "game").await;
+    assert_eq!(names(&cluster.run(&restore)["restored"]), sorted(&unsaved));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_is_named_too_if_a_run_was_killed_once_the_directory_had_begun_again() {
+    let cluster = TestCluster::running(3, &[]);
+    let unsaved = unsaved_in(&cluster, "local", "z2").await;
+    let restore = lose_all_but_a_copy_of_each_entry(&cluster, "local").await;
+    let client = cluster.client_of(&cluster.zone("z0"), "z0-s0").await;
+    let catalog_version = async || client.status(0).await.unwrap().catalog_version;
+    let (before, mut first) =
+        (catalog_version().await, cluster.operator(&restore).spawn().unwrap());
+    // Its first change of the catalog is the one that drops the old copies.
+    while catalog_version().await == before {
+        assert!(first.try_wait().unwrap().is_none(), "it has failed");
+    }
+    first.kill().and_then(|()| first.wait()).unwrap();
+    let second = cluster.run(&restore);
+    let mut named = names(&second["restored"]);
+    named.extend(second.get("lost_earlier").into_iter().flat_map(names));
+    named.sort_unstable();
+    assert_eq!(named, sorted(&unsaved));
 }

@@ -54,7 +54,8 @@ async fn a_partition_that_has_lost_two_disks_comes_back_from_its_last_replica_or
 
     let salvaged = cluster.run("lost salvage z2 --to backups");
     let restore = format!("{restore} --from {}", salvaged["backup"].as_str().unwrap());
-    assert_eq!(names(&cluster.run(&restore)["restored"]), given_up);
+    let lost = cluster.run(&restore)["restored"].take();
+    assert_eq!(names(&lost), given_up);
     let gold = busy.get("gold").await.unwrap().item.unwrap();
     assert!(gold.value == "2" && gold.version > version);
     for partition in [&idle, &game, &fled, &bystander] {
@@ -64,7 +65,10 @@ async fn a_partition_that_has_lost_two_disks_comes_back_from_its_last_replica_or
     assert_eq!((&*location.zone, location.pinned.as_deref()), ("z2", Some("z2-s0")));
 
     while busy.put("gold", "3").await.is_err_and(|it| it.reason() == Reason::RequestIdExpired) {}
-    assert_eq!(cluster.run(&restore), json!({ "restored": [], "restored_earlier": given_up }));
+    assert_eq!(
+        cluster.run(&restore),
+        json!({ "restored": [], "restored_earlier": given_up, "lost_earlier": lost })
+    );
     assert_eq!(text(&busy, "gold").await.unwrap(), "3");
     issue(&inside, "local", HOUR).await;
     cluster.back_up("local", "");

@@ -300,7 +300,7 @@ async fn a_match_that_was_restored_after_it_retired_at_home_outlasts_its_zones_l
     let cluster = TestCluster::running(3, &[]);
     let ([game, _], backup) = one_finished(&cluster, "z2", "z2").await;
     let name = str::from_utf8(game.name()).unwrap();
-    cluster.run(&format!("restore {backup} --overwrite"));
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
     game.put("gold", "2").await.unwrap();
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
 
@@ -330,11 +330,10 @@ async fn a_match_that_has_yet_to_retire_keeps_its_entry_when_its_registry_is_reb
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_match_that_is_restored_before_it_retires_takes_its_epitaph_back() {
+async fn a_match_that_is_restored_before_it_retires_is_not_ended_by_its_old_epitaph() {
     let cluster = TestCluster::running(3, &[]);
     let ([game, _], backup) = one_unretired(&cluster).await;
-    cluster.run(&format!("restore {backup} --overwrite"));
-    until_epitaphs(&cluster, &cluster.client().await, 0).await;
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
     game.pin("z1-s0").await.unwrap();
     cluster.until_listed_in(&game, "z1");
     cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());

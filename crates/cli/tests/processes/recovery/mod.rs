@@ -4,9 +4,13 @@ mod backup;
 mod copies;
 mod cut;
 mod damaged;
+mod drawn;
+mod editions;
 mod forks;
+mod game;
 mod given_up;
 mod imports;
+mod in_place;
 mod issued;
 mod kills;
 mod known_issues;
@@ -14,6 +18,7 @@ mod lines;
 mod lost;
 mod lost_directory;
 mod lost_disks;
+mod lost_editions;
 mod lost_matches;
 mod outages;
 mod premises;
@@ -22,7 +27,7 @@ mod repeats;
 mod retire;
 mod salvages;
 mod schedule;
-mod sides;
+mod whole;
 
 use std::io;
 use std::process::{Command, Output};
@@ -74,21 +79,14 @@ impl TestCluster {
         assert!(output.status.code() == Some(1) && said.contains(why), "{words}: {output:?}");
     }
 
-    /// Runs a restore whose one doubt must be that both sides have changed. Returns what would go back, and what would not.
+    /// Runs a restore that must ask for `--accept-loss`. Returns what it names as at risk.
     #[track_caller]
-    pub(crate) fn only_sides(&self, restore: &str) -> [String; 2] {
+    pub(crate) fn risks(&self, restore: &str) -> Vec<String> {
         let output = self.operator(restore).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert_eq!(output.status.code(), Some(1), "{said}");
-        let mut doubts = said.split_once("add --accept-loss\n").expect(&said).1.lines();
-        let sides = ["would go back: ", "would not: "].map(|words| {
-            let list = doubts.next().and_then(|it| it.split_once(words)).expect(&said).1;
-            let mut names = Vec::from_iter(list.split(", "));
-            names.sort_unstable();
-            names.join(", ")
-        });
-        assert_eq!(doubts.next(), None, "{said}");
-        sides
+        let risks = said.split_once("add --accept-loss\n").expect(&said).1;
+        risks.lines().map(|it| it.trim().to_owned()).collect()
     }
 
     /// Returns the backup's path.

@@ -88,6 +88,7 @@ async fn a_keyspace_is_dropped_under_writes_and_nothing_of_it_shows_in_the_next_
         partition: "half-restored".into(),
         site: "z0-s0".into(),
         replaces: Replaces::Anything.into(),
+        guard: edgeward_client::api::restore_partition_request::Guard::None.into(),
         ..Default::default()
     };
     client.cluster(None).await.unwrap().restore_partition(half).await.unwrap();

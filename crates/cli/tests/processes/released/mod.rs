@@ -212,10 +212,14 @@ fn backups_restore_whole() {
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
         run(&cluster, 0, &format!("edgeward restore {} --into {keyspace}", backup.display()));
         let expected = std::fs::read_to_string(folder.path().join("local.jsonl")).unwrap();
-        // The two records of the transfer under way name the copy.
-        let field = |name: &str| format!(r"\n\u{:04x}{name}", name.len());
-        let expected = expected.replace(&field("local"), &field(&keyspace));
-        assert_eq!(export(&cluster, &keyspace), lasting(&expected));
+        let mut expected = lasting(&expected);
+        // The transfer under way is delivered.
+        let records = expected
+            .extract_if(.., |it| it[1].as_str().is_some_and(|it| it.starts_with("~transfer/")));
+        assert_eq!(records.count(), 2);
+        let (mut restored, delivered) = (export(&cluster, &keyspace), ["taker", "saved", "sharp"]);
+        assert_eq!(restored.extract_if(.., |it| it[..3] == delivered).count(), 1);
+        assert_eq!(restored, expected);
     }
 }
 

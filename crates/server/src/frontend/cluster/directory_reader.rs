@@ -141,7 +141,7 @@ impl DirectoryReader<'_> {
         Ok(())
     }
 
-    async fn transact(&self, transaction: Transaction) -> Result<Written, Error> {
+    pub(super) async fn transact(&self, transaction: Transaction) -> Result<Written, Error> {
         let body = Body::encode(&Write::Transaction(transaction));
         let body = body.map_err(|it| answers::rejection(&it))?;
         match self.call(Operation::Write { id: RequestId::REPEATABLE, body }).await? {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{self as api, Error, Reason};
-use edgeward_node::{Address, Answer, Catalog, Failure, Operation, Request};
+use edgeward_node::edition::{Restore, number, public_name};
+use edgeward_node::{Address, Answer, Catalog, Failure, Level, Operation, Request};
 use edgeward_store::{Body, RequestId, Write};
 use edgeward_topology::NodeId;
 use futures_util::future::try_join_all;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
 use super::recovery::part;
+use super::{editions, purging};
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, requests};
 
@@ -25,30 +27,77 @@ pub(super) async fn step(
     timeout: Duration,
     request: &api::DropKeyspaceRequest,
 ) -> Result<api::DropKeyspaceResponse, Error> {
-    let name = &*request.keyspace;
-    caller.admin(Some(name), &format!("drop keyspace {name:.64}"))?;
-    requests::check_keyspace_name(name)?;
+    let (given, handle) = (&*request.keyspace, &caller.handle);
+    caller.admin(Some(given), &format!("drop keyspace {given:.64}"))?;
+    requests::check_edition_name(given)?;
     let (seen, deadline) = (request.catalog_version, Instant::now() + timeout);
-    let catalog = match (request.close, &request.delete[..], request.remove) {
-        (false, [], false) => newest_catalog(&caller.handle, deadline).await?.0,
-        (true, [], false) => change_catalog(caller, timeout, |it| close(it, name, seen)).await?,
-        (false, [], true) => change_catalog(caller, timeout, |it| remove(it, name, seen)).await?,
-        (false, partitions, false) if partitions.len() <= MAX_DELETED => {
-            // This node's own catalog may have missed the end of the drop, and a new keyspace of that name.
-            let (catalog, _) = newest_catalog(&caller.handle, deadline).await?;
-            check_closed(&catalog, name, seen)?;
-            try_join_all(partitions.iter().map(|it| delete(caller, (name, it), timeout))).await?;
+    // This node's own catalog may have missed the end of the drop, and a new keyspace of that name.
+    let closed = async || {
+        let (catalog, _) = newest_catalog(handle, deadline).await?;
+        let edition = catalog.resolve(given);
+        check_closed(&catalog, &edition, seen).map(|()| (catalog, edition))
+    };
+    let mut next_purge = None;
+    let catalog = match (request.close, &request.delete[..], &request.purge, request.remove) {
+        (false, [], None, false) => newest_catalog(handle, deadline).await?.0,
+        (true, [], None, false) => {
+            let catalog =
+                change_catalog(caller, timeout, |it| close(caller, it, given, seen)).await?;
+            editions::lift_markers(handle, &catalog, timeout).await?;
             catalog
+        }
+        (false, partitions, None, false) if partitions.len() <= MAX_DELETED => {
+            let (catalog, edition) = closed().await?;
+            let delete = |name| delete(caller, (&edition, name), catalog.level, timeout);
+            try_join_all(partitions.iter().map(delete)).await?;
+            catalog
+        }
+        (false, [], Some(from), false) => {
+            let (catalog, edition) = closed().await?;
+            next_purge = purging::step(caller, &catalog, &edition, from, timeout).await?;
+            catalog
+        }
+        (false, [], None, true) => {
+            change_catalog(caller, timeout, |it| remove(it, given, seen, handle.unix_ms())).await?
         }
         _ => {
             let message = format!("take one step at a time, of at most {MAX_DELETED} partitions");
             return Err(Error::new(Reason::Malformed, message));
         }
     };
-    Ok(api::DropKeyspaceResponse { catalog_version: catalog.version })
+    Ok(api::DropKeyspaceResponse { catalog_version: catalog.version, next_purge })
 }
 
-fn close(catalog: &mut Catalog, name: &str, seen: u64) -> Result<(), Error> {
+fn close(caller: &Caller, catalog: &mut Catalog, given: &str, seen: u64) -> Result<(), Error> {
+    let edition = &catalog.resolve(given);
+    if !catalog.keyspaces.contains_key(edition) {
+        return Err(answers::failure(&Failure::NoSuchKeyspace(given.into())));
+    }
+    if catalog.is_published(edition) {
+        check_droppable(catalog, public_name(edition))?;
+    }
+    check_same(catalog, edition, seen)?;
+    // A keyspace from before level 3 has no birth, but the end of any drop is a new layout.
+    if catalog.birth(edition) == 0
+        && given == edition
+        && !catalog.is_closed(edition)
+        && (1..catalog.layout_version).contains(&seen)
+    {
+        let message = format!(
+            "the cluster has just changed, and {given} may be a new keyspace: check, and run this again"
+        );
+        return Err(Error::new(Reason::Malformed, message));
+    }
+    if catalog.restore_of(edition).is_some_and(Restore::is_under_way) {
+        editions::check_admin(caller, catalog, number(edition), "abandon")?;
+        catalog.abandon(number(edition)).map_err(editions::refusal)?;
+    }
+    catalog.begin_drop(edition);
+    Ok(())
+}
+
+/// Whether a keyspace may be left without a published edition.
+fn check_droppable(catalog: &Catalog, name: &str) -> Result<(), Error> {
     // The directory survives only what some keyspace does.
     if Catalog::founding(catalog.topology.clone()).keyspaces.contains_key(name) {
         return Err(Error::new(
@@ -56,34 +105,28 @@ fn close(catalog: &mut Catalog, name: &str, seen: u64) -> Result<(), Error> {
             format!("{name} is built in, and cannot be dropped"),
         ));
     }
-    if !catalog.keyspaces.contains_key(name) {
-        return Err(answers::failure(&Failure::NoSuchKeyspace(name.into())));
+    if let Some((hidden, _)) = catalog.successor(name) {
+        let message = format!("a restore is replacing {name}: finish it, or drop {hidden} first");
+        return Err(Error::new(Reason::KeyspaceExists, message));
     }
-    check_same(catalog, name, seen)?;
-    // A keyspace from before level 3 has no birth, but the end of any drop is a new layout.
-    if catalog.birth(name) == 0
-        && !catalog.is_closed(name)
-        && (1..catalog.layout_version).contains(&seen)
-    {
-        let message = format!(
-            "the cluster has just changed, and {name} may be a new keyspace: check, and run this again"
-        );
-        return Err(Error::new(Reason::Malformed, message));
-    }
-    catalog.begin_drop(name);
     Ok(())
 }
 
-fn remove(catalog: &mut Catalog, name: &str, seen: u64) -> Result<(), Error> {
-    if catalog.keyspaces.contains_key(name) {
-        check_closed(catalog, name, seen)?;
-        catalog.finish_drop(name);
+fn remove(catalog: &mut Catalog, given: &str, seen: u64, now_ms: u64) -> Result<(), Error> {
+    let edition = &catalog.resolve(given);
+    if catalog.keyspaces.contains_key(edition) {
+        check_closed(catalog, edition, seen)?;
+        if catalog.level >= Level::FOURTH {
+            catalog.bequeath(edition, 0, now_ms);
+        }
+        catalog.finish_drop(edition);
     }
     Ok(())
 }
 
 fn check_same(catalog: &Catalog, name: &str, seen: u64) -> Result<(), Error> {
     if (1..catalog.birth(name)).contains(&seen) {
+        let name = catalog.label(name);
         let message =
             format!("keyspace {name} was created after this drop began, and is left alone");
         return Err(Error::new(Reason::Malformed, message));
@@ -93,13 +136,19 @@ fn check_same(catalog: &Catalog, name: &str, seen: u64) -> Result<(), Error> {
 
 fn check_closed(catalog: &Catalog, name: &str, seen: u64) -> Result<(), Error> {
     check_same(catalog, name, seen)?;
-    let open = || Error::new(Reason::Malformed, format!("keyspace {name} is not being dropped"));
+    let open = || {
+        Error::new(
+            Reason::Malformed,
+            format!("keyspace {} is not being dropped", catalog.label(name)),
+        )
+    };
     catalog.is_closed(name).then_some(()).ok_or_else(open)
 }
 
 async fn delete(
     caller: &Caller,
     (keyspace, name): (&str, &Bytes),
+    level: Level,
     timeout: Duration,
 ) -> Result<(), Error> {
     let address = Address::new(keyspace.into(), requests::partition_name(name)?);
@@ -120,6 +169,7 @@ async fn delete(
         Ok(Answer::Exported(it)) if it.page.deleted && it.page.summary.expires_at_ms.is_none() => {
             return Ok(());
         }
+        Ok(_) | Err(Failure::Unavailable(_)) if level >= Level::FOURTH => write(Write::Drop).await,
         Ok(_) => write(Write::DeletePartition).await,
         // It may be half restored, which only a restore can end. The caller's next round deletes it.
         Err(Failure::Unavailable(_)) => {

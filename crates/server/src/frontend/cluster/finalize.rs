@@ -9,13 +9,16 @@ use std::time::Duration;
 use edgeward_api::{self as api, Error, NodeStatus, Reason};
 use edgeward_node::{Catalog, Level};
 use edgeward_topology::{NodeId, Topology};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::catalog::{begin_with_catalog, change_catalog};
 use super::reliance::{gather_statuses, out_of_time, peers_up};
 use crate::frontend::answers::number;
 use crate::frontend::caller::Caller;
 use crate::frontend::other_nodes::OtherNodes;
+
+/// It leaves a recovery's call time to change the catalog.
+const ROLL_CALL_WITHIN: Duration = Duration::from_secs(3);
 
 pub(super) async fn finalize(
     caller: &Caller,
@@ -43,6 +46,19 @@ pub(super) async fn finalize(
     tracing::info!(level, ?fenced, "raised the cluster's level");
     let fenced = fenced.into_iter().map(number).collect();
     Ok(api::FinalizeResponse { previous_level, level, fenced })
+}
+
+/// The least level for a cluster that gives partitions up. A release from before level 3 would drop the copies that a
+/// returning zone keeps, so no node may go back to one. Recovery never waits for that: one that still runs it prevents it.
+pub(super) async fn level_for_fences(caller: &Caller, others: &OtherNodes) -> Level {
+    let catalog = caller.handle.catalog();
+    if catalog.level >= Level::THIRD {
+        return catalog.level;
+    }
+    let statuses =
+        timeout(ROLL_CALL_WITHIN, gather_statuses(&catalog, &caller.handle, others)).await;
+    let speaks = |it: &NodeStatus| it.newest_level >= Level::THIRD.number();
+    if statuses.is_ok_and(|all| all.values().all(speaks)) { Level::THIRD } else { catalog.level }
 }
 
 /// The nodes that are silent, unless `level` must wait.

@@ -4,10 +4,14 @@ mod catalog;
 mod directory_cursor;
 mod directory_reader;
 mod dropping;
+mod editions;
 mod finalize;
+mod keyspaces;
+mod listing;
 mod membership;
 mod own_host;
 mod page_tokens;
+mod purging;
 mod recovery;
 mod refounding;
 mod refusing;
@@ -17,6 +21,7 @@ mod restores;
 mod returns;
 mod signing_keys;
 mod status;
+mod trade_records;
 mod unreplicated;
 mod unwritten;
 mod vouching;
@@ -24,8 +29,8 @@ mod vouching;
 use std::sync::Arc;
 
 use edgeward_api::cluster_server::Cluster;
-use edgeward_api::{self as api, Access, Error, Reason};
-use edgeward_node::{Catalog, Keyspace};
+use edgeward_api::{self as api, Error, Reason};
+use edgeward_node::Catalog;
 use edgeward_topology::{Hosts, NodeId, NodeState, Tolerance, Zone};
 use tonic::{Request, Response, Status};
 
@@ -43,13 +48,8 @@ use super::caller::Caller;
 use super::data::timeout;
 use super::keyring::Keyring;
 use super::other_nodes::OtherNodes;
-use super::requests::check_keyspace_name;
 use super::revocations;
 use crate::tls::Tls;
-
-const MAX_KEYSPACES: usize = 1000;
-/// Shorter than a client's retries would make their outcomes unknown. Longer would fill memory.
-const RESULT_TTLS_MS: std::ops::RangeInclusive<u64> = 1000..=24 * 60 * 60 * 1000;
 
 pub(super) struct Service {
     pub(super) keys: Arc<Keyring>,
@@ -80,22 +80,14 @@ impl Cluster for Service {
         &self,
         request: Request<api::ListKeyspacesRequest>,
     ) -> Answer<api::ListKeyspacesResponse> {
-        let (caller, _) = Caller::once_started(&request).await?;
-        let catalog = caller.handle.catalog();
-        check_not_removed(&catalog, caller.handle.me())?;
-        let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
-        let readable = all.filter(|it| caller.check_keyspace(Access::Read, Some(&it.name)).is_ok());
-        Ok(Response::new(api::ListKeyspacesResponse { keyspaces: readable.collect() }))
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        check_not_removed(&caller.handle.catalog(), caller.handle.me())?;
+        Ok(Response::new(keyspaces::list(&caller, timeout, request.get_ref()).await?))
     }
 
     async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
         let (caller, timeout) = Caller::once_started(&request).await?;
-        let name = &request.get_ref().name;
-        caller.admin(Some(name), &format!("create keyspace {name:.64}"))?;
-        let keyspace = keyspace(request.get_ref())?;
-        let add = |catalog: &mut Catalog| add_keyspace(catalog, name, &keyspace);
-        change_catalog(&caller, timeout, add).await?;
-        Ok(Response::new(describe(name, &keyspace)))
+        Ok(Response::new(keyspaces::create(&caller, timeout, request.get_ref()).await?))
     }
 
     async fn drop_keyspace(
@@ -255,6 +247,30 @@ impl Cluster for Service {
         Ok(Response::new(restores::track(&caller, timeout, request.get_ref()).await?))
     }
 
+    async fn begin_editions(
+        &self,
+        request: Request<api::BeginEditionsRequest>,
+    ) -> Answer<api::Editions> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(editions::begin(&caller, timeout, request.get_ref()).await?))
+    }
+
+    async fn advance_editions(
+        &self,
+        request: Request<api::AdvanceEditionsRequest>,
+    ) -> Answer<api::Editions> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(editions::advance(&caller, timeout, request.get_ref()).await?))
+    }
+
+    async fn seal_partitions(
+        &self,
+        request: Request<api::SealPartitionsRequest>,
+    ) -> Answer<api::SealPartitionsResponse> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(editions::seal(&caller, timeout, request.get_ref()).await?))
+    }
+
     async fn restore_partition(
         &self,
         request: Request<api::RestorePartitionRequest>,
@@ -280,7 +296,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::FenceZoneRequest>,
     ) -> Answer<api::FenceZoneResponse> {
-        Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner(), &self.others).await?))
     }
 
     async fn refound_directory(
@@ -299,73 +315,11 @@ impl Cluster for Service {
     }
 }
 
-fn keyspace(given: &api::Keyspace) -> Result<Keyspace, Error> {
-    check_keyspace_name(&given.name)?;
-    let small = |count: u32| {
-        u8::try_from(count)
-            .map_err(|_| Error::new(Reason::CannotPlace, "f_d or f_z is far too large"))
-    };
-    let mut keyspace = Keyspace::new(Tolerance { f_d: small(given.f_d)?, f_z: small(given.f_z)? });
-    if given.result_ttl_ms != 0 {
-        keyspace.result_ttl_ms = given.result_ttl_ms;
-    }
-    if !RESULT_TTLS_MS.contains(&keyspace.result_ttl_ms) {
-        return Err(Error::new(
-            Reason::Malformed,
-            "results are kept for between a second and a day",
-        ));
-    }
-    keyspace.zones.clone_from(&given.zones);
-    keyspace.zones.sort();
-    keyspace.zones.dedup();
-    Ok(keyspace)
-}
-
-fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Result<(), Error> {
-    if catalog.dropping().any(|it| it == name) {
-        let message =
-            format!("keyspace {name} is being dropped: finish `edgeward keyspace drop` first");
-        return Err(Error::new(Reason::KeyspaceExists, message));
-    }
-    if let Some(existing) = catalog.keyspaces.get(name) {
-        let message =
-            format!("keyspace {name} exists with other settings, which cannot be changed");
-        return (existing == keyspace)
-            .then_some(())
-            .ok_or(Error::new(Reason::KeyspaceExists, message));
-    }
-    let topology = &catalog.topology;
-    if let Some(zone) = keyspace.zones.iter().find(|zone| topology.zone_named(zone).is_none()) {
-        return Err(Error::new(Reason::CannotPlace, format!("there is no zone named {zone:.64}")));
-    }
-    let holds = topology.check_holds(keyspace.tolerance, |zone| keyspace.allows(zone));
-    holds.map_err(|error| Error::new(Reason::CannotPlace, error))?;
-    if catalog.keyspaces.len() >= MAX_KEYSPACES {
-        let message = format!("a cluster has at most {MAX_KEYSPACES} keyspaces");
-        return Err(Error::new(Reason::CatalogFull, message));
-    }
-    let before = catalog.clone();
-    catalog.add_keyspace(name, keyspace.clone());
-    membership::check_directory(&before, catalog)
-        .and_then(|()| membership::check_directorys_groups(&before, catalog))
-        .map_err(|why| Error::new(Reason::CannotPlace, why))
-}
-
 /// A removed node's catalog is no longer kept up.
 fn check_not_removed(catalog: &Catalog, me: NodeId) -> Result<(), Error> {
     match catalog.topology.is_removed(me) {
         true => Err(Error::new(Reason::NotServing, "this node has been removed")),
         false => Ok(()),
-    }
-}
-
-fn describe(name: &str, keyspace: &Keyspace) -> api::Keyspace {
-    api::Keyspace {
-        name: name.to_owned(),
-        f_d: keyspace.tolerance.f_d.into(),
-        f_z: keyspace.tolerance.f_z.into(),
-        result_ttl_ms: keyspace.result_ttl_ms,
-        zones: keyspace.zones.clone(),
     }
 }
 

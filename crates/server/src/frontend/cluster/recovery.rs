@@ -1,9 +1,8 @@
-//! The single steps of listings, backups, restores and the recovery from a lost zone.
+//! The single steps of backups, restores and the recovery from a lost zone.
 //!
 //! Each is short and can be repeated. The caller strings them together, so a node keeps no state
 //! for a backup, and any node can take the next step.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,166 +13,42 @@ use edgeward_api::inspect_partitions_response::Health as Shown;
 use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
+use edgeward_node::edition::marker;
 use edgeward_node::{
     Address, Answer, Basis, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
-    IssuedName, Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness,
-    WriteOff, is_registry,
+    Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff,
+    is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Level, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary,
     Version, Write,
 };
 use edgeward_topology::{NodeId, Topology};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
-use super::directory_reader::{DirectoryReader, Page};
-use super::page_tokens::PageTokens;
-use super::unwritten;
+use super::finalize::level_for_fences;
+use super::trade_records;
 use crate::frontend::caller::Caller;
+use crate::frontend::other_nodes::OtherNodes;
 use crate::frontend::{answers, data, requests};
 
+pub(super) const OLD_CATALOG: &str = "this node's catalog may be old: try another";
 const MAX_INSPECTED: usize = 1000;
 /// Among the catalog's extras. The topology's own ID is the same for all clusters of one file.
 const CLUSTER_ID: &str = "cluster-id";
 
 pub(super) struct Recovery {
-    caller: Arc<Caller>,
-    catalog: Arc<Catalog>,
-    timeout: Duration,
+    pub(super) caller: Arc<Caller>,
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) timeout: Duration,
 }
 
 impl Recovery {
     pub(super) fn of<T>(request: &tonic::Request<T>) -> Result<Self, Error> {
         let caller = Caller::of(request)?;
         Ok(Self { catalog: caller.handle.catalog(), caller, timeout: data::timeout(request) })
-    }
-
-    /// A directory partition that does not answer is left for the next page, unless none answers.
-    pub(super) async fn list(
-        self,
-        request: api::ListPartitionsRequest,
-    ) -> Result<api::ListPartitionsResponse, Error> {
-        let (halfway, mut tentative) = (Instant::now() + self.timeout / 2, Vec::new());
-        let keyspaces = self.keyspaces_to_list(&request).await?;
-        let api::ListPartitionsRequest { keyspace, prefix, registry, with_ended, .. } = request;
-        if keyspaces.is_empty() {
-            return Ok(api::ListPartitionsResponse::default());
-        }
-        // A registry is read like a directory that has one partition.
-        let registry = registry_address(&keyspace, &registry)?;
-        let count =
-            if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
-        let (caller, timeout) = (&*self.caller, self.timeout);
-        let tokens =
-            PageTokens { caller, timeout, keyspace: &keyspace, is_registry: registry.is_some() };
-        let mut cursor = tokens.open(&request.page_token, count).await?;
-        let is_wanted = |(index, ..): &(u16, _, _)| {
-            registry.is_some() || !request.skipped.contains(&(*index).into())
-        };
-        let is_narrow = !(prefix.is_empty() || with_ended || request.all_keyspaces);
-        let wanted = (is_narrow && registry.is_none()).then_some((&*keyspace, &*prefix));
-        let is_closed = self.catalog.is_closed(&keyspace);
-        let scan = |scan| self.scan(scan, registry.clone(), wanted, is_closed);
-        let scans = cursor.take_scans().into_iter().filter(is_wanted).map(scan);
-        let pages = join_all(scans).await;
-        if let [(_, _, Err(error)), ..] = &pages[..]
-            && pages.iter().all(|(_, _, page)| page.is_err())
-        {
-            return Err(error.clone());
-        }
-        let (mut entries, mut registries, mut epitaphs) = (Vec::new(), Vec::new(), Vec::new());
-        let agreed_ms = self.caller.handle.has_agreed_time().then(|| self.caller.handle.unix_ms());
-        for (index, start, page) in pages {
-            let Ok((items, next)) = page else {
-                cursor.resume(index, start);
-                continue;
-            };
-            next.into_iter().for_each(|next| cursor.resume(index, next));
-            epitaphs.extend(
-                items.iter().filter(|_| with_ended).filter_map(|it| epitaph(it, &keyspace)),
-            );
-            for item in items.iter().filter(|item| Listing::is_entry(item)) {
-                let listing = decode(item)?;
-                let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
-                let list = match name {
-                    _ if !keyspaces.contains(&**its_keyspace)
-                        || !is_listed(&listing, with_ended, agreed_ms) =>
-                    {
-                        continue;
-                    }
-                    name if is_registry(name) => &mut registries,
-                    name if name.starts_with(&prefix) => {
-                        let first = listing.tentative_at.filter(|_| request.without_unwritten);
-                        tentative
-                            .extend(first.map(|it| (entries.len(), listing.address.clone(), it)));
-                        &mut entries
-                    }
-                    _ => continue,
-                };
-                list.push(self.entry(listing, request.all_keyspaces));
-            }
-            // Decoding a whole page at once would hold up other clients for some milliseconds.
-            tokio::task::yield_now().await;
-        }
-        for at in unwritten::find(&self.caller.handle, tentative, halfway).await.into_iter().rev() {
-            entries.swap_remove(at);
-        }
-        entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
-        let next_page_token = tokens.issue(&cursor).await?;
-        let rest = api::ListPartitionsResponse { agreed_ms, ..self.fences_listed(&keyspace) };
-        Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
-    }
-
-    fn fences_listed(&self, keyspace: &str) -> api::ListPartitionsResponse {
-        api::ListPartitionsResponse {
-            open_fences: self.fences(keyspace, false),
-            fenced_zones: self.catalog.given_up().map(str::to_owned).collect(),
-            settled_fences: self.fences(keyspace, true),
-            ..Default::default()
-        }
-    }
-
-    async fn scan(
-        &self,
-        (index, start, limit): (u16, Bytes, u32),
-        registry: Option<Address>,
-        wanted: Option<(&str, &[u8])>,
-        is_closed: bool,
-    ) -> (u16, Bytes, Result<Page, Error>) {
-        let home = registry.unwrap_or_else(|| Address::directory(index));
-        let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
-        let reader = DirectoryReader { handle: &self.caller.handle, home, timeout_ms };
-        // A drop ends at an empty listing, so that must show the creations which came before the close.
-        if is_closed
-            && start.is_empty()
-            && let Err(error) = reader.await_proposed().await
-        {
-            return (index, start, Err(error));
-        }
-        let page = match wanted {
-            Some(wanted) => reader.named(wanted, start.clone(), limit).await,
-            None => reader.all(start.clone(), limit).await,
-        };
-        (index, start, page)
-    }
-
-    async fn keyspaces_to_list(
-        &self,
-        request: &api::ListPartitionsRequest,
-    ) -> Result<BTreeSet<&str>, Error> {
-        let all = self.catalog.keyspaces.keys().map(String::as_str);
-        let check = |name| self.caller.check_keyspace(Access::Read, Some(name));
-        if !request.all_keyspaces {
-            check(&request.keyspace)?;
-            self.check_exists(&request.keyspace).await?;
-            Ok(all.filter(|name| *name == request.keyspace).collect())
-        } else if request.keyspace.is_empty() && request.registry.is_empty() {
-            Ok(all.filter(|name| check(name).is_ok()).collect())
-        } else {
-            Err(Error::new(Reason::Malformed, "ask for one keyspace or for all, not both"))
-        }
     }
 
     pub(super) async fn identify(
@@ -197,9 +72,9 @@ impl Recovery {
 
     pub(super) async fn export(
         self,
-        request: api::ExportPartitionRequest,
+        mut request: api::ExportPartitionRequest,
     ) -> Result<api::ExportPartitionResponse, Error> {
-        self.admit_or_system(&request.keyspace, None).await?;
+        request.keyspace = self.admit_or_system(&request.keyspace, None).await?;
         let address = address(&request.keyspace, &request.partition)?;
         let (part, start, own_copy) = (request.part(), request.start, request.own_copy);
         let export = match part {
@@ -221,15 +96,26 @@ impl Recovery {
         let lists_names = request.keyspace == SYSTEM_KEYSPACE || is_registry(&request.partition);
         let items = || page.items.iter().filter(|_| own_copy && lists_names);
         let entries = items().filter(|it| Listing::is_entry(it));
-        let listed = entries.map(|it| Ok(decode(it)?.address.name().clone()));
+        let listed =
+            entries.map(|it| decode(it).map(|it| (it.address.name().clone(), it.floor.generation)));
+        let (listed, listed_generations) = listed.collect::<Result<_, Error>>()?;
+        let (slot, trades) = match exported.basis {
+            Basis::Counted(slot, it) => {
+                (Some(slot.0), Some(trade_records::shown(it, &self.caller)))
+            }
+            Basis::Through(slot) => (Some(slot.0), None),
+            Basis::Sound | Basis::Damaged(_) => (None, None),
+        };
         Ok(api::ExportPartitionResponse {
             ends: items().filter_map(end).collect(),
-            listed: listed.collect::<Result<_, Error>>()?,
+            listed,
+            listed_generations,
             summary: Some(api::PartitionSummary {
                 version: version.0,
                 expires_at_ms,
                 provisional_ttl_ms,
                 issue_times,
+                trades,
             }),
             deleted: page.deleted,
             items: page.items.into_iter().map(answers::item).collect(),
@@ -243,7 +129,7 @@ impl Recovery {
             stamp: Some(answers::ballot(exported.stamp)),
             gaps: fragment.gaps.into_iter().map(|(start, end)| api::Gap { start, end }).collect(),
             unapplied: fragment.unapplied,
-            slot: if let Basis::Through(slot) = exported.basis { Some(slot.0) } else { None },
+            slot,
             unsettled: if own_copy { page.unsettled } else { Bytes::new() },
         })
     }
@@ -253,16 +139,18 @@ impl Recovery {
         request: api::ExportChangesRequest,
     ) -> Result<api::ExportChangesResponse, Error> {
         let api::ExportChangesRequest { keyspace, partition, after, prefix, keep_ms } = request;
-        self.admit(&keyspace, None).await?;
+        let keyspace = self.admit(&keyspace, None).await?;
         let (after, prefix) = (Version(after), requests::copy_key(&prefix)?);
         let export = Operation::ExportChanges { after, prefix, keep_ms: check_keep(keep_ms)? };
         let answer = answer(self.call(address(&keyspace, &partition)?, export, None).await)?;
         let Answer::ExportedChanges(mut it) = answer else { unreachable!("it exported changes") };
         let may_read = |name: &str| self.caller.check_keyspace(Access::Read, Some(name)).is_ok();
+        let label = |name: &str| may_read(name).then(|| self.catalog.label(name));
         Ok(api::ExportChangesResponse {
             after: it.after.0,
             expiries: answers::take_expiries(&mut it.changes.changes),
-            trades: answers::take_trades(&mut it.changes.changes, may_read),
+            sums: trade_records::take_sums(&mut it.changes.changes),
+            trades: answers::take_trades(&mut it.changes.changes, label),
             changes: it.changes.changes.into_iter().map(answers::change).collect(),
             through: it.changes.through.0,
             version: it.version.0,
@@ -274,9 +162,10 @@ impl Recovery {
 
     pub(super) async fn keep_changes(
         self,
-        request: api::KeepChangesRequest,
+        mut request: api::KeepChangesRequest,
     ) -> Result<api::KeepChangesResponse, Error> {
-        self.admit(&request.keyspace, Some("keep the changes of new partitions")).await?;
+        request.keyspace =
+            self.admit(&request.keyspace, Some("keep the changes of new partitions")).await?;
         let keep_ms = check_keep(request.keep_ms)?;
         let keep = |catalog: &mut Catalog| {
             catalog.keep_changes(&request.keyspace, self.caller.handle.unix_ms(), keep_ms);
@@ -288,11 +177,13 @@ impl Recovery {
 
     pub(super) async fn restore(
         self,
-        request: api::RestorePartitionRequest,
+        mut request: api::RestorePartitionRequest,
     ) -> Result<api::RestorePartitionResponse, Error> {
         let (name, replaces) = (request.partition.escape_ascii().to_string(), request.replaces());
         let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
-        self.admit_or_system(&request.keyspace, (request.number == 0).then_some(&action)).await?;
+        request.keyspace = self
+            .admit_or_system(&request.keyspace, (request.number == 0).then_some(&action))
+            .await?;
         let address = address(&request.keyspace, &request.partition)?;
         if replaces != Allowed::Unfinished
             && let Err(error) = requests::check_not_dropping(&request.keyspace, &self.catalog)
@@ -312,9 +203,13 @@ impl Recovery {
         };
         let entries = request.entries.iter().map(|entry| self.rebuild(&address, entry));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
-        let mut part = part(request);
+        let terms = trade_records::terms(&request, self.catalog.level)?;
+        let mut part = Restore { terms, ..part(request) };
         super::restores::check_trades(&self.caller, &self.catalog, &address, &part)?;
         part.items.extend(entries);
+        if part.is_last {
+            part.items.extend(self.markers(&address));
+        }
         if address == Address::root() {
             // Nothing can change the catalog while the root is closed, so a node's copy is the truth.
             let (key, value) = (Bytes::from_static(CATALOG_KEY), self.catalog.encode());
@@ -322,16 +217,22 @@ impl Recovery {
         }
         let body = Body::encode(&Write::Restore(Box::new(part)));
         let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
+        let mut trades = None;
         let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
             Ok(_) => Outcome::Loaded,
             Err(Failure::Rejected(Rejection::NotRestored(obstacle))) => match obstacle {
                 Obstacle::Done => Outcome::Done,
                 Obstacle::Occupied => Outcome::Occupied,
                 Obstacle::Overtaken => Outcome::Overtaken,
+                Obstacle::Finished => Outcome::Finished,
+                Obstacle::Traded(own) => {
+                    trades = Some(trade_records::shown(*own, &self.caller));
+                    Outcome::Traded
+                }
             },
             Err(failure) => return Err(answers::failure(&failure)),
         };
-        Ok(api::RestorePartitionResponse { outcome: outcome.into() })
+        Ok(api::RestorePartitionResponse { outcome: outcome.into(), trades })
     }
 
     pub(super) async fn records(
@@ -339,7 +240,7 @@ impl Recovery {
         request: api::ListRecordsRequest,
     ) -> Result<api::ListRecordsResponse, Error> {
         let api::ListRecordsRequest { keyspace, registry, start, only_forked } = request;
-        self.admit_or_system(&keyspace, None).await?;
+        let keyspace = self.admit_or_system(&keyspace, None).await?;
         let like = Address::new(keyspace.into(), registry);
         let records =
             answer(self.call(like, Operation::Records { start, only_forked }, None).await)?;
@@ -349,12 +250,12 @@ impl Recovery {
 
     pub(super) async fn inspect(
         self,
-        request: api::InspectPartitionsRequest,
+        mut request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
         let action = request.stop_retrying.then_some("give up damaged replicas for good");
         let action = request.ends.first().map(|_| "record that partitions have ended").or(action);
         let action = request.release_forks.then_some("drop forked replicas").or(action);
-        self.admit_or_system(&request.keyspace, action).await?;
+        request.keyspace = self.admit_or_system(&request.keyspace, action).await?;
         let most = if request.with_hashes { 1 } else { MAX_INSPECTED };
         if request.partitions.len() > most {
             let message = format!("at most {most} partitions can be inspected at once");
@@ -453,9 +354,12 @@ impl Recovery {
     pub(super) async fn fence(
         self,
         request: api::FenceZoneRequest,
+        others: &OtherNodes,
     ) -> Result<api::FenceZoneResponse, Error> {
         let api::FenceZoneRequest { keyspace, zone, settled } = request;
-        self.admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})"))).await?;
+        let keyspace = self
+            .admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})")))
+            .await?;
         if self.topology().zone_named(&zone).is_none() {
             let message = format!("there is no zone named {zone:.64}");
             return Err(self.deny(Error::new(Reason::NoSuchSite, message)).await);
@@ -464,7 +368,9 @@ impl Recovery {
             let message = format!("the partitions of {keyspace} survive the loss of a zone");
             return Err(Error::new(Reason::CannotPlace, message));
         }
+        let level = level_for_fences(&self.caller, others).await;
         let fence = |catalog: &mut Catalog| {
+            catalog.level = catalog.level.max(level);
             let own = catalog.fences.iter().find(|it| it.zone == zone && it.keyspace == keyspace);
             match settled && own.is_none_or(|it| it.is_settled) {
                 true => catalog.fence_disks(&zone, &keyspace),
@@ -491,7 +397,7 @@ impl Recovery {
         } = request;
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
-        self.admit(&keyspace, Some(&action)).await?;
+        let keyspace = self.admit(&keyspace, Some(&action)).await?;
         if !disks_gone && !self.fences(&keyspace, false).contains(&zone) {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
@@ -523,9 +429,22 @@ impl Recovery {
         Ok(api::WriteOffPartitionResponse { written_off })
     }
 
+    /// What a partition of the directory, or a registry, is to hold of the editions that are sealed.
+    fn markers(&self, home: &Address) -> Vec<Item> {
+        let is_its = |edition: &&String| match &**home.keyspace() {
+            SYSTEM_KEYSPACE => true,
+            own => own == *edition && is_registry(home.name()),
+        };
+        let editions = self.catalog.keyspaces.keys().filter(is_its);
+        editions
+            .filter(|it| self.catalog.is_sealed(it))
+            .flat_map(|it| marker::rebuilt(it))
+            .collect()
+    }
+
     /// What `home` is to hold for one of its names.
     fn rebuild(&self, home: &Address, entry: &api::RebuiltEntry) -> Result<Item, Error> {
-        let address = address(&entry.keyspace, &entry.partition)?;
+        let address = address(&self.catalog.resolve(&entry.keyspace), &entry.partition)?;
         let is_its = Listing::place(&address, self.topology()).is_some_and(|(it, _)| it == *home);
         let rebuilt = match entry.encoded_floor.is_empty() {
             true => Some(
@@ -561,16 +480,17 @@ impl Recovery {
 
     /// A backup takes a step for every partition, so only the steps that begin something, or that
     /// change something, have an `action` for the log. Refusals are always logged.
-    async fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
+    /// It returns the stored name of the edition.
+    async fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<String, Error> {
         if action.is_some() || self.caller.check_keyspace(Access::Admin, Some(keyspace)).is_err() {
             let action = action.unwrap_or("read partitions");
             self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
         }
-        self.check_exists(keyspace).await
+        self.resolve(keyspace).await
     }
 
     /// The same, and an admin of all keyspaces may name the system's.
-    async fn admit_or_system(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
+    async fn admit_or_system(&self, keyspace: &str, action: Option<&str>) -> Result<String, Error> {
         match keyspace {
             SYSTEM_KEYSPACE => self
                 .caller
@@ -578,34 +498,33 @@ impl Recovery {
                     None,
                     &format!("{} in the system's keyspace", action.unwrap_or("read partitions")),
                 )
-                .map(drop),
+                .map(|_| keyspace.into()),
             _ => self.admit(keyspace, action).await,
         }
     }
 
-    async fn check_exists(&self, keyspace: &str) -> Result<(), Error> {
-        requests::check_keyspace_name(keyspace)?;
-        if !self.catalog.keyspaces.contains_key(keyspace) {
-            return Err(self
-                .deny(answers::failure(&Failure::NoSuchKeyspace(keyspace.into())))
-                .await);
+    pub(super) async fn resolve(&self, given: &str) -> Result<String, Error> {
+        requests::check_edition_name(given)?;
+        let edition = self.catalog.resolve(given);
+        if !self.catalog.keyspaces.contains_key(&edition) {
+            return Err(self.deny(answers::failure(&Failure::NoSuchKeyspace(given.into()))).await);
         }
-        Ok(())
+        Ok(edition)
     }
 
     /// Gives a final `error` about a name that this node's catalog lacks, unless that may be old.
     async fn deny(&self, error: Error) -> Error {
         match newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await {
             Ok((newest, _)) if newest.version <= self.catalog.version => error,
-            _ => Error::new(Reason::NotServing, "this node's catalog may be old: try another"),
+            _ => Error::new(Reason::NotServing, OLD_CATALOG),
         }
     }
 
-    fn topology(&self) -> &Topology {
+    pub(super) fn topology(&self) -> &Topology {
         &self.catalog.topology
     }
 
-    fn fences(&self, keyspace: &str, is_settled: bool) -> Vec<String> {
+    pub(super) fn fences(&self, keyspace: &str, is_settled: bool) -> Vec<String> {
         let fences = self.catalog.zone_fences().filter(|fence| fence.keyspace == keyspace);
         fences
             .filter(|fence| fence.is_settled == is_settled)
@@ -613,11 +532,11 @@ impl Recovery {
             .collect()
     }
 
-    fn zone_of(&self, node: NodeId) -> String {
+    pub(super) fn zone_of(&self, node: NodeId) -> String {
         answers::place(node, self.topology()).1
     }
 
-    fn members(&self, members: &[Member]) -> Vec<api::Member> {
+    pub(super) fn members(&self, members: &[Member]) -> Vec<api::Member> {
         let member = |it: &Member| api::Member {
             node: answers::number(it.node),
             incarnation: it.incarnation.0,
@@ -626,30 +545,13 @@ impl Recovery {
         members.iter().map(member).collect()
     }
 
-    fn entry(&self, listing: Listing, with_keyspace: bool) -> api::list_partitions_response::Entry {
-        let mut zones: Vec<_> = listing.members.iter().map(|it| self.zone_of(it.node)).collect();
-        zones.dedup();
-        api::list_partitions_response::Entry {
-            partition: listing.address.name().clone(),
-            entry_version: listing.entry_version.0,
-            home: Listing::home_number(&listing.address, self.topology()).into(),
-            ends_at_ms: IssuedName::parse(listing.address.name()).map(|name| name.ends_ms()),
-            zones,
-            members: self.members(&listing.members),
-            abandoned: listing.is_abandoned,
-            lost_with: listing.lost_with,
-            floor: Some(answers::ballot(listing.floor)),
-            keyspace: if with_keyspace { listing.address.keyspace().as_ref() } else { "" }.into(),
-        }
-    }
-
     fn write(&self, body: Body) -> Operation {
         Operation::Write { id: RequestId::new(self.caller.handle.unix_ms(), rand::random()), body }
     }
 
     /// It reads as an observer. A zone that had lost its registry to a reader elsewhere could issue no
     /// names while it was cut off.
-    async fn read(&self, address: Address, read: Read) -> Result<Finding, Error> {
+    pub(super) async fn read(&self, address: Address, read: Read) -> Result<Finding, Error> {
         match answer(self.call(address, Operation::Read(read), Some(NodeId::NOBODY)).await)? {
             Answer::Found(found) => Ok(found.finding),
             other => unreachable!("a read gave {other:?}"),
@@ -674,33 +576,6 @@ fn check_keep(keep_ms: u32) -> Result<u32, Error> {
     Ok(keep_ms)
 }
 
-pub(super) fn is_listed(listing: &Listing, with_ended: bool, agreed_ms: Option<u64>) -> bool {
-    let ends_ms = IssuedName::parse(listing.address.name()).map(|name| name.ends_ms());
-    let is_over = ends_ms.zip(agreed_ms).is_some_and(|(ends_ms, now_ms)| ends_ms <= now_ms);
-    match listing.members.is_empty() {
-        true => listing.lost_with.is_some() && !is_over && (with_ended || !listing.is_abandoned),
-        false => with_ended || !is_over,
-    }
-}
-
-fn registry_address(keyspace: &str, name: &Bytes) -> Result<Option<Address>, Error> {
-    if !name.is_empty() && !is_registry(name) {
-        return Err(Error::new(Reason::BadName, "this is not the name of a registry"));
-    }
-    (!name.is_empty()).then(|| address(keyspace, name)).transpose()
-}
-
-fn epitaph(item: &Item, keyspace: &str) -> Option<api::inspect_partitions_response::Record> {
-    let (address, floor) = Listing::epitaph(item).filter(|(it, _)| **it.keyspace() == *keyspace)?;
-    Some(api::inspect_partitions_response::Record {
-        partition: address.name().clone(),
-        floor: Some(answers::ballot(floor.ballot)),
-        encoded_floor: Listing::encode_record(&floor).0,
-        ended_version: Descriptor::of(&floor).version.0,
-        ..Default::default()
-    })
-}
-
 fn end(item: &Item) -> Option<api::End> {
     let is_about_name = Listing::is_entry(item) || Listing::epitaph(item).is_some();
     let floor = is_about_name.then(|| Listing::end(&item.value))??;
@@ -723,7 +598,7 @@ fn learn_end(address: &Address, end: &[u8]) -> Result<Operation, Error> {
     }
 }
 
-fn address(keyspace: &str, name: &Bytes) -> Result<Address, Error> {
+pub(super) fn address(keyspace: &str, name: &Bytes) -> Result<Address, Error> {
     Ok(Address::new(keyspace.into(), requests::partition_name(name)?))
 }
 
@@ -744,7 +619,7 @@ pub(super) fn part(request: api::RestorePartitionRequest) -> Restore {
         Allowed::Anything => Replaces::Anything,
     };
     let api::RestorePartitionRequest { mark, number, last, source, items, .. } = request;
-    let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
+    let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times, .. } =
         source.unwrap_or_default();
     let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
     let source =
@@ -757,6 +632,16 @@ pub(super) fn part(request: api::RestorePartitionRequest) -> Restore {
     };
     let items = items.into_iter().map(item).collect();
     let provisional_ttls_ms = request.provisional_ttls_ms.into_iter().collect();
-    let unsettled = request.unsettled;
-    Restore { mark, number, is_last: last, replaces, source, items, provisional_ttls_ms, unsettled }
+    let (unsettled, terms) = (request.unsettled, None);
+    Restore {
+        mark,
+        number,
+        is_last: last,
+        replaces,
+        source,
+        items,
+        provisional_ttls_ms,
+        unsettled,
+        terms,
+    }
 }

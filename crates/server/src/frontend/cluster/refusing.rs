@@ -16,7 +16,8 @@ use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::directory_reader;
-use super::recovery::{decode, is_listed};
+use super::listing::is_listed;
+use super::recovery::decode;
 use crate::NodeHandle;
 
 const LISTS_AT_ONCE: usize = 32;

@@ -21,7 +21,8 @@ pub(super) async fn track(
 ) -> Result<api::TrackRestoreResponse, Error> {
     let (name, mark) = (&*request.keyspace, request.mark);
     caller.admin(Some(name), &format!("restore into keyspace {name:.64}"))?;
-    requests::check_keyspace_name(name)?;
+    requests::check_edition_name(name)?;
+    let name = &caller.handle.catalog().resolve(name);
     if request.plan.len() > MAX_PLAN_BYTES || request.first_version >= VERSION_LIMIT {
         return Err(Error::new(Reason::Malformed, "the plan or the first version is too large"));
     }
@@ -83,7 +84,7 @@ pub(super) fn check_trades(
         || Error::new(Reason::Malformed, "these are no trades that a node has exported");
     let parties = part.parties().ok_or_else(malformed)?;
     for Party { keyspace, name } in parties.into_iter().chain([Party::from(address)]) {
-        requests::check_keyspace_name(&keyspace)?;
+        requests::check_edition_name(&keyspace)?;
         caller.check_keyspace(Access::Write, Some(&keyspace))?;
         if is_registry(&requests::partition_name(&name)?) {
             return Err(malformed());

@@ -19,7 +19,7 @@ pub(crate) async fn announce_returns(handle: NodeHandle) {
         catalog.is_given_up(&zone.name).then(|| zone.name.clone())
     };
     let announce = |catalog: &mut Catalog| {
-        zone_if_given_up(catalog).inspect(|zone| catalog.note_return(zone, handle.unix_ms()));
+        zone_if_given_up(catalog).inspect(|zone| catalog.note_return(zone));
         Ok(())
     };
     let mut catalogs = handle.watch_synced_catalog();

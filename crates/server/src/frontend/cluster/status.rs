@@ -56,9 +56,10 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase_detail,
         disk_stalled: status.disk_stalled,
         disk_low: handle.metrics().disk_low.get() != 0,
+        disk_free_bytes: handle.metrics().disk_free_bytes.get() as u64,
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
-        stats: Some(stats(&status.stats)),
+        stats: Some(stats(&status.stats, &catalog)),
         totals: Some(totals(&status.totals)),
         ..known
     }
@@ -72,7 +73,7 @@ fn awaited(status: &Status) -> String {
     if names.is_empty() { String::new() } else { format!("waiting for {}", names.join(", ")) }
 }
 
-fn stats(stats: &Stats) -> api::Stats {
+fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
     let stranded = stats.stranded.iter().map(|(member, &partitions)| api::Stranded {
         node: number(member.node),
         incarnation: member.incarnation.0,
@@ -88,7 +89,7 @@ fn stats(stats: &Stats) -> api::Stats {
         leaderless: stats.at_risk.leaderless,
         sharing_hosts: stats.at_risk.sharing_hosts,
         damaged: stats.at_risk.damaged,
-        forked: stats.at_risk.forked.clone().into_iter().collect(),
+        forked: stats.at_risk.forked.iter().map(|(it, count)| (catalog.label(it), *count)).collect(),
         short_of_replicas: stats.at_risk.short_or_behind(),
         needed: slack.needed.iter().copied().map(number).collect(),
         counting: !slack.is_current,

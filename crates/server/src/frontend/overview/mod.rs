@@ -22,7 +22,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use tonic::{Request, Response, Status};
 
-use super::caller::Caller;
+use super::caller::{Caller, Identity};
 use super::cluster::{Census, status};
 use super::other_nodes::OtherNodes;
 use crate::NodeHandle;
@@ -88,15 +88,23 @@ impl Console for Service {
     }
 }
 
-/// Leaves out the partitions that the caller may not read.
+/// Leaves out the partitions that the caller may not read, and gives editions the names that it knows.
 fn visible_to(caller: &Caller, mut overview: Overview) -> Overview {
     let may_read = |keyspace: &str| caller.check_keyspace(Access::Read, Some(keyspace)).is_ok();
-    overview.moves.retain(|it| may_read(&it.keyspace));
-    overview.busiest.retain(|it| may_read(&it.keyspace));
-    overview.slowest.retain(|it| may_read(&it.keyspace));
-    overview.largest.retain(|it| may_read(&it.keyspace));
+    let catalog = caller.handle.catalog();
+    let show = |keyspace: &mut String| {
+        // Another node passes it on.
+        if !matches!(caller.identity(), Identity::Node) {
+            *keyspace = catalog.label(keyspace);
+        }
+        may_read(keyspace)
+    };
+    overview.moves.retain_mut(|it| show(&mut it.keyspace));
+    overview.busiest.retain_mut(|it| show(&mut it.keyspace));
+    overview.slowest.retain_mut(|it| show(&mut it.keyspace));
+    overview.largest.retain_mut(|it| show(&mut it.keyspace));
     if let Some(outage) = &mut overview.outage {
-        outage.refusing.retain(|it| may_read(&it.keyspace));
+        outage.refusing.retain_mut(|it| show(&mut it.keyspace));
     }
     overview
 }

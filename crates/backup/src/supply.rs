@@ -1,0 +1,74 @@
+//! Where a restore's images come from. Nothing else in a restore knows that they are files.
+
+use anyhow::Result;
+use edgeward_client::api::Keyspace;
+use futures_util::Stream;
+
+use crate::Backup;
+use crate::image::Image;
+
+/// The first format whose backups are consistent cuts.
+const FIRST_CUT_FORMAT: u32 = 4;
+
+/// One keyspace at one moment.
+pub(crate) trait Supply {
+    fn about(&self) -> About;
+
+    /// Each partition once, and the same ones every time. It ends with an error if any is damaged or lacking.
+    fn images(&self) -> impl Stream<Item = Result<Image>>;
+}
+
+/// What is known of a [`Supply`] without reading it.
+#[derive(Default)]
+pub(crate) struct About {
+    /// Tells it from every other.
+    pub(crate) name: String,
+    pub(crate) keyspace: Keyspace,
+    pub(crate) cluster_id: Option<String>,
+    /// Whether it has every partition that the keyspace had.
+    pub(crate) is_whole: bool,
+    /// Whether, with any step of a transfer, it is known to have the steps before.
+    pub(crate) is_cut: bool,
+    /// The partitions whose trades it may hold only half of, each after its keyspace.
+    pub(crate) unsettled: Vec<String>,
+    /// The partitions that have lost their expiries, escaped.
+    pub(crate) without_expiry: Vec<String>,
+}
+
+/// The keyspaces of one moment, and the one that the operator has named.
+pub(crate) struct Cut<'a, S> {
+    pub(crate) named: &'a S,
+    pub(crate) rest: &'a [S],
+    /// Why each of the others cannot be had.
+    pub(crate) absent: &'a [String],
+}
+
+impl Supply for Backup {
+    fn about(&self) -> About {
+        let it = self.manifest.clone();
+        let (f_d, f_z, result_ttl_ms, zones) = (it.f_d, it.f_z, it.result_ttl_ms, it.zones);
+        let is_whole = it.missing.is_empty() && it.salvaged.is_none();
+        let first = format!("{}@0", it.keyspace);
+        About {
+            name: it.name,
+            keyspace: Keyspace {
+                name: it.keyspace,
+                f_d,
+                f_z,
+                result_ttl_ms,
+                zones,
+                edition: it.edition.unwrap_or(first),
+                ..Keyspace::default()
+            },
+            cluster_id: it.cluster_id,
+            is_whole,
+            is_cut: is_whole && it.format >= FIRST_CUT_FORMAT && it.unsettled.is_empty(),
+            unsettled: it.unsettled,
+            without_expiry: it.without_expiry,
+        }
+    }
+
+    fn images(&self) -> impl Stream<Item = Result<Image>> {
+        self.read_all()
+    }
+}

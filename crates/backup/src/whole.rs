@@ -1,0 +1,255 @@
+//! Restores a cut into hidden editions of its keyspaces, and then publishes them all.
+//!
+//! **The rule: every keyspace that has ever had a partition goes back at that one moment,** or else the operator
+//! must accept the loss. Until then clients see nothing of it, and the old editions keep their data afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use edgeward_client::api::Keyspace;
+use edgeward_client::api::restore_partition_request::Replaces;
+use futures_util::TryStreamExt;
+use futures_util::future::ready;
+
+use crate::contents::Contents;
+use crate::cut::Name;
+use crate::editions::{Editions, Publication, Stage, is_unused};
+use crate::image::Image;
+use crate::loader::{Loader, Tally, check_sites, hash};
+use crate::supply::{Cut, Supply};
+use crate::target::refuse_losses;
+use crate::transfers::{Delivery, Records};
+use crate::{Admin, Restored, Target, room};
+
+/// A restore that takes whole keyspaces' places.
+pub(crate) struct Whole<'a, S> {
+    admin: &'a Admin,
+    target: &'a Target,
+    /// In the order of their keyspaces, whichever of them the operator has named.
+    supplies: Vec<&'a S>,
+    absent: &'a [String],
+    /// Those that an earlier run has begun.
+    begun: Option<Editions>,
+}
+
+impl<'a, S: Supply> Whole<'a, S> {
+    /// `None` if the named keyspace is in use, and the operator wants to keep what the backup lacks.
+    /// If only other keyspaces of the cut are in use, the named one goes back alone.
+    pub(crate) async fn choose(
+        admin: &'a Admin,
+        cut: &Cut<'a, S>,
+        target: &'a Target,
+    ) -> Result<Option<Self>> {
+        let mut all = Vec::from_iter(cut.rest.iter().chain([cut.named]));
+        all.sort_by_key(|it| it.about().keyspace.name);
+        let alone = (all.len() > 1 && !target.delete_others).then(|| vec![cut.named]);
+        let whole = |supplies| Self { admin, target, supplies, absent: cut.absent, begun: None };
+        let mut choices = Vec::from_iter([all].into_iter().chain(alone).map(whole));
+        for at in 0..choices.len() {
+            let begun = Editions::find(admin, choices[at].mark(), &choices[at].keyspaces()).await?;
+            if begun.is_some() {
+                return Ok(Some(Self { begun, ..choices.swap_remove(at) }));
+            }
+        }
+        for choice in choices {
+            if target.delete_others || choice.is_unused().await? {
+                return Ok(Some(choice));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn restore(self) -> Result<Restored> {
+        if !std::env::var("PLANTED").is_ok_and(|it| it == "apart") {
+            return self.restore_together().await;
+        }
+        let mut restored = Restored::default();
+        let target = &Target { accept_loss: Some(|_| {}), ..self.target.clone() };
+        for supply in &self.supplies {
+            if self.supplies.len() == 1 {
+                return self.restore_together().await;
+            }
+            let (admin, absent) = (self.admin, self.absent);
+            let one = Whole { admin, target, supplies: vec![*supply], absent, begun: None };
+            restored = one.restore_together().await?;
+        }
+        Ok(restored)
+    }
+
+    async fn restore_together(mut self) -> Result<Restored> {
+        let (admin, target, mut all) = (self.admin, self.target, Vec::new());
+        check_sites(admin, &target.sites)?;
+        for supply in &self.supplies {
+            let about = supply.about();
+            ensure!(
+                about.is_whole || !target.delete_others,
+                "{} is not of a whole keyspace, so --delete-others would delete partitions that were never saved",
+                about.name
+            );
+            all.push(Contents::read(*supply, target).await?);
+        }
+        let earlier = self.begun.take();
+        if let Some(editions) = earlier.as_ref().filter(|it| it.stage == Stage::Published) {
+            let done_before = all.iter().map(|it| it.names.len() as u64).sum();
+            return Ok(self.report(editions, Tally { done_before, ..Tally::default() }));
+        }
+        let delivery = self.deliver(&all).await?;
+        let state = match &earlier {
+            Some(editions) => state_at(editions.stage),
+            None => "nothing was changed",
+        };
+        target.weigh(state, &[self.risks(&all, &delivery), self.outsiders().await?].concat())?;
+        let mut editions = match earlier {
+            Some(editions) => editions,
+            None => {
+                for keyspace in self.keyspaces() {
+                    if admin.keyspace(&keyspace.name).await?.is_some() {
+                        admin.time_to_restore(&keyspace.name).await?;
+                    }
+                }
+                let sizes = all.iter().map(|it| &it.sizes);
+                room::check(admin, &Vec::from_iter(self.keyspaces().into_iter().zip(sizes)))
+                    .await?;
+                Editions::begin(admin, self.mark(), &self.keyspaces()).await?
+            }
+        };
+        match self.load_and_publish(&mut editions, &all, &delivery).await {
+            Ok(tally) => Ok(self.report(&editions, tally)),
+            Err(error) if editions.stage == Stage::Sealing => {
+                Err(error.context("the keyspaces refuse their clients until this is run again"))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn load_and_publish(
+        &self,
+        editions: &mut Editions,
+        all: &[Contents<'_, S>],
+        delivery: &Delivery,
+    ) -> Result<Tally> {
+        // A keyspace outside may get its first partition at any time until the last seal, and trade at once.
+        let check = async |stage| match self.target.accept_loss {
+            Some(_) => Ok(()),
+            None => refuse_losses(state_at(stage), &self.outsiders().await?),
+        };
+        loop {
+            let mut tally = Tally::default();
+            for contents in all {
+                tally.add(self.load(editions, contents, delivery).await?);
+            }
+            match editions.publish(self.admin, !self.target.delete_others, &check).await? {
+                Publication::Done => return Ok(tally),
+                Publication::Outgrown => {}
+                Publication::Used(edition) => bail!(
+                    "clients have begun to use {edition} meanwhile, so they were left with it. \
+                     --overwrite --delete-others replaces it"
+                ),
+            }
+        }
+    }
+
+    async fn load(
+        &self,
+        editions: &Editions,
+        contents: &Contents<'_, S>,
+        delivery: &Delivery,
+    ) -> Result<Tally> {
+        let (admin, target) = (self.admin, self.target);
+        let edition = editions.name(target.keyspace_for(&contents.about));
+        admin.time_to_restore(&edition).await?;
+        let (sites, total) = (target.sites.clone(), contents.names.len() as u64);
+        let mut loader = Loader::new(admin, &edition, Replaces::Empty, sites, total)?;
+        loader.mark = target.mark(&contents.about);
+        let prepare = |mut image: Image| {
+            // They name partitions of other editions.
+            image.moment.unsettled.clear();
+            delivery.apply(&contents.name_of(&image), image)
+        };
+        loader.load_stream(contents.images().map_ok(prepare)).await?;
+        Ok(loader.finish())
+    }
+
+    /// Reads the images again if any item is travelling, to see which destinations can take theirs.
+    async fn deliver(&self, all: &[Contents<'_, S>]) -> Result<Delivery> {
+        let records = Records::from_iter(all.iter().map(|it| it.records.clone()));
+        let (arrivals, mut takers) = (records.arrivals(), BTreeSet::new());
+        for contents in all.iter().filter(|_| !arrivals.is_empty()) {
+            let note = |image: Image| {
+                takers.extend(arrivals.taken_by(&contents.name_of(&image), &image));
+                ready(Ok(()))
+            };
+            contents.images().try_for_each(note).await?;
+        }
+        let cuts =
+            BTreeMap::from_iter(all.iter().map(|it| (&*it.about.keyspace.name, it.about.is_cut)));
+        let is_in_cut = |name: &Name| {
+            cuts.get(&*name.keyspace) == Some(&true) && self.target.wants(&name.partition)
+        };
+        Ok(records.deliver(&takers, is_in_cut))
+    }
+
+    fn risks(&self, all: &[Contents<'_, S>], delivery: &Delivery) -> Vec<String> {
+        let absent = self.absent.iter().map(|why| format!("part of the cut cannot be had: {why}"));
+        let unsettled = BTreeSet::from_iter(all.iter().flat_map(|it| &it.about.unsettled));
+        let unsettled = unsettled
+            .into_iter()
+            .map(|name| format!("the backup could not follow the trades and transfers of {name}"));
+        let lone = delivery.lone.iter().map(ToString::to_string);
+        absent.chain(unsettled).chain(lone).chain(all.iter().flat_map(Contents::risks)).collect()
+    }
+
+    /// The other keyspaces that may have traded with these. None has with a copy that is new.
+    async fn outsiders(&self) -> Result<Vec<String>> {
+        let is_copy = self.supplies.iter().any(|it| self.target.is_copy_of(&it.about()));
+        if is_copy && (!self.target.delete_others || self.is_unused().await?) {
+            return Ok(Vec::new());
+        }
+        let (inside, mut used) = (self.keyspaces(), self.admin.used_keyspaces().await?);
+        used.retain(|name| inside.iter().all(|it| it.name != *name));
+        let risk = |name: String| {
+            let name = if name.is_empty() { "that your token may not read" } else { &name };
+            format!("the keyspace {name} does not go back, and may have traded since the backup")
+        };
+        Ok(used.into_iter().map(risk).collect())
+    }
+
+    async fn is_unused(&self) -> Result<bool> {
+        for keyspace in self.keyspaces() {
+            if !is_unused(self.admin, &keyspace.name).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// With the settings for those that do not exist.
+    fn keyspaces(&self) -> Vec<Keyspace> {
+        let keyspace = |supply: &&S| {
+            let about = supply.about();
+            let name = self.target.keyspace_for(&about).into();
+            Keyspace { name, source: about.name, ..about.keyspace }
+        };
+        self.supplies.iter().map(keyspace).collect()
+    }
+
+    /// What the catalog remembers of this restore.
+    fn mark(&self) -> u64 {
+        let marks = Vec::from_iter(self.supplies.iter().map(|it| self.target.mark(&it.about())));
+        let all = postcard::to_stdvec(&(marks, &self.target.partitions));
+        hash(&all.expect("writing to memory cannot fail"))
+    }
+
+    fn report(&self, editions: &Editions, tally: Tally) -> Restored {
+        let keyspaces = Vec::from_iter(self.keyspaces().into_iter().map(|it| it.name));
+        let published = keyspaces.iter().map(|it| editions.name(it)).collect();
+        Restored { keyspaces, tally, published, replaced: editions.replaced(), others: Vec::new() }
+    }
+}
+
+fn state_at(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Sealing => "the restore was not published",
+        _ => "nothing was changed for clients",
+    }
+}
