@@ -52,7 +52,7 @@ pub use agreed_time::AgreedTime;
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
 pub use lifecycle::Room;
-pub use limits::{ASSURED_SNAPSHOT_RATE, Limits};
+pub use limits::Limits;
 pub use losses::{losses, unusual_disks};
 pub use marks::{Marks, keepers};
 pub use memory::MemoryBudget;

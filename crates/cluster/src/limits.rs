@@ -3,9 +3,6 @@
 use edgeward_paxos::LogLimits;
 use edgeward_schema::Level;
 
-/// The bytes a second that a node may send as snapshots however busy it is, unless its operator allows less.
-pub const ASSURED_SNAPSHOT_RATE: u64 = 24 << 20;
-
 /// No operator chooses these. The simulator shrinks them, so that it reaches each with little data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -17,6 +14,8 @@ pub struct Limits {
     pub piece_bytes: usize,
     /// How many pages its receiver asks for at once.
     pub window_pages: usize,
+    /// The pages of a larger state go to its receiver's engine alone, even if a handoff waits for them.
+    pub unlogged_bytes: usize,
     /// A state of this size keeps its recent slots through a save, for members that are a little behind.
     pub costly_snapshot_bytes: usize,
     /// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn once
@@ -24,7 +23,7 @@ pub struct Limits {
     pub unsealed_bytes: usize,
     /// Requests for partitions that are not in memory are refused while this many page reads wait.
     pub page_reads: usize,
-    /// Requests wait in the admission queue while this much waits for the log's next sync.
+    /// Requests wait in the admission queue while this much waits for the log's next sync, snapshots aside.
     pub log_batch_bytes: usize,
     /// Frames are cut at about this size.
     pub frame_bytes: usize,
@@ -39,6 +38,7 @@ impl Limits {
         inline_pages: 16,
         piece_bytes: 256 << 10,
         window_pages: 64,
+        unlogged_bytes: 16 << 20,
         costly_snapshot_bytes: 1 << 20,
         unsealed_bytes: 8 << 20,
         page_reads: 4096,

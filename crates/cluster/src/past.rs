@@ -74,6 +74,7 @@ impl Past {
             LogRecord::RetiredStopped(..) => {}
             LogRecord::Paxos(..)
             | LogRecord::Page(..)
+            | LogRecord::PageNames(..)
             | LogRecord::Following(..)
             | LogRecord::Forgotten(_) => {
                 return Some(record);

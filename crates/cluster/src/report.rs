@@ -216,6 +216,8 @@ pub struct AtRisk {
     /// A damaged replica counts too, on its own node, and so does a registry that has yet to be read for
     /// abandoned births since a disk was lost.
     pub short_of_replicas: u64,
+    /// Those of them that it leads for clients, and that are meant to outlast a zone.
+    pub short_across_zones: u64,
     /// Partitions that it leads with too many members on one host. They are short of replicas too.
     pub sharing_hosts: u64,
     /// Partitions in which it has yet to catch up since it started, and so counts as failed.

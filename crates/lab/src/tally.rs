@@ -159,7 +159,7 @@ pub(crate) enum Count {
     Leading,
     LiveIntents,
     ShortOfReplicas,
-    /// The partitions that lack a leader or a member, as the nodes outside a lost zone count them.
+    /// The `regional` partitions that lack a member, as the nodes outside a lost zone count them.
     Unrepaired,
 }
 
@@ -196,6 +196,8 @@ pub(crate) struct Tally {
     pub(crate) complaints: Vec<String>,
     /// How many requests failed for each reason, and one of the messages.
     pub(crate) errors: BTreeMap<String, (u64, String)>,
+    /// The first few partitions whose requests failed elsewhere, each with its story and how many failed.
+    pub(crate) failing_partitions: BTreeMap<u32, (String, u64)>,
     /// How many requests got no word from any node, and the attempts of the first few.
     pub(crate) unanswered: (u64, Vec<String>),
     /// How many partitions were led by the nodes that each fault struck, by its time and label.
@@ -236,6 +238,18 @@ impl Tally {
         self.complaints.extend((self.complaints.len() < UNANSWERED_LISTED).then_some(complaint));
     }
 
+    pub(crate) fn note_failing(
+        &mut self,
+        partition: u32,
+        count: u64,
+        describe: impl FnOnce() -> String,
+    ) {
+        let listed = &mut self.failing_partitions;
+        if listed.len() < UNANSWERED_LISTED || listed.contains_key(&partition) {
+            listed.entry(partition).or_insert_with(|| (describe(), 0)).1 += count;
+        }
+    }
+
     pub(crate) fn note_unanswered(&mut self, describe: impl FnOnce() -> String) {
         self.unanswered.0 += 1;
         if self.unanswered.1.len() < UNANSWERED_LISTED {
@@ -253,6 +267,9 @@ impl Tally {
         other.worst.into_iter().for_each(|(worst, value)| self.note_worst(worst, value));
         for (reason, (count, message)) in other.errors {
             self.errors.entry(reason).or_insert((0, message)).0 += count;
+        }
+        for (partition, (story, count)) in other.failing_partitions {
+            self.note_failing(partition, count, || story);
         }
         for (of, breakdown) in other.breakdowns {
             self.breakdowns.entry(of).or_default().merge(breakdown);

@@ -301,6 +301,7 @@ impl Core {
                 _ => return true,
             },
             StoredRecord::Page(page) => self.snapshots.store_page(page, env),
+            StoredRecord::PageNames(pages) => self.snapshots.add_spare_pages(pages),
             StoredRecord::Following(known) => self.known_leader = Some(known),
         }
         false
@@ -338,12 +339,16 @@ impl Core {
         step: SnapshotStep,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
-        self.snapshots.on_step(from, step, &mut self.content, &self.replica, env)
+        let snapshot = self.snapshots.on_step(from, step, &mut self.content, &self.replica, env);
+        self.flush_arrived_pages(env);
+        snapshot
     }
 
     /// Returns a snapshot that Paxos should now be given, with its sender.
     pub(crate) fn retry_snapshots(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
-        self.snapshots.on_timer(&mut self.content, &self.replica, env)
+        let snapshot = self.snapshots.on_timer(&mut self.content, &self.replica, env);
+        self.flush_arrived_pages(env);
+        snapshot
     }
 
     pub(crate) fn close_idle_snapshots(&mut self, env: &mut Env) {
@@ -384,7 +389,9 @@ impl Core {
             self.save(env);
         }
         self.make_offers(env);
-        self.snapshots.on_pages_read(&mut self.content, &self.replica, env)
+        let snapshot = self.snapshots.on_pages_read(&mut self.content, &self.replica, env);
+        self.flush_arrived_pages(env);
+        snapshot
     }
 
     /// Forgets the applied slots if `next` has new data members. Those slots would all be sent at
@@ -393,6 +400,16 @@ impl Core {
         let floor = &self.intents().floor().configuration;
         if !next.data_members().iter().all(|member| floor.holds_data(*member)) {
             self.replica.shrink();
+        }
+    }
+
+    /// Makes the pages of a snapshot durable that are not in the log. The row goes with them, and names them as
+    /// spare. A replay from an earlier row could delete one, if the old state had had it too.
+    fn flush_arrived_pages(&mut self, env: &mut Env) {
+        if self.snapshots.needs_flush() && !env.has_met_damage() {
+            self.content.mark_unsaved(env);
+            self.save(env);
+            self.snapshots.flush(env);
         }
     }
 

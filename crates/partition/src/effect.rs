@@ -74,7 +74,7 @@ pub enum Effect {
     /// Something is due to expire, and waits for [`crate::Input::ExpiryTurn`].
     WantsExpiryTurn,
     /// Queue it for [`crate::Input::SnapshotTurn`]. It has been wanted since that time.
-    WantsSnapshotTurn(Receiver, Rank, Instant),
+    WantsSnapshotTurn(Line, Rank, Instant),
     /// Queue it for [`crate::Input::ElectionTurn`].
     WantsElectionTurn {
         /// The partitions with which it shares a pre-vote, which must come first.
@@ -86,10 +86,9 @@ pub enum Effect {
     HoldQuestion(Member, Box<PreVote>),
     /// It has sent this many bytes of a snapshot.
     SnapshotSent(usize),
-    /// This many bytes count against the rates for snapshots.
-    SnapshotCharge(Receiver, usize),
-    /// It has received a part of a snapshot, for which the sender was charged this many bytes.
-    SnapshotArrived(usize),
+    /// It is sending so many `bytes`, of which those `granted` count against their receiver's grant.
+    #[allow(missing_docs, reason = "the variant describes its fields")]
+    SnapshotCharge { line: Line, bytes: usize, granted: usize },
 
     /// This node has begun to lead the partition.
     BecameLeader,
@@ -114,29 +113,22 @@ pub enum Effect {
     Trace(Box<Trace>),
 }
 
-/// The node that a snapshot goes to.
+/// The line in which a snapshot waits for its turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Receiver {
-    /// The snapshot can afford to keep to the rate that this node asks for.
-    Paced(NodeId),
-    /// A client or an election waits for the snapshot, or its partition urgently needs a repair.
-    Unpaced(NodeId),
-}
-
-impl Receiver {
-    /// Which node it is.
-    pub fn node(self) -> NodeId {
-        let (Self::Paced(node) | Self::Unpaced(node)) = self;
-        node
-    }
+pub struct Line {
+    /// The node that it goes to.
+    pub to: NodeId,
+    /// Whether a client or an election waits for it.
+    pub is_awaited: bool,
 }
 
 /// A snapshot's place in the shard's queue, the least pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
-    /// It goes to a follower. At the same priority, a member goes before a learner.
+    /// It goes to a follower. At the same priority, a member goes before a learner, and a partition
+    /// that takes writes before one that is idle.
     #[allow(missing_docs, reason = "the variant describes its fields")]
-    Follower { priority: Priority, is_member: bool },
+    Follower { priority: Priority, is_member: bool, is_in_use: bool },
     /// It goes to a candidate, which cannot lead without it.
     Candidate,
 }

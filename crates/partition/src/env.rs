@@ -74,6 +74,12 @@ pub trait Disk: Pages {
     /// Lets what has been set be saved ahead of what follows. The partition must have just been saved.
     fn end_save(&mut self);
 
+    /// Has all that has been set made durable, within about a second.
+    fn flush(&mut self) -> Flush;
+
+    /// Whether that is done, so that no crash can undo it.
+    fn is_flushed(&self, flush: Flush) -> bool;
+
     /// The size of a save for which the disk has ample room.
     fn largest_save(&self) -> usize;
 
@@ -108,6 +114,10 @@ pub trait Disk: Pages {
     fn is_untrusted(&self) -> bool;
 }
 
+/// A point in what has been written to the state engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flush(pub u64);
+
 /// What a partition keeps in the state engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Item {
@@ -130,6 +140,8 @@ pub enum StoredRecord {
     Paxos(Record),
     /// A page of a snapshot that is arriving.
     Page(Bytes),
+    /// Such pages that go to the engine alone. A restart deletes them, unless their snapshot was installed.
+    PageNames(Vec<PageId>),
     /// Who leads, so that a restart need not ask about every partition.
     Following(KnownLeader),
 }

@@ -133,6 +133,8 @@ pub enum Mistake {
     ListingNoProgress,
     /// A keeper goes on holding the mark of a history that its disk has left. The `cluster` crate makes this one.
     IgnoringVoidMarks,
+    /// A snapshot is installed while its pages are neither in the log nor durable in the engine.
+    InstallingUnflushed,
 }
 
 impl Mistake {

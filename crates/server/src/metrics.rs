@@ -352,6 +352,11 @@ fn register_status(registry: &mut Registry, status: &Status) {
             stats.at_risk.short_or_behind(),
         ),
         (
+            "partitions_short_across_zones",
+            "Those of them with f_z > 0",
+            stats.at_risk.short_across_zones,
+        ),
+        (
             "partitions_exposed",
             "Held here, a member missing; pauses scrubbing",
             stats.at_risk.exposed,

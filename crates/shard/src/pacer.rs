@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_cluster::Instant;
 
 /// Hands out turns, one after another, allowing a short burst.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Pacer {
     burst: Duration,
     busy_until: Instant,
@@ -14,10 +14,6 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub(crate) fn new(burst: Duration) -> Self {
         Self { burst, busy_until: Instant(0) }
-    }
-
-    pub(crate) fn set_burst(&mut self, burst: Duration) {
-        self.burst = burst;
     }
 
     /// Whether it still owes time for the turns that it has given.

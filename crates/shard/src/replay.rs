@@ -79,6 +79,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         let (id, record) = match record {
             LogRecord::Paxos(id, record) => (id, StoredRecord::Paxos(record)),
             LogRecord::Page(id, page) => (id, StoredRecord::Page(page)),
+            LogRecord::PageNames(id, pages) => (id, StoredRecord::PageNames(pages)),
             LogRecord::Following(id, leader) => (id, StoredRecord::Following(leader)),
             LogRecord::Forgotten(set) => {
                 adopt_forgotten(&mut self.partitions, &set);

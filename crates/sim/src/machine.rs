@@ -250,13 +250,14 @@ impl Cluster {
         };
         let save = process.saving.take().expect("a save is under way");
         let (number, heads) = (save.id, heads_touched_by(&save));
+        let is_flush = save.covers == Some(Save::NO_MORE);
         let (checkpoint, reader) = (process.saver.save(save), Arc::clone(&process.reader));
         if let Ok(Some(why)) = process.saver.check() {
             process.node.condemn_disk(why);
         }
         match checkpoint.and_then(|it| it.map(|it| process.log.cut(it)).transpose()) {
-            Ok(Some(())) => self.tally.note(Rare::LogCut),
-            Ok(None) => {}
+            Ok(Some(())) if !is_flush => self.tally.note(Rare::LogCut),
+            Ok(_) => {}
             Err(error) => return self.handle_disk_error(id, &error),
         }
         self.checks.disks.saved(self.machines[id.index()].member, heads, &*reader)?;

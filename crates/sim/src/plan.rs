@@ -333,6 +333,7 @@ fn draw_limits(has_large_values: bool, dice: &mut Dice) -> Limits {
         (&mut it.frame_bytes, 100),
     ];
     sizes.into_iter().filter(|_| dice.percent(50)).for_each(|(limit, small)| *limit = small);
+    it.unlogged_bytes = 16 * it.costly_snapshot_bytes;
     it
 }
 

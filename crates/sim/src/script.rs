@@ -2,8 +2,7 @@
 
 use edgeward_node::shares::Player;
 use edgeward_node::{
-    ASSURED_SNAPSHOT_RATE, Address, Answer, Catalog, Failure, Fate, Keyspace, Node, Operation,
-    Trade, TradePart,
+    Address, Answer, Catalog, Failure, Fate, Keyspace, Node, Operation, Trade, TradePart,
 };
 use edgeward_paxos::Replica;
 use edgeward_storage::Summary;
@@ -11,7 +10,7 @@ use edgeward_store::{Finding, Found, Read, RequestId, Transaction, Write};
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
-use crate::checks::Excuse;
+use crate::checks::{Excuse, USUAL_BANDWIDTH};
 use crate::clients::Call;
 use crate::keys::key;
 use crate::plan::keyspace;
@@ -426,8 +425,7 @@ impl Cluster {
         let tolerance = self.plan.tolerance();
         let copies = (tolerance.data_groups() * tolerance.group_size() - 1) as u64;
         let time = |rate| held * copies * SECOND / rate;
-        time(self.plan.settings.snapshot_bytes_per_second)
-            .saturating_sub(time(ASSURED_SNAPSHOT_RATE))
+        time(self.plan.settings.snapshot_bytes_per_second).saturating_sub(time(USUAL_BANDWIDTH))
     }
 
     pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {

@@ -8,7 +8,7 @@ use edgeward_topology::SiteId;
 
 use super::generator::Generator;
 use crate::bins::{WINDOW_US, bin_us, second, tenth_of};
-use crate::plan::{Class, MoveKind, Plan, SECOND_US, Stage, micros};
+use crate::plan::{Class, Move, MoveKind, Plan, SECOND_US, Stage, micros};
 use crate::tally::{Count, Measure, Series, Tally};
 
 /// How long after a move its partition's writes count toward the move's figures.
@@ -135,7 +135,18 @@ fn meter_failure(plan: &Plan, client: SiteId, sent: &Sent, tally: &mut Tally) {
         let is_dark = plan.is_lost_with_its_zone(sent.number, &(sent.due_us..deadline_us));
         let count = if is_dark { Count::FailedForDarkZone } else { Count::FailedElsewhere };
         tally.count(count, second(sent.due_us), 1);
+        if !is_dark {
+            tally.note_failing(sent.number, 1, || story(plan, sent.number));
+        }
     }
+}
+
+/// A partition's class, and where its players were when.
+fn story(plan: &Plan, number: u32) -> String {
+    let (partition, name) = (plan.partition(number), |site| &plan.topology.site(site).name);
+    let step = |it: &Move| format!(", {:?} to {} at {} ms", it.kind, name(it.to), it.at_us / 1000);
+    let moves = String::from_iter(partition.moves.iter().map(step));
+    format!("{} at {}{moves}", partition.class.keyspace(), name(partition.first_home))
 }
 
 fn meter_phase(

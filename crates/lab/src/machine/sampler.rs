@@ -27,7 +27,7 @@ const ELECTION_POLL: Duration = Duration::from_secs(1);
 
 const LEADING: &str = "edgeward_partitions_leading";
 const LEADERLESS: &str = "edgeward_partitions_leaderless";
-const SHORT: &str = "edgeward_partitions_short_of_replicas";
+const SHORT_ACROSS_ZONES: &str = "edgeward_partitions_short_across_zones";
 
 const COUNTERS: [(Count, &str); 16] = [
     (Count::Elections, "edgeward_elections_total"),
@@ -53,7 +53,7 @@ const LEVELS: [(Count, &str); 5] = [
     (Count::Replicas, "edgeward_partitions_held"),
     (Count::Leading, LEADING),
     (Count::LiveIntents, "edgeward_live_intents"),
-    (Count::ShortOfReplicas, SHORT),
+    (Count::ShortOfReplicas, "edgeward_partitions_short_of_replicas"),
 ];
 
 const HISTOGRAMS: [(Measure, &str); 3] = [
@@ -173,8 +173,8 @@ impl Sampler {
             |it: &Outage| it.scope.lost_zone().is_some() && it.takes(node, &plan.topology);
         if !plan.outages.iter().any(is_lost) {
             // A node that runs and does not say must not pass for none.
-            let read = |name| text.as_ref().and_then(|text| total(text, name)).unwrap_or(1);
-            self.level(Count::Unrepaired, read(SHORT) + read(LEADERLESS));
+            let short = text.as_ref().and_then(|text| total(text, SHORT_ACROSS_ZONES));
+            self.level(Count::Unrepaired, short.unwrap_or(1));
         }
         let Some(text) = text else { return };
         leaders.set(node, total(&text, LEADING).unwrap_or(0));

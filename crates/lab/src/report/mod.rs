@@ -147,6 +147,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "phases": Phases::of(summary).to_json(),
         "traces": Traces::of(summary).to_json(),
         "struck_leaders": summary.tally.struck_leaders.iter().map(struck).collect::<Vec<_>>(),
+        "failing_partitions": summary.tally.failing_partitions,
         "unanswered": summary.tally.unanswered.1,
         "violations": summary.violations().collect::<Vec<_>>(),
         "errors": errors.collect::<Map<_, _>>(),

@@ -1,7 +1,8 @@
 //! Snapshots of a partition's state: first its head, then its pages.
 //!
 //! Pages are named by their hash, so each page checks itself, and a snapshot that starts again skips
-//! those that the receiver has. Paxos sees a snapshot only once every page is in the receiver's log.
+//! those that the receiver has. **Paxos sees a snapshot only once every page is in the receiver's log, or durable in
+//! its engine.** The log is quicker, and the engine, which must have the pages anyway, spares the disk.
 
 mod receive;
 mod send;
@@ -11,14 +12,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, Phase, View};
-use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
+use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::SnapshotStep;
-use edgeward_store::{PageId, State};
+use edgeward_store::{Level, PageId, State};
 use edgeward_topology::NodeId;
 
 use receive::Incoming;
 use send::Sender;
-use timing::{CHECK_EVERY, OVERHEAD_BYTES};
+use timing::CHECK_EVERY;
 
 use crate::content::Content;
 use crate::effect::Effect;
@@ -105,7 +106,6 @@ impl Snapshots {
         replica: &Replica,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
-        let size = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match step {
             // Paxos refuses or acknowledges this one without looking at its pages.
             SnapshotStep::Offer { snapshot, .. }
@@ -114,12 +114,10 @@ impl Snapshots {
                 return Some((from, snapshot));
             }
             SnapshotStep::Offer { snapshot, pages } => {
-                env.push(Effect::SnapshotArrived(OVERHEAD_BYTES + size(&pages)));
-                self.begin_receiving(from, snapshot, env)?;
+                self.begin_receiving(from, snapshot, replica, env)?;
                 self.take_offered_pages(pages, content, replica, env);
             }
             SnapshotStep::Pages(pages) => {
-                env.push(Effect::SnapshotArrived(size(&pages)));
                 let Active { incoming, spare, .. } = self.0.as_deref_mut()?;
                 spare.extend(incoming.as_mut()?.take_pages(pages, content, env));
             }
@@ -168,6 +166,16 @@ impl Snapshots {
         self.reuse_pages(content, replica, env)
     }
 
+    /// Whether the pages of a snapshot have all arrived, and [`Self::flush`] is due.
+    pub(crate) fn needs_flush(&self) -> bool {
+        self.incoming().is_some_and(Incoming::needs_flush)
+    }
+
+    /// Has them made durable. The partition must have just been saved.
+    pub(crate) fn flush(&mut self, env: &mut Env) {
+        self.active().incoming.iter_mut().for_each(|incoming| incoming.flush(env));
+    }
+
     /// Sets the timer while a snapshot is under way. Afterwards it has the spare pages deleted.
     pub(crate) fn close_if_idle(&mut self, content: &mut Content, env: &mut Env) {
         let Some(active) = &self.0 else { return };
@@ -210,7 +218,7 @@ impl Snapshots {
         // A replay cannot tell whether a later record installs the snapshot whose pages it has met.
         let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
         self.0.iter_mut().for_each(|active| active.is_discard_due = false);
-        // An orphaned head's pages are about to become spare, and every spare page must exist.
+        // An orphaned head's pages are about to become spare.
         // Those of a damaged state are what is left of it, and spare its repair a transfer. So may any
         // page while a snapshot arrives.
         if self.incoming().is_some() || content.has_orphaned_head() || content.is_damaged() {
@@ -241,13 +249,21 @@ impl Snapshots {
     }
 
     /// `None` if the offer is malformed, or older than the snapshot that is arriving.
-    fn begin_receiving(&mut self, from: Member, new: Box<Snapshot>, env: &mut Env) -> Option<()> {
+    fn begin_receiving(
+        &mut self,
+        from: Member,
+        new: Box<Snapshot>,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> Option<()> {
         let state = State::open(&new.image).ok()?;
         let incoming = &mut self.active().incoming;
         if incoming.as_ref().is_some_and(|under_way| under_way.is_newer_than(&new)) {
             return None;
         }
-        *incoming = Some(Incoming::new(from, new, &state, incoming.take(), env.now()));
+        let is_logged =
+            is_pressing(&new, &state, replica, env) || env.view().catalog().level < Level::FOURTH;
+        *incoming = Some(Incoming::new((from, new), &state, is_logged, incoming.take(), env.now()));
         env.wake(env.now() + CHECK_EVERY);
         Some(())
     }
@@ -297,7 +313,9 @@ impl Snapshots {
             incoming.as_mut()?.ask_if_idle(env);
             return None;
         }
-        incoming.take_if(|_| content.load_head(replica, env)).map(Incoming::into_snapshot)
+        incoming
+            .take_if(|it| it.await_pages(env) && content.load_head(replica, env))
+            .map(Incoming::into_snapshot)
     }
 
     /// A snapshot that only waits for its first turn needs no pages, and no timer.
@@ -320,6 +338,15 @@ pub(crate) fn repairs(snapshot: &Snapshot, content: &Content, replica: &Replica)
     (content.is_damaged() && !replica.acceptor().is_forked())
         && (snapshot.ballot >= promised && snapshot.ballot.generation == log.stamp().generation)
         && (log.applied()..=log.commit()).contains(&snapshot.chosen.through)
+}
+
+/// Whether an election or a handoff may be waiting for a snapshot that is quick, so that a flush would hold it up.
+/// Nothing waits for a member that holds nothing, since it votes meanwhile.
+fn is_pressing(snapshot: &Snapshot, state: &State, replica: &Replica, env: &Env) -> bool {
+    let is_refill = replica.acceptor().log().commit() == Slot(0)
+        && snapshot.intents.live().any(|live| live.holds_data(env.view().me()));
+    let is_large = state.snapshot_bytes() > env.limits().unlogged_bytes as u64;
+    replica.is_candidate() || !(is_refill || is_large)
 }
 
 /// Whether the replica would install this snapshot.

@@ -1,30 +1,32 @@
-//! The receiver's side of a snapshot: it asks for the pages that it lacks, and logs each one.
+//! The receiver's side of a snapshot: it asks for the pages that it lacks, and makes them durable.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, ms};
-use edgeward_paxos::{Ballot, Member, Snapshot};
+use edgeward_paxos::{Ballot, Member, Mistake, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
 
-use super::timing::{RECEIVER_GIVES_UP, SENDER_GIVES_UP, pages_to_read};
+use super::timing::{CHECK_EVERY, RECEIVER_GIVES_UP, SENDER_GIVES_UP, pages_to_read};
 use crate::content::Content;
 use crate::effect::Effect;
-use crate::env::{Env, Item, StoredRecord};
+use crate::env::{Env, Flush, Item, StoredRecord};
 
 /// A receiver takes about this much at a time from its own disk, with a pause between.
 const REUSE_BYTES: usize = 1 << 20;
 const REUSE_PAUSE: Duration = ms(10);
+/// It looks this often whether the engine has made the pages durable.
+const FLUSH_POLL: Duration = ms(100);
 
 /// A snapshot that is arriving. Each of its pages is in one of `missing`, `on_disk` and `arrived`.
 pub(super) struct Incoming {
     from: Member,
     snapshot: Box<Snapshot>,
     missing: BTreeSet<PageId>,
-    /// Pages that are not in the log yet, but need not be asked for.
+    /// Pages that are not taken yet, but need not be asked for.
     on_disk: Vec<PageId>,
     /// How many of those it reads at once.
     batch_pages: usize,
@@ -32,17 +34,30 @@ pub(super) struct Incoming {
     /// How many of the pages last asked for are still to come.
     awaited: usize,
     active_at: Instant,
+    /// Whether further pages go to the log as well as to the engine.
+    is_logged: bool,
+    unlogged: Unlogged,
+}
+
+/// What has become of the pages that went to the engine alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unlogged {
+    None,
+    Written,
+    /// With when the sender was last shown that the snapshot is under way.
+    Flushing(Flush, Instant),
 }
 
 impl Incoming {
     /// The pages that arrived for an `earlier` snapshot count for this one too.
     pub(super) fn new(
-        from: Member,
-        snapshot: Box<Snapshot>,
+        (from, snapshot): (Member, Box<Snapshot>),
         state: &State,
+        is_logged: bool,
         earlier: Option<Self>,
         now: Instant,
     ) -> Self {
+        let unlogged = earlier.as_ref().map_or(Unlogged::None, |earlier| earlier.unlogged);
         let arrived = earlier.map(|earlier| earlier.arrived).unwrap_or_default();
         let pages = state.page_ids();
         let batch_pages = pages_to_read(REUSE_BYTES, state.snapshot_bytes() as usize, pages.len());
@@ -56,6 +71,8 @@ impl Incoming {
             arrived,
             awaited: 0,
             active_at: now,
+            is_logged,
+            unlogged,
         }
     }
 
@@ -80,9 +97,33 @@ impl Incoming {
         !self.on_disk.is_empty()
     }
 
-    /// Whether every page is in the log.
+    /// Whether it has every page.
     pub(super) fn is_complete(&self) -> bool {
         !self.lacks_pages() && !self.has_pages_to_reuse()
+    }
+
+    pub(super) fn needs_flush(&self) -> bool {
+        self.is_complete() && self.unlogged == Unlogged::Written
+    }
+
+    pub(super) fn flush(&mut self, env: &mut Env) {
+        self.unlogged = Unlogged::Flushing(env.disk().flush(), env.now());
+    }
+
+    /// Whether no crash can take a page any more, unless it takes the log's next record too. If one can, a timer follows.
+    pub(super) fn await_pages(&mut self, env: &mut Env) -> bool {
+        match self.unlogged {
+            Unlogged::None => return true,
+            _ if env.outbox().makes(Mistake::InstallingUnflushed) => return true,
+            Unlogged::Flushing(flush, _) if env.disk().is_flushed(flush) => return true,
+            Unlogged::Flushing(flush, shown_at) if env.now() >= shown_at + CHECK_EVERY => {
+                (self.unlogged, self.active_at) = (Unlogged::Flushing(flush, env.now()), env.now());
+                self.ask(env);
+            }
+            Unlogged::Written | Unlogged::Flushing(..) => {}
+        }
+        env.wake(env.now() + FLUSH_POLL);
+        false
     }
 
     pub(super) fn into_snapshot(self) -> (Member, Box<Snapshot>) {
@@ -90,15 +131,14 @@ impl Incoming {
         (self.from, self.snapshot)
     }
 
-    /// Logs and stores the pages that were missing, and returns their names.
+    /// Stores the pages that were missing, and returns their names.
     pub(super) fn take_pages(
         &mut self,
         pages: Vec<Bytes>,
         content: &mut Content,
         env: &mut Env,
     ) -> Vec<PageId> {
-        let taken = pages.into_iter().filter_map(|page| self.take_page(page, content, env));
-        let taken: Vec<_> = taken.collect();
+        let taken = self.store(pages, content, env);
         self.awaited = self.awaited.saturating_sub(taken.len());
         taken
     }
@@ -108,10 +148,10 @@ impl Incoming {
         self.on_disk = own.filter(|page| self.missing.remove(page)).collect();
     }
 
-    /// Logs a batch of the pages that this node has already, once all of it has been read from the
+    /// Stores a batch of the pages that this node has already, once all of it has been read from the
     /// disk, and returns their names.
     ///
-    /// Leaving them in the engine alone would be wrong. The engine may not have saved them yet, and
+    /// Leaving them as they are would be wrong. The engine may not have saved them yet, and
     /// after a crash the old state might be sealed into different pages.
     pub(super) fn reuse_pages(&mut self, content: &mut Content, env: &mut Env) -> Vec<PageId> {
         let first = self.on_disk.len().saturating_sub(self.batch_pages);
@@ -122,8 +162,7 @@ impl Incoming {
         // A page that has rotted is unreadable or does not match its name, so it is asked for.
         let pages: Vec<_> = batch().filter_map(|page| env.disk().get(page).ok()).collect();
         self.missing.extend(self.on_disk.drain(first..));
-        let taken =
-            pages.into_iter().filter_map(|page| self.take_page(page, content, env)).collect();
+        let taken = self.store(pages, content, env);
         if self.has_pages_to_reuse() {
             env.wake(env.now() + REUSE_PAUSE);
         }
@@ -143,13 +182,23 @@ impl Incoming {
         env.push(Effect::AwaitsAnswers);
     }
 
-    fn take_page(&mut self, page: Bytes, content: &mut Content, env: &mut Env) -> Option<PageId> {
-        let id = self.missing.take(&PageId::of(&page))?;
-        self.arrived.insert(id);
-        self.active_at = env.now();
-        content.append(StoredRecord::Page(page.clone()), env);
-        env.disk().set(Item::Page(id), Some(page));
-        Some(id)
+    fn store(&mut self, pages: Vec<Bytes>, content: &mut Content, env: &mut Env) -> Vec<PageId> {
+        let mut taken = Vec::new();
+        for page in pages {
+            let Some(id) = self.missing.take(&PageId::of(&page)) else { continue };
+            self.arrived.insert(id);
+            self.active_at = env.now();
+            if self.is_logged {
+                content.append(StoredRecord::Page(page.clone()), env);
+            }
+            env.disk().set(Item::Page(id), Some(page));
+            taken.push(id);
+        }
+        if !self.is_logged && !taken.is_empty() {
+            content.append(StoredRecord::PageNames(taken.clone()), env);
+            self.unlogged = Unlogged::Written;
+        }
+        taken
     }
 
     /// Asking for no pages tells the sender that the snapshot is still under way.

@@ -8,16 +8,19 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Limits, Phase, View, is_repair_urgent};
-use edgeward_paxos::{Ballot, Configuration, Leader, Member, Replica, Slot, Snapshot, is_majority};
+use edgeward_cluster::{Instant, Limits, View};
+use edgeward_paxos::{Ballot, Leader, Member, Replica, Slot, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 
 use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, pages_to_read};
-use crate::effect::{Effect, Rank, Receiver};
+use crate::effect::{Effect, Line, Rank};
 use crate::env::Env;
 use crate::priority::Priority;
+
+/// A partition is in use once it has committed so many slots while its snapshot waited. An election takes fewer.
+const SLOTS_IN_USE: u64 = 4;
 
 /// The snapshots that a partition is sending, at most one to each node.
 #[derive(Default)]
@@ -30,8 +33,8 @@ struct Outgoing {
     ballot: Ballot,
     /// Whether a client or an election waits for it, so that it skips the queue if it is small.
     is_awaited: bool,
-    /// When it was first wanted, which gives its place among those of its rank.
-    since: Instant,
+    /// When it was first wanted, which gives its place among those of its rank, and what was committed by then.
+    since: (Instant, Slot),
     /// How many snapshots in a row have arrived too late, since the log had moved on meanwhile.
     outrun: u8,
     /// `None` until it has been offered.
@@ -45,7 +48,7 @@ struct Outgoing {
     asked_us: u64,
     active_at: Instant,
     /// How it last joined the shard's queue, if it ever has.
-    place: Option<(Receiver, Rank)>,
+    place: Option<(Line, Rank)>,
 }
 
 /// The sealed state that a receiver is being sent. Its pages stay in the engine meanwhile.
@@ -170,9 +173,10 @@ impl Sender {
         is_awaited: bool,
         env: &mut Env,
     ) {
+        let now = (env.now(), replica.acceptor().log().commit());
         let (since, outrun) = match self.outgoing_to(to) {
-            None => (env.now(), 0),
-            Some(last) if last.has_arrived(replica) => (env.now(), last.outrun.saturating_add(1)),
+            None => (now, 0),
+            Some(last) if last.has_arrived(replica) => (now, last.outrun.saturating_add(1)),
             Some(last) if last.ballot == ballot => return,
             Some(last) => (last.since, last.outrun),
         };
@@ -296,57 +300,39 @@ impl Outgoing {
         self.ballot == promised && promised.candidate == self.to && promised.hop == 0
     }
 
-    fn place_now(&self, replica: &Replica, view: View) -> (Receiver, Rank) {
+    fn place_now(&self, replica: &Replica, view: View) -> (Line, Rank) {
         let is_member = replica.leader().is_some_and(|it| it.configuration().holds_data(self.to));
         // A repair may replace a lost disk before its snapshot has arrived. No intent names that disk
         // afterwards, but the partition is still short of a copy, unless it had nothing to inherit.
         let is_empty = |it: &Leader| it.inherited() > Slot(0) && !it.holds(self.to, Slot(1));
         let is_refill = is_member && replica.leader().is_some_and(is_empty);
         let least = if is_refill { Priority::DiskLost } else { Priority::Routine };
+        let is_in_use = replica.acceptor().log().commit() >= Slot(self.since.1.0 + SLOTS_IN_USE);
         // A partition that takes writes faster than any snapshot travels must not hold up the others.
-        let priority = match self.outrun {
-            0 | 1 => Priority::of(replica.acceptor().intents(), view).max(least),
-            _ => Priority::Routine,
+        let (priority, is_in_use) = match self.outrun {
+            0 | 1 => (Priority::of(replica.acceptor().intents(), view).max(least), is_in_use),
+            _ => (Priority::Routine, false),
         };
-        let mut members = replica.acceptor().intents().live().flat_map(|live| live.members());
-        let is_urgent = is_refill
-            || members.any(|it| is_repair_urgent(*it, view))
-            || replica.leader().is_some_and(|it| self.holds_up(it.configuration(), view));
-        // At the pace that was too slow for the last snapshot, this one would be too late as well.
-        let is_paced = !self.is_awaited && self.outrun == 0 && !is_urgent;
         let rank = match self.is_fetch(replica.acceptor().promised()) {
             true => Rank::Candidate,
-            false => Rank::Follower { priority, is_member },
+            false => Rank::Follower { priority, is_member, is_in_use },
         };
-        (
-            if is_paced { Receiver::Paced(self.to.node) } else { Receiver::Unpaced(self.to.node) },
-            rank,
-        )
-    }
-
-    /// Whether the partition will soon stand still without it, because its receiver is needed for a
-    /// quorum, or its only member is stopping.
-    fn holds_up(&self, configuration: &Configuration, view: View) -> bool {
-        match configuration.members() {
-            [_] => *view.phase() == Phase::Leaving,
-            _ => configuration.data_groups().any(|group| {
-                group.contains(&self.to)
-                    && group.len() > 1
-                    && !is_majority(group, |it| it != self.to && view.is_up(it))
-            }),
-        }
+        (Line { to: self.to.node, is_awaited: self.is_awaited }, rank)
     }
 
     fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {
         if self.wants_turn() {
-            let (receiver, rank) = *self.place.insert(self.place_now(replica, env.view()));
-            env.push(Effect::WantsSnapshotTurn(receiver, rank, self.since));
+            let (line, rank) = *self.place.insert(self.place_now(replica, env.view()));
+            env.push(Effect::WantsSnapshotTurn(line, rank, self.since.0));
         }
     }
 
+    /// A snapshot that follows one which came too late mostly stands in for Accepts, which need no grant. If it were
+    /// charged in full, a partition that is written faster than the grant could never catch up.
     fn charge(&self, bytes: usize, env: &mut Env) {
-        if let Some((receiver, _)) = self.place {
-            env.push(Effect::SnapshotCharge(receiver, bytes));
+        if let Some((line, _)) = self.place {
+            let granted = bytes >> (2 * self.outrun.min(3));
+            env.push(Effect::SnapshotCharge { line, bytes, granted });
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use edgeward_partition::{Disk, Item, StoredRecord};
+use edgeward_partition::{Disk, Flush, Item, StoredRecord};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, PageId, Pages};
 
@@ -16,6 +16,8 @@ pub(crate) struct ScriptedDisk {
     pub(crate) asked: BTreeSet<Item>,
     at_hand: BTreeSet<Item>,
     misses: u64,
+    /// How many flushes have been asked for, and how many are done.
+    pub(crate) flushes: (u64, u64),
 }
 
 impl ScriptedDisk {
@@ -80,6 +82,15 @@ impl Disk for ScriptedDisk {
     }
 
     fn end_save(&mut self) {}
+
+    fn flush(&mut self) -> Flush {
+        self.flushes.0 += 1;
+        Flush(self.flushes.0)
+    }
+
+    fn is_flushed(&self, flush: Flush) -> bool {
+        flush.0 <= self.flushes.1
+    }
 
     fn largest_save(&self) -> usize {
         usize::MAX

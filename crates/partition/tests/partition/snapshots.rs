@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_partition::{Effect, Input, Item, Partition};
+use edgeward_partition::{Effect, Input, Item, Partition, StoredRecord};
 use edgeward_paxos::{Configuration, Floor, Message};
 use edgeward_schema::{PeerMessage, PreVote, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
@@ -51,7 +51,8 @@ fn take_step(host: &mut Host) -> SnapshotStep {
 }
 
 fn charged(host: &Host) -> usize {
-    let charge = |it: &Effect| if let Effect::SnapshotCharge(_, bytes) = it { *bytes } else { 0 };
+    let charge =
+        |it: &Effect| if let Effect::SnapshotCharge { bytes, .. } = it { *bytes } else { 0 };
     host.effects.iter().map(charge).sum()
 }
 
@@ -69,6 +70,12 @@ fn give_offer(group: &mut Group, offer: SnapshotStep) {
     receiver.disk.finish_reads();
     receiver.handle(Input::Snapshot(member(0), offer));
     receiver.disk.rest();
+}
+
+/// Makes the receiver's engine durable, and lets it notice.
+fn finish_flush(group: &mut Group) {
+    group.hosts[2].disk.flushes.1 = group.hosts[2].disk.flushes.0;
+    group.hosts[2].wait(100);
 }
 
 /// The offer has been made, and the leader has been asked for pages. Returns the offered pages.
@@ -111,6 +118,7 @@ fn a_small_state_is_offered_with_its_pages_once_they_have_been_read() {
     let offer = take_step(leader);
     assert!(matches!(&offer, SnapshotStep::Offer { pages, .. } if pages.len() == 3));
     give_offer(&mut group, offer);
+    finish_flush(&mut group);
     assert_eq!(group.commit(2), group.commit(0));
 }
 
@@ -127,6 +135,7 @@ fn a_saturated_leader_fills_a_member_that_is_well_before_it_hands_off() {
     assert!(is_leading(&group.hosts[0]), "it left a member without the state");
     let offer = turn(&mut group);
     give_offer(&mut group, offer);
+    finish_flush(&mut group);
     group.settle(&ALL);
     assert!(is_leading(&group.hosts[1]));
 }
@@ -159,7 +168,8 @@ fn offered_pages_outlive_the_writes_that_replace_them_until_the_snapshot_is_over
     (0..20).for_each(|number| group.write(&format!("k{number}"), VALUE_BYTES, &ALL));
     group.hosts[0].evict();
     assert!(!send_the_rest(&mut group).is_empty());
-    assert_eq!(group.hosts[2].disk.logged_pages(), offered);
+    assert_eq!(group.hosts[2].disk.pages(), offered);
+    finish_flush(&mut group);
     assert!(group.commit(2) >= commit);
     group.settle(&ALL);
 
@@ -173,6 +183,35 @@ fn offered_pages_outlive_the_writes_that_replace_them_until_the_snapshot_is_over
     leader.finish_all_reads();
     let needed = State::open(&leader.disk.items[&Item::Head]).unwrap().page_ids();
     assert_eq!(leader.disk.pages(), needed.into_iter().collect());
+}
+
+#[test]
+fn a_refill_is_written_once_and_installed_only_when_its_pages_and_their_row_are_durable() {
+    let mut group = behind(0, 20);
+    let offered = offer_and_ask(&mut group);
+    send_the_rest(&mut group);
+    let disk = &group.hosts[2].disk;
+    let row: Row = decode(&disk.items[&Item::Row]).unwrap();
+    assert!(disk.logged_pages().is_empty() && disk.flushes.0 == 1);
+    assert_eq!((BTreeSet::from_iter(row.spare), row.through.0), (offered, disk.log.len() as u64));
+
+    take_steps(&mut group.hosts[2]);
+    group.hosts[2].wait(2000);
+    assert!(group.commit(2) < group.commit(0));
+    let sign_of_life = take_step(&mut group.hosts[2]);
+    assert!(matches!(sign_of_life, SnapshotStep::Want { pages, .. } if pages.is_empty()));
+    finish_flush(&mut group);
+    assert_eq!(group.commit(2), group.commit(0));
+}
+
+#[test]
+fn below_level_4_a_refill_goes_through_the_log() {
+    let mut group = behind(0, 20);
+    group.hosts[2].set_level(3);
+    let offered = offer_and_ask(&mut group);
+    send_the_rest(&mut group);
+    assert_eq!(group.hosts[2].disk.logged_pages(), offered);
+    assert_eq!(group.commit(2), group.commit(0));
 }
 
 #[test]
@@ -283,7 +322,7 @@ fn a_member_that_returns_does_not_look_for_pages_that_it_deleted_while_its_head_
 
     host.handle(Input::Snapshot(member(0), SnapshotStep::Offer { snapshot, pages }));
     host.finish_all_reads();
-    assert!(!host.disk.logged_pages().is_empty());
+    assert!(host.disk.log.iter().any(|it| matches!(it, StoredRecord::PageNames(_))));
 }
 
 #[test]
@@ -299,6 +338,7 @@ fn an_offer_that_was_lost_waits_for_another_turn() {
     let offer = turn(&mut group);
     assert!(charged(&group.hosts[0]) > 3 * VALUE_BYTES);
     give_offer(&mut group, offer);
+    finish_flush(&mut group);
     assert_eq!(group.commit(2), group.commit(0));
 }
 

@@ -109,7 +109,7 @@ pub struct Load {
     /// For how long its disk has kept it waiting so far, and how long ago its last sync finished.
     pub disk_wait_ms: u16,
     pub since_sync_ms: u16,
-    /// How fast each peer may send it the snapshots that can afford to wait.
+    /// How fast each peer may send it snapshots.
     pub snapshot_bytes_per_second: u32,
     /// Set if most of its neighbours find it much slower than the rest of their zone.
     pub is_slow: bool,

@@ -100,7 +100,7 @@ pub enum PeerMessage {
         run_id: u32,
         reply: Box<TimeReply>,
     },
-    /// Follows the snapshots of a refill, to find how fast they may go.
+    /// Follows snapshots, to find how fast they may go.
     Streamed(StreamMark),
     /// The answer, once those snapshots are on disk.
     Stored(StreamMark),
@@ -115,7 +115,7 @@ pub enum PeerMessage {
 }
 
 /// A point in the snapshots that one node sends to another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamMark {
     /// How much came before it.
     pub bytes: u64,

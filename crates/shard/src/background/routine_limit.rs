@@ -65,8 +65,9 @@ impl RoutineLimit {
     /// `rate` is the requests a second that the node has lately served.
     pub(super) fn on_tick(&mut self, window: u32, rate: f32) {
         let (least, most) = LIMITS.into_inner();
+        static CAP: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("CAP").map_or(64.0, |it| it.parse().unwrap()));
         let share = window as f32 / WIDE_WINDOW;
-        let limit = (most * share * share).min(self.0 + GROWTH_PER_TICK);
+        let limit = (most * share * share).min(*CAP).min(self.0 + GROWTH_PER_TICK);
         let least = if rate < FEW_REQUESTS { LEAST_WITH_FEW_REQUESTS } else { least };
         self.0 = limit.clamp(least, most);
     }

@@ -2,15 +2,20 @@
 //! Reads are made by the driver. Nothing here can wait for the disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::Instant;
+use edgeward_cluster::{Instant, ms};
+use edgeward_partition::Flush;
 use edgeward_storage::{Error, Lsn, Save};
 use rustc_hash::FxHashMap;
 
 use super::key::Key;
 use super::page_reads::{PageRead, PageReads};
 use super::read_queue::Readers;
+
+/// Each flush makes files that must be synced, and later merged. So many snapshots share one.
+const FLUSH_GAP: Duration = ms(1000);
 
 pub(crate) struct Engine {
     page_reads: PageReads,
@@ -26,6 +31,17 @@ pub(crate) struct Engine {
     taken: usize,
     unsaved_bytes: usize,
     bytes_written: u64,
+    flushes: Flushes,
+}
+
+/// Saves that are made durable ahead of a checkpoint.
+#[derive(Default)]
+struct Flushes {
+    /// The last save that is wanted durable, that a flush or a checkpoint has been planned for, and that is durable.
+    wanted: u64,
+    planned: u64,
+    done: u64,
+    next_at: Instant,
 }
 
 #[derive(Default)]
@@ -52,6 +68,7 @@ impl Engine {
             taken: 0,
             unsaved_bytes: 0,
             bytes_written: 0,
+            flushes: Flushes::default(),
         }
     }
 
@@ -116,7 +133,7 @@ impl Engine {
     /// Begins another save. The last one still waits for `close`.
     pub(crate) fn split(&mut self) {
         let open = self.saves.back().expect("one save is always open");
-        if !open.changes.is_empty() {
+        if !open.changes.is_empty() || open.covers.is_some() {
             self.saves.push_back(Pending { id: open.id + 1, ..Pending::default() });
         }
     }
@@ -126,10 +143,32 @@ impl Engine {
         self.saves.len() > 1
     }
 
+    /// Has all that has been set made durable before long.
+    pub(crate) fn want_flush(&mut self) -> Flush {
+        self.flushes.wanted = self.saves.back().expect("one save is always open").id;
+        Flush(self.flushes.wanted)
+    }
+
+    pub(crate) fn is_flushed(&self, flush: Flush) -> bool {
+        flush.0 <= self.flushes.done
+    }
+
+    /// What the open save is to cover, if a flush is due.
+    #[inline]
+    pub(crate) fn take_due_flush(&mut self, now: Instant) -> Option<Lsn> {
+        let Flushes { wanted, planned, done, next_at } = &mut self.flushes;
+        (wanted > planned && planned == done && now >= *next_at).then(|| {
+            *next_at = now + FLUSH_GAP;
+            Save::NO_MORE
+        })
+    }
+
     /// Ends the open save. It, and those split from it, include the effect of records up to `after` at most.
     pub(crate) fn close(&mut self, after: Lsn, covers: Option<Lsn>) {
         let open = self.saves.back_mut().expect("one save is always open");
-        open.covers = covers.filter(|_| !open.changes.is_empty());
+        if covers.is_some() {
+            (open.covers, self.flushes.planned) = (covers, open.id);
+        }
         self.split();
         let ended = self.saves.iter_mut().rev().skip(1);
         ended.take_while(|save| save.after.is_none()).for_each(|save| save.after = Some(after));
@@ -161,6 +200,8 @@ impl Engine {
 
     pub(crate) fn handle_saved(&mut self, id: u64) {
         assert_eq!(self.saves.range(..self.taken).last().map(|save| save.id), Some(id));
+        let durable = self.saves.range(..self.taken).rfind(|save| save.covers.is_some());
+        self.flushes.done = durable.map_or(self.flushes.done, |save| save.id);
         let saves = self.saves.drain(..std::mem::take(&mut self.taken));
         for (key, value) in saves.flat_map(|save| save.changes) {
             self.unsaved_bytes -= size(&value);

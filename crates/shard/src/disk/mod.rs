@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::Instant;
-use edgeward_partition::{self as partition, Item, StoredRecord};
+use edgeward_partition::{self as partition, Flush, Item, StoredRecord};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{LogRecord, Position};
 use edgeward_storage::{Error, Lsn, Save};
@@ -237,6 +237,7 @@ impl partition::Disk for PartitionDisk<'_> {
         self.disk.append(&match record {
             StoredRecord::Paxos(record) => LogRecord::Paxos(self.id, record),
             StoredRecord::Page(page) => LogRecord::Page(self.id, page),
+            StoredRecord::PageNames(pages) => LogRecord::PageNames(self.id, pages),
             StoredRecord::Following(leader) => LogRecord::Following(self.id, leader),
         })
     }
@@ -255,6 +256,14 @@ impl partition::Disk for PartitionDisk<'_> {
 
     fn end_save(&mut self) {
         self.disk.engine.split();
+    }
+
+    fn flush(&mut self) -> Flush {
+        self.disk.engine.want_flush()
+    }
+
+    fn is_flushed(&self, flush: Flush) -> bool {
+        self.disk.engine.is_flushed(flush)
     }
 
     fn largest_save(&self) -> usize {

@@ -15,6 +15,8 @@ const SLOWEST_SYNC: Duration = ms(1000);
 /// Gathers log records into batches, and knows which are synced.
 pub(crate) struct WalBuffer {
     batch: Batch,
+    /// How much of it is snapshots' pages.
+    page_bytes: usize,
     in_flight: Option<InFlight>,
     synced: Lsn,
     synced_at: Instant,
@@ -52,6 +54,7 @@ impl WalBuffer {
     pub(crate) fn new(found: Position, replayed_bytes: u64) -> Self {
         Self {
             batch: Batch::after(found.synced),
+            page_bytes: 0,
             in_flight: None,
             synced: found.synced,
             synced_at: Instant::default(),
@@ -75,6 +78,9 @@ impl WalBuffer {
             postcard::to_io(record, out).expect("writing to memory cannot fail");
         });
         self.push_times.undated += 1;
+        if let LogRecord::Page(_, page) = record {
+            self.page_bytes += page.len();
+        }
         // Peers log the position that they see. If that record moved their own position, two idle
         // nodes would keep each other writing for ever.
         if !matches!(
@@ -114,6 +120,7 @@ impl WalBuffer {
         let push_times = [Instant((sum_us / u128::from(dated)) as u64), first.unwrap_or(now)];
         let (position, bytes) = (self.pushed, self.batch.size());
         self.in_flight = Some(InFlight { last, bytes, write, position, since: now, push_times });
+        self.page_bytes = 0;
         self.bytes_written += self.batch.size_on_disk() as u64;
         let next = Batch::after(last).with_room(bytes.min(MAX_INITIAL_CAPACITY));
         Some(std::mem::replace(&mut self.batch, next))
@@ -164,6 +171,12 @@ impl WalBuffer {
     #[inline]
     pub(crate) fn next_batch_bytes(&self) -> usize {
         self.batch.size()
+    }
+
+    /// The same, without snapshots' pages.
+    #[inline]
+    pub(crate) fn next_writes_bytes(&self) -> usize {
+        self.batch.size() - self.page_bytes
     }
 
     #[inline]

@@ -11,10 +11,10 @@ use crate::requests::Requests;
 use crate::routing::gives_way_to_repairs;
 use crate::traffic::Traffic;
 
-/// Whether requests may leave the admission queue.
+/// Whether requests may leave the admission queue. Snapshots give way to them, and never the reverse.
 #[inline]
 pub(crate) fn may_start(partitions: &Partitions, view: View) -> bool {
-    partitions.disk().wal().next_batch_bytes() < view.settings().limits.log_batch_bytes
+    partitions.disk().wal().next_writes_bytes() < view.settings().limits.log_batch_bytes
         && partitions.has_room_for(Work::Request, view)
         && !partitions.disk().is_untrusted()
 }

@@ -3,6 +3,7 @@
 mod awaiting;
 mod cohorts;
 mod elections;
+mod grant;
 mod index;
 mod lines;
 mod queues;
@@ -377,14 +378,17 @@ impl Partitions {
         Some(line)
     }
 
-    /// Gives one partition its turn to send a snapshot if the rates allow, and says whether it did.
+    /// Gives one partition its turn to send a snapshot if the grants allow, and says whether it did. Unless
+    /// the shard `is_calm`, those that nobody waits for leave the thread to a lost zone's elections.
     pub(crate) fn give_snapshot_turn(
         &mut self,
-        may_pace: bool,
+        is_calm: bool,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let next = self.queues.snapshots().pop(may_pace, view);
+        let may_send = self.usage.grant().may_send(view.now() + self.queues.snapshots().burst());
+        let is_for_all = may_send && (is_calm || self.usage.endangered() > 0);
+        let next = self.queues.snapshots().pop(is_for_all, view);
         next.inspect(|(to, index)| self.handle(*index, Input::SnapshotTurn(*to), traffic, view))
             .is_some()
     }

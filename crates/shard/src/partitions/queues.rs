@@ -160,7 +160,10 @@ impl Queues {
             Effect::WantsSnapshotTurn(to, rank, since) => {
                 self.snapshots.join(to, rank, since, index);
             }
-            Effect::SnapshotCharge(to, bytes) => self.snapshots.charge(to, bytes, view),
+            Effect::SnapshotCharge { line, bytes, granted } => {
+                self.snapshots.charge(line, bytes, granted, view);
+                return Some(effect);
+            }
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.
             Effect::Wake(_) | Effect::Flush | Effect::Unsaved => {}

@@ -1,124 +1,127 @@
 //! Decides which snapshot is sent its next piece, and when.
 //!
-//! Each receiver says how fast it wants snapshots (see [`crate::intake`]). That pace does not hold
-//! back a snapshot that a client or an election waits for, that an urgent repair needs, or that follows
-//! one which arrived too late.
-//! All snapshots together keep to an assured rate. Only a refill goes beyond it, as far as its [`Stream`] has room
-//! and the operator allows.
+//! **No piece leaves that its receiver has not granted** (see [`super::grant`]). Rank decides only the order. The
+//! snapshots that a client or an election waits for have a line of their own, and half of the grant while both are in use.
+//! Beyond the floor a piece also needs room in its [`Stream`]. The operator may limit all of them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{ASSURED_SNAPSHOT_RATE, Instant, TICK, View, ms};
-use edgeward_partition::{Priority, Rank, Receiver};
+use edgeward_cluster::{Instant, TICK, View, ms};
+use edgeward_partition::{Line, Rank};
 use edgeward_schema::{PeerMessage, StreamMark};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
+use super::grant::{FLOOR, LEAST_SHARE};
 use super::index::Index;
 use super::stream::{HeldMarks, Stream};
-use crate::intake::SLOWEST;
 use crate::pacer::Pacer;
 
 /// One turn may use the budget that gathered since the last, up to this much.
 const LONGEST_BURST: Duration = ms(250);
+/// So much of what is awaited leaves before the stream has found what its path can take.
+const AWAITED_ADVANCE: u64 = 1 << 20;
 
 /// Within a rank, snapshots go in the order in which they were wanted. So one is finished before the
 /// next is begun, and a partition that needs another goes to the back.
 type Place = (Rank, Reverse<(Instant, Index)>);
 
 pub(crate) struct SnapshotQueue {
-    lines: BTreeMap<Receiver, BTreeSet<Place>>,
-    /// Each snapshot has one place. A turn from a line that it had left would be given at one pace, and
-    /// charged to another.
-    places: BTreeMap<(NodeId, Index), (Receiver, Place)>,
-    receivers: BTreeMap<NodeId, Pacer>,
-    assured: Pacer,
+    lines: BTreeMap<Line, Waiting>,
+    /// Each snapshot has one place, or it would be given turns from the line that it had left.
+    places: BTreeMap<(NodeId, Index), (Line, Place)>,
+    burst: Duration,
     allowed: Pacer,
     streams: BTreeMap<NodeId, Stream>,
     marks: HeldMarks,
 }
 
+/// The snapshots in one line, and what they have used.
+struct Waiting {
+    places: BTreeSet<Place>,
+    granted: Pacer,
+    /// Of the turns for which the stream had no room.
+    floor: Pacer,
+    is_on_floor: bool,
+}
+
 impl Default for SnapshotQueue {
     fn default() -> Self {
-        let (lines, places, receivers, streams, marks) = Default::default();
-        Self {
-            lines,
-            places,
-            receivers,
-            assured: Pacer::new(TICK),
-            allowed: Pacer::new(TICK),
-            streams,
-            marks,
-        }
+        let (lines, places, streams, marks) = Default::default();
+        Self { lines, places, burst: TICK, allowed: Pacer::new(TICK), streams, marks }
+    }
+}
+
+impl Default for Waiting {
+    fn default() -> Self {
+        let (granted, floor) = (Pacer::new(TICK), Pacer::new(TICK));
+        Self { places: BTreeSet::new(), granted, floor, is_on_floor: false }
     }
 }
 
 impl SnapshotQueue {
     /// `gap` is the time since the last turn.
     pub(crate) fn on_turn(&mut self, gap: Duration) {
-        let burst = gap.clamp(TICK, LONGEST_BURST);
-        self.assured.set_burst(burst);
-        self.allowed.set_burst(burst);
-        self.receivers.values_mut().for_each(|pacer| pacer.set_burst(burst));
+        self.burst = gap.clamp(TICK, LONGEST_BURST);
     }
 
-    pub(super) fn join(&mut self, to: Receiver, rank: Rank, since: Instant, index: Index) {
+    /// How far ahead of its rates a turn may send.
+    pub(super) fn burst(&self) -> Duration {
+        self.burst
+    }
+
+    pub(super) fn join(&mut self, line: Line, rank: Rank, since: Instant, index: Index) {
         let place = (rank, Reverse((since, index)));
-        if let Some((left, place)) = self.places.insert((to.node(), index), (to, place)) {
-            self.lines.get_mut(&left).expect("a place is in its line").remove(&place);
+        if let Some((left, place)) = self.places.insert((line.to, index), (line, place)) {
+            self.lines.get_mut(&left).expect("a place is in its line").places.remove(&place);
         }
-        self.lines.entry(to).or_default().insert(place);
+        self.lines.entry(line).or_default().places.insert(place);
     }
 
-    pub(super) fn charge(&mut self, to: Receiver, bytes: usize, view: View) {
-        let cost = |rate: u64| Duration::from_micros(bytes as u64 * 1_000_000 / rate);
-        self.allowed.book(view.now(), cost(view.settings().snapshot_bytes_per_second));
-        let stream =
-            self.streams.get_mut(&to.node()).filter(|_| matches!(to, Receiver::Unpaced(_)));
-        if !stream.is_some_and(|it| it.on_sent(bytes)) {
-            self.assured.book(view.now(), cost(ASSURED_SNAPSHOT_RATE));
-        }
-        if let Receiver::Paced(node) = to {
-            let rate = view.peers().load(node).snapshot_bytes_per_second.max(SLOWEST);
-            let pacer = self.receivers.entry(node).or_insert_with(|| Pacer::new(TICK));
-            pacer.book(view.now(), cost(rate.into()));
+    pub(super) fn charge(&mut self, line: Line, bytes: usize, granted: usize, view: View) {
+        let cost = |bytes, rate: u64| Duration::from_micros(bytes as u64 * 1_000_000 / rate);
+        let (now, other) = (view.now(), Line { is_awaited: !line.is_awaited, ..line });
+        self.allowed.book(now, cost(bytes, view.settings().snapshot_bytes_per_second));
+        self.streams.entry(line.to).or_insert_with(|| Stream::new(now)).on_sent(bytes);
+        let sharers = 1 + u32::from(self.lines.contains_key(&other));
+        let grant = view.peers().load(line.to).snapshot_bytes_per_second.max(LEAST_SHARE);
+        let waiting = self.lines.entry(line).or_default();
+        waiting.granted.book(now, cost(granted, grant.into()) * sharers);
+        if waiting.is_on_floor {
+            waiting.floor.book(now, cost(granted, FLOOR.into()));
         }
     }
 
-    /// Whose turn it is, if anybody's. Unless `may_pace` is set, the paced snapshots all wait.
-    pub(super) fn pop(&mut self, may_pace: bool, view: View) -> Option<(NodeId, Index)> {
+    /// Whose turn it is, if anybody's. Unless `is_for_all`, only an awaited snapshot gets one.
+    pub(super) fn pop(&mut self, is_for_all: bool, view: View) -> Option<(NodeId, Index)> {
         let now = view.now();
-        self.receivers.retain(|_, pacer| pacer.is_busy(now));
-        let is_over = |to: &Receiver, line: &mut BTreeSet<Place>| {
-            line.is_empty() || !view.peers().is_peer(to.node())
+        let is_over = |line: &Line, it: &mut Waiting| {
+            it.places.is_empty() && !it.granted.is_busy(now) && !it.floor.is_busy(now)
+                || !view.peers().is_peer(line.to)
         };
-        for (to, line) in self.lines.extract_if(.., is_over) {
-            for (_, Reverse((_, index))) in line {
-                self.places.remove(&(to.node(), index));
+        for (line, waiting) in self.lines.extract_if(.., is_over) {
+            for (_, Reverse((_, index))) in waiting.places {
+                self.places.remove(&(line.to, index));
             }
         }
-        let has_room = |to| self.receivers.get(&to).is_none_or(|pacer| pacer.next_turn() <= now);
-        let may_send = |to: Receiver, rank: Rank| {
-            let is_assured = self.assured.next_turn() <= now
-                && (matches!(to, Receiver::Unpaced(_)) || may_pace && has_room(to.node()));
-            let stream = self.streams.get(&to.node()).filter(|_| is_refill(to, rank));
-            (self.allowed.next_turn() <= now && view.peers().is_node_up(to.node()))
-                && (is_assured || stream.is_some_and(Stream::has_room))
+        let is_due = |pacer: &Pacer| !pacer.is_busy(now + self.burst);
+        let has_room = |line: &Line| {
+            let advance = if line.is_awaited { AWAITED_ADVANCE } else { 0 };
+            self.streams.get(&line.to).is_none_or(|stream| stream.has_room(advance))
         };
-        let lines = self.lines.iter_mut();
-        let ready = lines.filter(|(to, line)| line.last().is_some_and(|it| may_send(**to, it.0)));
-        let (to, line) = ready.max_by_key(|(_, line)| line.last().copied())?;
-        let (rank, Reverse((_, index))) = line.pop_last()?;
-        if is_refill(*to, rank) && view.settings().snapshot_bytes_per_second > ASSURED_SNAPSHOT_RATE
-        {
-            self.streams.entry(to.node()).or_insert_with(|| Stream::new(now)).begin_turn();
-        } else if matches!(to, Receiver::Unpaced(_)) {
-            self.streams.remove(&to.node());
-        }
-        self.places.remove(&(to.node(), index));
-        Some((to.node(), index))
+        let may_send = |line: &Line, it: &Waiting| {
+            ((is_for_all || line.is_awaited) && view.peers().is_node_up(line.to))
+                && (is_due(&self.allowed) && is_due(&it.granted))
+                && (has_room(line) || is_due(&it.floor))
+        };
+        let ready = self.lines.iter_mut().filter(|(line, it)| may_send(line, it));
+        let (line, waiting) = ready.max_by_key(|(_, it)| it.places.last().copied())?;
+        let (_, Reverse((_, index))) = waiting.places.pop_last()?;
+        waiting.is_on_floor = !has_room(line);
+        self.places.remove(&(line.to, index));
+        Some((line.to, index))
     }
 
     /// Marks the streams that have sent more. Their snapshots wait for the log up to `last`.
@@ -139,7 +142,9 @@ impl SnapshotQueue {
     pub(crate) fn on_stored(&mut self, by: NodeId, mark: StreamMark, view: View) {
         if let Some(stream) = self.streams.get_mut(&by) {
             let most = view.settings().memory.peer_queue() as u64 / 8;
-            stream.on_stored(mark, view.peers().round_trip(by), most, view.now());
+            // The grant answers for the receiver's disk.
+            let sync_wait = Duration::from_micros(view.load(by).sync_wait.longest_us.into());
+            stream.on_stored(mark, view.peers().round_trip(by) + sync_wait, most, view.now());
         }
     }
 
@@ -148,45 +153,58 @@ impl SnapshotQueue {
     }
 }
 
-/// Whether a snapshot of this rank replaces a copy that is lost.
-fn is_refill(to: Receiver, rank: Rank) -> bool {
-    matches!((to, rank), (Receiver::Unpaced(_), Rank::Follower { priority, .. }) if priority >= Priority::DiskLost)
-}
-
 #[cfg(test)]
 mod tests {
     use edgeward_cluster::{Cluster, Now, Past, Settings};
+    use edgeward_partition::Priority;
     use edgeward_paxos::Member;
     use edgeward_topology::{Topology, TopologyFile};
 
     use super::*;
 
-    #[test]
-    fn snapshots_that_become_paced_get_no_turns_from_the_line_that_they_left() {
+    const TO: NodeId = NodeId(1);
+
+    /// A hundred snapshots join each line in turn, from the first index given. Each is a tenth of a second's grant.
+    /// Returns whose turn it was, in the first two seconds.
+    fn turns(joins: &[(bool, Priority, u32)]) -> Vec<u32> {
         let file = TopologyFile::grid([1, 3, 1], |_, _| 0, |_| Default::default());
         let topology = Topology::new(file).expect("a grid is valid");
-        let (me, to, disk) = (NodeId(0), NodeId(1), (Past::default(), Lsn(0)));
+        let (me, disk) = (NodeId(0), (Past::default(), Lsn(0)));
         let (settings, now) = (Settings::new(me), Now::default());
         let cluster = Cluster::new(settings, Member::founding(me), topology, disk, 1, now);
-        let mut queue = SnapshotQueue::default();
-        for (receiver, priority) in
-            [(Receiver::Unpaced(to), Priority::DiskLost), (Receiver::Paced(to), Priority::Routine)]
-        {
-            let rank = Rank::Follower { priority, is_member: true };
-            (0..100).for_each(|index| queue.join(receiver, rank, Instant(0), Index(index)));
+        let (mut queue, mut turns) = (SnapshotQueue::default(), Vec::new());
+        for &(is_awaited, priority, first) in joins {
+            let line = Line { to: TO, is_awaited };
+            let rank = Rank::Follower { priority, is_member: true, is_in_use: false };
+            (first..first + 100).for_each(|index| queue.join(line, rank, Instant(0), Index(index)));
         }
-        let mut turns_by_second = [0; 12];
-        for tick in 0..1200 {
+        for tick in 0..195 {
             let view = cluster.view().at(Instant(0) + ms(10 * tick));
-            while queue.pop(true, view).is_some() {
-                queue.charge(Receiver::Paced(to), SLOWEST as usize / 10, view);
-                turns_by_second[tick as usize / 100] += 1;
+            while let Some((_, Index(index))) = queue.pop(true, view) {
+                let (is_awaited, ..) = *joins.iter().rfind(|it| it.2 == index / 100 * 100).unwrap();
+                let bytes = LEAST_SHARE as usize / 10;
+                queue.charge(Line { to: TO, is_awaited }, bytes, bytes, view);
+                turns.push(index);
             }
         }
-        assert_eq!(turns_by_second.iter().sum::<u32>(), 100, "{turns_by_second:?}");
-        assert!(
-            turns_by_second[..10].iter().all(|it| (9..=11).contains(it)),
-            "{turns_by_second:?}"
-        );
+        turns
+    }
+
+    #[test]
+    fn urgency_orders_the_grant_and_does_not_enlarge_it() {
+        let turns = turns(&[(false, Priority::Routine, 0), (false, Priority::Critical, 100)]);
+        assert_eq!(turns, Vec::from_iter(100..120));
+    }
+
+    #[test]
+    fn moves_and_repairs_cannot_keep_each_other_from_the_grant() {
+        let turns = turns(&[(true, Priority::Routine, 0), (false, Priority::Critical, 100)]);
+        assert_eq!((turns.len(), turns.iter().filter(|it| **it < 100).count()), (20, 10));
+    }
+
+    #[test]
+    fn a_snapshot_gets_no_turn_from_the_line_that_it_left() {
+        let turns = turns(&[(false, Priority::Critical, 0), (true, Priority::Routine, 0)]);
+        assert!(turns.len() <= 20 && turns.is_sorted_by(|a, b| a < b), "{turns:?}");
     }
 }

@@ -1,4 +1,4 @@
-//! Finds how much of a refill a peer, its link and this node's disk have room for.
+//! Finds how much of a peer's grant the link, the two threads and this node's disk have room for.
 //!
 //! After each turn's snapshots the sender sends a mark, which waits wherever they do: for its own sync, on the link,
 //! for the receiver's thread, and for the receiver's sync. The receiver then sends it back. The window of bytes that may
@@ -13,7 +13,7 @@ use edgeward_schema::{PeerMessage, StreamMark};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
-/// What a mark may take besides the round trip. A write meets one of its two syncs, and a part of its queues.
+/// What a mark may take besides the round trip and the receiver's sync. A write meets a part of its queues.
 const TARGET: Duration = ms(20);
 /// By then the window of a stream that has sent nothing says little.
 const LAPSES_AFTER: Duration = ms(1000);
@@ -28,8 +28,6 @@ pub(super) struct Stream {
     marked: u64,
     stored: u64,
     window: u64,
-    /// Whether the window allowed the last turn.
-    is_in_window: bool,
 }
 
 /// Marks and their answers, each of which waits for the log to be synced up to some point.
@@ -38,33 +36,20 @@ pub(super) struct HeldMarks(VecDeque<(Lsn, NodeId, PeerMessage)>);
 
 impl Stream {
     pub(super) fn new(since: Instant) -> Self {
-        Self {
-            since,
-            marked_at: since,
-            sent: 0,
-            marked: 0,
-            stored: 0,
-            window: 0,
-            is_in_window: false,
-        }
+        Self { since, marked_at: since, sent: 0, marked: 0, stored: 0, window: 0 }
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.sent - self.stored < self.window
+    /// Whether more may leave, if the window may be overdrawn by `advance`.
+    pub(super) fn has_room(&self, advance: u64) -> bool {
+        self.sent - self.stored < self.window + advance
     }
 
     pub(super) fn has_lapsed(&self, now: Instant) -> bool {
         now - self.marked_at > LAPSES_AFTER
     }
 
-    pub(super) fn begin_turn(&mut self) {
-        self.is_in_window = self.has_room();
-    }
-
-    /// Returns whether the bytes are of a turn that the window allowed.
-    pub(super) fn on_sent(&mut self, bytes: usize) -> bool {
+    pub(super) fn on_sent(&mut self, bytes: usize) {
         self.sent += bytes as u64;
-        self.is_in_window
     }
 
     /// The mark for what has been sent since the last.
@@ -129,8 +114,8 @@ mod tests {
             while let Some((_, mark)) = marks.pop_front_if(|(at, _)| *at <= now) {
                 stream.on_stored(mark, round_trip, 8 << 20, now);
             }
-            let mut is_assured = turn % 10 == 0;
-            while std::mem::take(&mut is_assured) || stream.has_room() {
+            let mut is_on_floor = turn % 10 == 0;
+            while std::mem::take(&mut is_on_floor) || stream.has_room(0) {
                 stream.on_sent(PIECE as usize);
                 free_at = free_at.max(now) + Duration::from_micros(PIECE * 1_000_000 / rate);
                 (sent, longest) = (sent + PIECE, longest.max(free_at - now));
@@ -161,7 +146,7 @@ mod tests {
         let own = stream.mark(Instant(1000)).expect("something was sent");
         for mark in [StreamMark { sent_us: 999, ..own }, StreamMark { bytes: 501, ..own }, own] {
             stream.on_stored(mark, ms(2), 1 << 20, Instant(3000));
-            assert_eq!(stream.has_room(), mark == own);
+            assert_eq!(stream.has_room(0), mark == own);
         }
     }
 }

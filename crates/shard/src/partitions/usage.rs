@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, Quota, View, ms};
 use edgeward_partition::Effect;
 
-use crate::intake::Intake;
+use super::grant::Grant;
 use crate::pacer::Pacer;
 
 const LARGE_ANSWER_BURST: Duration = ms(50);
@@ -26,7 +26,7 @@ pub(crate) struct Usage {
     unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     reserved_result_bytes: usize,
-    intake: Intake,
+    grant: Grant,
     large_answers: Pacer,
     /// Paces the elections that need offloaded values. Each sends them to and fro several times, in
     /// frames and copies that no share counts.
@@ -55,7 +55,7 @@ impl Usage {
             cached_bytes: 0,
             unapplied_bytes,
             reserved_result_bytes: 0,
-            intake: Intake::default(),
+            grant: Grant::default(),
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
             large_elections: Pacer::new(LARGE_ELECTION_BURST),
             has_spare_pages: false,
@@ -87,7 +87,8 @@ impl Usage {
                 self.large_elections
                     .book(view.now(), SHARE_PERIOD.mul_f64(bytes as f64 / share as f64));
             }
-            Effect::SnapshotArrived(bytes) => self.intake.on_arrived(bytes),
+            Effect::SnapshotCharge { line, .. } if line.is_awaited => {}
+            Effect::SnapshotCharge { granted, .. } => self.grant.on_sent(granted, view.now()),
             other => return Some(other),
         }
         None
@@ -170,12 +171,12 @@ impl Usage {
         pacer.next_turn() > now
     }
 
-    pub(crate) fn intake(&self) -> &Intake {
-        &self.intake
+    pub(crate) fn grant(&self) -> &Grant {
+        &self.grant
     }
 
-    pub(crate) fn intake_mut(&mut self) -> &mut Intake {
-        &mut self.intake
+    pub(crate) fn grant_mut(&mut self) -> &mut Grant {
+        &mut self.grant
     }
 
     pub(crate) fn has_spare_pages(&self) -> bool {

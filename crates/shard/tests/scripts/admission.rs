@@ -61,7 +61,7 @@ fn requests_that_wait_for_a_leader_leave_room_for_the_others() {
 #[test]
 fn requests_and_forwards_wait_for_a_busy_log_for_half_a_second() {
     let mut script = Script::with_hint();
-    script.shard.disk_mut().append(&LogRecord::Page(address().id(), vec![0; 3 << 20].into()));
+    script.shard.disk_mut().append(&LogRecord::Catalog(vec![0; 3 << 20].into()));
     script.ask(1, write());
     script.hear(0, from_peer(write(), RUN_ID));
     script.run(ms(500));
@@ -74,6 +74,14 @@ fn requests_and_forwards_wait_for_a_busy_log_for_half_a_second() {
 
     script.shard.poll_batch(script.cluster.view().now());
     script.turn();
+    script.forwarded();
+}
+
+#[test]
+fn no_request_waits_for_the_pages_of_snapshots() {
+    let mut script = Script::with_hint();
+    script.shard.disk_mut().append(&LogRecord::Page(address().id(), vec![0; 3 << 20].into()));
+    script.ask(1, write());
     script.forwarded();
 }
 

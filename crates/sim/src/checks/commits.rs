@@ -2,12 +2,14 @@
 //!
 //! A member with a hole takes only so much above it, and no snapshot may be sent faster than the plan allows.
 
-use edgeward_node::ASSURED_SNAPSHOT_RATE;
 use edgeward_paxos::Member;
 use edgeward_topology::NodeId;
 
 use crate::Cluster;
 use crate::agenda::{Micros, SECOND};
+
+/// The bytes a second for which the checks' time limits allow.
+pub(crate) const USUAL_BANDWIDTH: u64 = 24 << 20;
 
 /// The time that a low bandwidth has cost one write.
 #[derive(Default)]
@@ -37,7 +39,7 @@ impl Excuse {
     pub(crate) fn time(&mut self, cluster: &Cluster) -> Micros {
         let time = |rate| self.bytes * SECOND / rate;
         let lost = time(cluster.plan.settings.snapshot_bytes_per_second)
-            .saturating_sub(time(ASSURED_SNAPSHOT_RATE));
+            .saturating_sub(time(USUAL_BANDWIDTH));
         lost.min(*self.most.get_or_insert_with(|| cluster.time_lost_to_bandwidth()))
     }
 }

@@ -24,7 +24,7 @@ use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::{Action, Command, Write};
 use edgeward_topology::Topology;
 
-pub(crate) use self::commits::Excuse;
+pub(crate) use self::commits::{Excuse, USUAL_BANDWIDTH};
 pub(crate) use self::disks::heads_touched_by;
 use crate::agenda::Micros;
 use crate::{Plan, Rare, Tally};

@@ -43,6 +43,11 @@ fn joining_a_lookup_that_was_already_sent() {
 }
 
 #[test]
+fn installing_a_snapshot_whose_pages_are_not_durable() {
+    is_caught(Mistake::InstallingUnflushed, |it| matches!(it, Violation::DiskMisjudged(_)));
+}
+
+#[test]
 fn voting_before_the_sync() {
     is_caught(Mistake::VotingBeforeSync, |it| matches!(it, Violation::NotDurable(_)));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{ASSURED_SNAPSHOT_RATE, Operation, Phase};
+use edgeward_node::{Operation, Phase};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -53,7 +53,7 @@ fn cost_of_a_refill(meddle: impl Fn(&mut Cluster)) -> Result<u64, Violation> {
 }
 
 #[test]
-fn a_refill_goes_beyond_the_assured_rate_if_its_path_has_room() -> Result<(), Violation> {
+fn a_refill_soon_goes_fast_if_its_path_has_room() -> Result<(), Violation> {
     const PARTITIONS: usize = 24;
     let mut cluster = three_nodes(PARTITIONS, u64::MAX)?;
     (0..PARTITIONS).try_for_each(|partition| fill(&mut cluster, partition, NODES[0]))?;
@@ -64,7 +64,7 @@ fn a_refill_goes_beyond_the_assured_rate_if_its_path_has_room() -> Result<(), Vi
     let began = cluster.now_ms();
     cluster.wait_until(|it| snapshot_bytes(it) > before + all)?;
     let took_ms = cluster.now_ms() - began;
-    assert!(took_ms < 1000 * all / ASSURED_SNAPSHOT_RATE / 2, "it took {took_ms} ms");
+    assert!(took_ms < 1000 * all / (48 << 20), "it took {took_ms} ms");
     cluster.heal();
     cluster.finish()
 }
@@ -291,7 +291,7 @@ fn a_move_to_a_member_that_is_catching_up_does_not_wait_for_its_other_snapshots(
 }
 
 #[test]
-fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Result<(), Violation> {
+fn a_slow_receiver_paces_even_an_urgent_repair_and_does_not_stop_it() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL]);
     (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     plan.settings.placement.repair_after = Duration::from_secs(3);
@@ -309,6 +309,8 @@ fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Res
     cluster.wait(2900)?;
     assert!((2..=7).contains(&sent_mb(&cluster)), "{} MB", sent_mb(&cluster));
     cluster.wait(2100)?;
+    assert!((9..=12).contains(&sent_mb(&cluster)), "{} MB", sent_mb(&cluster));
+    cluster.wait(5000)?;
     assert!(sent_mb(&cluster) >= 19, "{} of 20 MB", sent_mb(&cluster));
     cluster.heal();
     cluster.finish()
@@ -316,7 +318,7 @@ fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Res
 
 /// A repair that takes long replaces the lost disk with an empty member, and the snapshot follows.
 #[test]
-fn a_slow_receiver_does_not_pace_a_refill_that_outlasts_its_handoff() -> Result<(), Violation> {
+fn a_slow_receiver_still_gets_a_refill_that_outlasts_its_handoff() -> Result<(), Violation> {
     let mut cluster = three_nodes(1, 5 << 20)?;
     cluster.put(0)?;
     cluster.move_to(0, NODES[0])?;
@@ -333,7 +335,7 @@ fn a_slow_receiver_does_not_pace_a_refill_that_outlasts_its_handoff() -> Result<
     let before = snapshot_bytes(&cluster);
     cluster.wait(3000)?;
     let sent = (snapshot_bytes(&cluster) - before) >> 20;
-    assert!(sent >= 11, "{sent} MiB of the 15 that the sender's bandwidth allows");
+    assert!(sent >= 5, "{sent} MiB of the 6 that any receiver grants");
     cluster.heal();
     cluster.finish()
 }
