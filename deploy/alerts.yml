@@ -72,27 +72,41 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is much slower than the rest of its zone, and leads nothing"
           description: "Look for another program that takes its CPU, a slow disk, or a congested link. It gets its partitions back by itself."
+      - alert: EdgewardZoneSlow
+        expr: max(edgeward_slow_zones) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most disks of a zone take over a second to sync"
+          description: "`edgeward status` names the zone. Check its storage."
       - alert: EdgewardClockWrong
         expr: abs(edgeward_clock_error_milliseconds) > 2000
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from the time that most zones agree on"
-          description: "Mend its time service. The cluster ignores the clock unless most zones go wrong too."
+          description: "Mend its time service. The cluster ignores the clock."
+      - alert: EdgewardTimeJumpRefused
+        expr: edgeward_time_refused == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most zones' clocks have jumped, and {{ $labels.instance }} does not follow them"
+          description: "If they are wrong, mend them. If they are right, writes may be refused until you run `edgeward cluster accept-time`."
       - alert: EdgewardTimeNotAgreed
         expr: edgeward_agreed_time_seconds == 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not learned the time from most zones since it started"
-          description: "Nothing expires in the partitions that it leads. Check the links between zones, and their clocks."
+          description: "Nothing expires in the partitions that it leads. Mend the links between zones, or check its clock and run `edgeward cluster accept-time`."
       - alert: EdgewardAgreedTimeWrong
         expr: abs((edgeward_agreed_time_seconds > 0) - timestamp(edgeward_agreed_time_seconds)) > 30
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "The agreed time at {{ $labels.instance }} differs from the monitoring server's"
-          description: "Either that server's clock is wrong, or those of most zones are, and keys and tokens expire at the wrong time. Mend the clocks; nothing needs a restart."
+          description: "Unless that server's clock is wrong, keys and tokens expire at the wrong time. Mend the nodes' clocks, and run `edgeward cluster accept-time`."
       - alert: EdgewardDiskSetAside
         expr: edgeward_disks_set_aside_total > 0
         for: 0m

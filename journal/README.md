@@ -58,6 +58,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Pages and hashing](pages-and-hashing.md): a head, and pages named by their hash.
 - [Request results](request-results.md): remembering millions of writes, so that none applies twice.
 - [A budget for results](result-budget.md): bounding what transactions read, which every replica must remember.
+- [Jumps of most clocks are refused](refused-jumps.md): what running nodes can tell, and how a frozen machine catches up all the same.
 - [The agreed time](agreed-time.md): why one zone's wrong clocks change nothing, and what a partition must remember forgetting.
 - [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
 - [Counts and range deletes](ranges.md): a rank that reads two pages, and why a range delete has a limit.

@@ -1,5 +1,7 @@
 # Zones vote on the time, and a partition refuses only what it forgot
 
+Nodes have since come to [refuse a jump](refused-jumps.md) of most zones' clocks.
+
 ## The problem
 
 On 882a4c8, with 3 zones of 9 nodes, one zone's clocks ran a day ahead for 4 s. Afterwards 36 of 36

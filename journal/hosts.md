@@ -47,3 +47,17 @@ Its first leader holds requests until it has mended the group, as an issued name
 
 If the names show that no zone has three hosts, the directory's best tolerance would be f_d = 0, and it would drop two of its three copies.
 That keeps the rule and is less safe, above all if the cause is a cloned ID. It keeps its groups instead, even founding ones, and counts as short.
+
+## Small zones whose hosts had no names
+
+In a zone of under three sites, a node with no name counted as a host of its own. Most containers have no machine ID, so under the defaults
+one machine could hold a whole group for good. So could any cluster in the seconds before its nodes had named themselves.
+
+| option | verdict |
+|---|---|
+| Treat such a site as one machine | Clusters of containers on separate machines would stop placing and repairing at the upgrade. The root could never commit the names that end it. |
+| Take equal peer addresses for one host | It misses containers with addresses of their own, which are the usual case. |
+| **Learn a name from the boot ID alone, and give no client's partition to a node that has none** | Chosen. Containers share their kernel's boot ID, and the rule for clones already survives a reboot. |
+
+The bar applies from level 4. Until then a container records a name only if that costs no keyspace its zone, so clusters on separate machines are named by `finalize`, and those on one lose nothing before it.
+The root and the directory are exempt, and are mended once the names are in. What the root holds by then is the keyspaces that were made in those seconds.

@@ -85,13 +85,26 @@ func (d *Director) call(through []int, method string, request, response proto.Me
 	})
 }
 
-// mostClocks sets most zones' clocks wrong through a storm. Leave out the features that check expiry.
+// acceptTime lets every node follow clocks that are so far from the true time.
+func (d *Director) acceptTime(offset time.Duration) {
+	load.Each(d.Cluster.All(), func(id int) {
+		d.insist(check.ClocksRecover, func() error {
+			request := &pb.AcceptTimeRequest{UnixMs: uint64(time.Now().Add(offset).UnixMilli())}
+			return d.Load.Nodes[id].Ask(client.Cluster+"AcceptTime", request, &pb.AcceptTimeResponse{})
+		})
+	})
+}
+
+// mostClocks sets most zones' clocks wrong through a storm, which an operator may accept. Leave out the features that check expiry.
 func (d *Director) mostClocks() {
 	offset := load.Pick(d.RNG, []time.Duration{50 * time.Second, 10 * time.Minute, 24 * time.Hour}) * time.Duration(1-2*d.RNG.IntN(2))
 	wrong := d.others(load.Pick(d.RNG, [][]int{nil, d.Cluster.Zones[d.zone()]})...)
 	d.say("nodes %v by %v", wrong, offset)
 	corrected := d.Verdict.WrongClocks.Begin()
 	d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, wrong...)
+	if d.RNG.IntN(2) == 0 {
+		d.acceptTime(offset)
+	}
 	for range 12 {
 		d.kill(load.Pick(d.RNG, [][]int{nil, {load.Pick(d.RNG, d.Cluster.All())}, d.Cluster.Zones[d.zone()]})...)
 		d.nap(1000)
@@ -99,6 +112,7 @@ func (d *Director) mostClocks() {
 		d.nap(2000)
 	}
 	d.afflict(cluster.NodeFaults{}, wrong...)
+	d.acceptTime(0)
 	time.Sleep(15 * time.Second)
 	start := record.Now()
 	corrected()

@@ -257,6 +257,7 @@ func (d *Director) restoreAhead() {
 	})
 	corrected := d.Verdict.WrongClocks.Begin()
 	d.afflict(cluster.NodeFaults{ClockOffsetMs: hourMs}, d.Cluster.All()...)
+	d.acceptTime(time.Hour)
 	load.Each(d.Cluster.All(), func(id int) {
 		d.insist(check.ClocksRecover, func() error {
 			if agreed := d.metric(id, "edgeward_agreed_time_seconds"); agreed < float64(record.UnixMs(record.Now())+hourMs/2)/1000 {
@@ -271,6 +272,7 @@ func (d *Director) restoreAhead() {
 		return node.Ask(client.Cluster+"RestorePartition", request, &pb.RestorePartitionResponse{})
 	})
 	d.afflict(cluster.NodeFaults{}, d.Cluster.All()...)
+	d.acceptTime(0)
 	time.Sleep(15 * time.Second)
 	if corrected(); !restored {
 		return

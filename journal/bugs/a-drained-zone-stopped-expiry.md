@@ -23,3 +23,10 @@ For exactly half, with several nodes, no promise forbids it, and keeping the key
 **The check.** A second model checked the argument by reading, and accepted it in part. The pair holds if A's hosts have rebooted, so no node can count the time for which they were off.
 It does not force A to expire *nothing*. Once A has run for a day by its monotonic clocks, the key is due in both histories. And if only the processes restarted, the hosts' uptime tells the two apart.
 Neither has been tried, so the bug is open and not impossible.
+
+**Since then.** `edgeward cluster accept-time` gives such a zone an agreed time, if most of its clocks agree with the operator's, and `status` asks for that. It covers the time spent off too.
+`cluster vouch` does not do so unasked, since an operator who can reach a cut-off zone may well share its time service.
+
+We weighed expiring by the time reached, and did not build it. A time to live that is set meanwhile is provisional, and counts as due at once, so it is first in every step of expiry.
+A step at the time reached would make it final, and the key would end early by as long as the zone was off. To pass over such keys takes a second index in the stored state, or a sweep by the leader
+with a command of its own. Either is a second mechanism of expiry, for a zone that already waits for an operator before it serves.

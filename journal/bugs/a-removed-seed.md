@@ -35,3 +35,11 @@ Nodes trust each other by design, and `ca.key` makes nodes. Whoever holds that k
 ## What is left
 
 A client does not know a removed node by its certificate. So it trusts one that a balancer, or a seed that is spelled otherwise, still leads to.
+
+## A root that is begun again
+
+We meant to join the revocations of all nodes that answer a rebuild. That gains nothing: catalogs form one line, and the rebuild already takes the newest that any of them has.
+What it forgot was known to a *silent* node, which took up the new catalog on its return. Such a node now keeps what that catalog lacks, and writes it to the root.
+It keeps that in memory, so a crash in those seconds still loses it.
+
+A node that cannot yet judge a token now shows only how its start is going. It still shows its topology: if every node is waiting, `status` and `vouch` can find them in no other way.

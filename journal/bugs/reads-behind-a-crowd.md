@@ -22,4 +22,4 @@ With 300,000 keys those came after 4.1 s.
 **Cost.** Writes queue behind the steps. In one run each, the slowest put during that expiry took 251 ms, against 111 ms before.
 
 **What is left.** By those rates, about half a million keys outlast a scan's 5 s. Its error then speaks wrongly of a missing leader.
-Keys that nobody reads still expire at 256 a commit, so their watchers can hear late.
+Keys that nobody read went on expiring at 256 a commit, so their watchers heard late. The timer has since come to add the same steps, and a third story shows that.

@@ -25,7 +25,7 @@ Checked by a model that did not write it: this is a sound judgement and no proof
 ## What is left
 
 - A player who creates small partitions in many zones and keyspaces, and draws them all to one, can still reach twice the reserve. So can many accounts.
-- A node judges its peers' disks and records by its own settings. Moves and repairs may add replicas beyond the limit, and near it the records leave too little for every other share to be full at once.
+- A node judges its peers' disks and records by its own settings. Moves and repairs have since come to respect the limit, by a count that is a second old. Near it the records leave too little for every other share to be full at once.
 - Stalled clients can dial again, and refill the pool at their rate.
 - [A burst of large results](../result-budget.md#what-is-left) is bounded in bytes and not in time.
 - [A flood with no token](../unauthenticated-connections.md#what-remains) cannot be told from as many honest clients. Take two runs with the same handshakes from one address, in which a different one

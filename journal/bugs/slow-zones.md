@@ -18,6 +18,6 @@ We did not have a slow zone's nodes step aside, as they do in a stall. Its `loca
 
 **Tests.** `slow_disks` in the simulator. The first case now fails none of 935 writes and 608 creations, and the second creates all three partitions.
 
-**Cost.** Other zones still wait for a slow one for its first 10 s or so, and until their data has been copied. A move of a `regional` partition to it is refused retryably. A node logs the slow zones, and `status --check` does not fail for them.
+**Cost.** Other zones still wait for a slow one for its first 10 s or so, and until their data has been copied. A move of a `regional` partition to it is refused retryably. A node logs the slow zones, and `status --check` has since come to fail for them.
 
 **Leads that were tried with the fix.** In the simulator, none of 300 creations in other zones failed under each of these: a zone frozen for 1.8 s in every 2, its disks stalled for 4 s in every 4.3, and one node of each zone that flapped, crashed or froze again and again.

@@ -7,7 +7,8 @@ use edgeward_client::{Error, Reason};
 /// As far as a client's clock may be ahead of the agreed time, that may be ahead of an operator's.
 const MAX_LEAD_MS: u64 = 60_000;
 
-pub(crate) fn unix_ms() -> u64 {
+/// Milliseconds since 1970.
+pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 

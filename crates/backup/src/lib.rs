@@ -52,6 +52,7 @@ mod transfers;
 mod vanished;
 
 pub use admin::{Admin, Pace};
+pub use clock::unix_ms;
 pub use damage::Damaged;
 pub use doubt::{Doubt, LooseEnds};
 pub use dropping::drop_keyspace;

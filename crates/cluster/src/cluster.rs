@@ -11,6 +11,7 @@ use edgeward_schema::{
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, Topology};
 
+use crate::agreed_time::AgreedTime;
 use crate::catalog_sync::CatalogSync;
 use crate::failing_disk::FailingDisk;
 use crate::first_catalog::first_catalog;
@@ -22,7 +23,7 @@ use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal, set_slow_disks, stalls_often};
 use crate::placement::{Busyness, is_busy, partners};
-use crate::report::{Event, PeerStatus, Phase, Stats, Status, Totals};
+use crate::report::{Event, Outliers, PeerStatus, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::scarcity::Scarcity;
 use crate::settings::Settings;
@@ -288,6 +289,11 @@ impl Cluster {
         self.known.marks_mut()
     }
 
+    /// For passing on an operator's word.
+    pub fn time_mut(&mut self) -> &mut AgreedTime {
+        self.known.time_mut()
+    }
+
     /// Lists this node's mark if that is due, and answers those whose marks it keeps. The log ends at `last`,
     /// with all that the cluster has asked for, and is synced up to `synced`.
     pub fn list(&mut self, last: Lsn, synced: Lsn) {
@@ -321,7 +327,7 @@ impl Cluster {
     pub fn take_new_catalog(&mut self) -> bool {
         let is_new = self.catalog_sync.take_new();
         if is_new {
-            self.monitor_surroundings();
+            monitor_surroundings(&mut self.known, self.clock.instant);
             if self.view().topology().is_removed(self.view().me().node) {
                 self.known.lifecycle_mut().finish();
             }
@@ -424,7 +430,7 @@ impl Cluster {
 
     /// Every partition has said again which peers it depends on, so the others can be let go.
     pub fn on_sweep_ended(&mut self) {
-        self.monitor_surroundings();
+        monitor_surroundings(&mut self.known, self.clock.instant);
         self.known.peers_mut().relax(self.clock.instant);
     }
 
@@ -596,7 +602,13 @@ impl Cluster {
             standing: if view.marks().doubts_solos() { Standing::Old } else { view.standing() },
             awaited_keepers: view.marks().awaited(),
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
-            is_slow: view.is_slow(view.me().node),
+            outliers: Outliers {
+                is_slow: view.is_slow(view.me().node),
+                slow_zones: (zone_disks(view).slow_zones())
+                    .map(|it| view.topology().zone(it).name.clone())
+                    .collect(),
+                refused_jump: view.time().refused_jump(view.now()),
+            },
             lacks_catalog: self.lacks_catalog(),
             may_have_old_catalog: self.may_have_old_catalog(),
             is_unfounded: self.founding.has_failed(view.catalog(), view.peers()),
@@ -604,33 +616,6 @@ impl Cluster {
             stats,
             totals,
         }
-    }
-
-    /// Any node of the zone may be sent a request at any moment, so all of them are monitored. Only a few
-    /// are monitored closely, since whoever finds a neighbour to be down warns the others.
-    /// Partners in nearby zones are where new partitions go, and gateways carry news between zones.
-    fn monitor_surroundings(&mut self) {
-        let (catalog, me, zone) =
-            (self.view().catalog().clone(), self.view().me(), self.view().zone());
-        let nodes = &catalog.topology.zone(zone).nodes;
-        nodes.iter().for_each(|node| self.monitor(*node, Pace::Slow));
-        // A site's spare nodes need no close watch on each other, and heartbeats are all their work.
-        let is_first = catalog.topology.site(self.view().site()).nodes.first() == Some(&me.node);
-        if self.view().settings().is_large(&catalog.topology) {
-            // Each is the sentry of the node half way round the list, and so on another site, or else of the next.
-            let place = nodes.iter().position(|node| *node == me.node).unwrap_or(0);
-            let round = nodes.iter().cycle().skip(place + nodes.len() / 2).take(nodes.len());
-            for &node in round.filter(|node| **node != me.node).take(2) {
-                self.known.peers_mut().guard(node, self.clock.instant);
-                if !self.view().peers().is_silent(node) {
-                    break;
-                }
-            }
-        } else if is_first || self.view().load(me.node).replicas > 0 {
-            observed_by(me.node, nodes).for_each(|node| self.monitor(node, Pace::Fast));
-        }
-        partners(&catalog.topology, me.node).for_each(|node| self.monitor(node, Pace::Slow));
-        self.known.choose_gateways(self.clock.instant);
     }
 
     /// A node on an empty disk knows only its topology file, whose other nodes may all have been removed.
@@ -646,6 +631,35 @@ impl Cluster {
             self.outputs.push(Output::AskStranger(header.from.node));
         }
     }
+}
+
+/// Any node of the zone may be sent a request at any moment, so all of them are monitored. Only a few
+/// are monitored closely, since whoever finds a neighbour to be down warns the others.
+/// Partners in nearby zones are where new partitions go, and gateways carry news between zones.
+fn monitor_surroundings(known: &mut Knowledge, now: Instant) {
+    let (catalog, me, zone) =
+        (known.view(now).catalog().clone(), known.view(now).me(), known.view(now).zone());
+    let nodes = &catalog.topology.zone(zone).nodes;
+    nodes.iter().for_each(|node| known.peers_mut().monitor(*node, Pace::Slow, now));
+    // A site's spare nodes need no close watch on each other, and heartbeats are all their work.
+    let is_first = catalog.topology.site(known.view(now).site()).nodes.first() == Some(&me.node);
+    if known.view(now).settings().is_large(&catalog.topology) {
+        // Each is the sentry of the node half way round the list, and so on another site, or else of the next.
+        let place = nodes.iter().position(|node| *node == me.node).unwrap_or(0);
+        let round = nodes.iter().cycle().skip(place + nodes.len() / 2).take(nodes.len());
+        for &node in round.filter(|node| **node != me.node).take(2) {
+            known.peers_mut().guard(node, now);
+            if !known.view(now).peers().is_silent(node) {
+                break;
+            }
+        }
+    } else if is_first || known.view(now).load(me.node).replicas > 0 {
+        observed_by(me.node, nodes)
+            .for_each(|node| known.peers_mut().monitor(node, Pace::Fast, now));
+    }
+    partners(&catalog.topology, me.node)
+        .for_each(|node| known.peers_mut().monitor(node, Pace::Slow, now));
+    known.choose_gateways(now);
 }
 
 fn output_for(signal: Signal, known: &Knowledge, now: Instant, outputs: &mut Outputs) -> Output {

@@ -48,7 +48,7 @@ pub mod timeouts;
 mod view;
 mod watermarks;
 
-pub use agreed_time::AgreedTime;
+pub use agreed_time::{AgreedTime, LONGEST_TIME_STEP_MS};
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
 pub use lifecycle::Room;
@@ -65,11 +65,11 @@ pub use peers::{
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
     first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost, is_repair_urgent,
-    may_be_false_alarm, place, registrars, regroup, shares_host, successors, too_few_nodes,
-    unavailable, with_enough_voters, without_unreported_disks,
+    lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host, successors,
+    too_few_nodes, unavailable, with_enough_voters, without_unreported_disks,
 };
 pub use report::{
-    AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, PeerStatus, Phase, RANKED, Rates,
+    AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,
     SETTLING_GRACE, ScrubTotals, SentTotals, Served, Slack, Stats, Status, Totals, Trace,
 };
 pub use runs::Runs;

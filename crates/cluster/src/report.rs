@@ -104,8 +104,8 @@ pub struct Status {
     pub awaited_keepers: Vec<NodeId>,
     /// Whether its disk has stopped finishing writes.
     pub disk_stalled: bool,
-    /// Whether most of its neighbours find it much slower than the rest of their zone.
-    pub is_slow: bool,
+    /// What comparing itself with the others shows.
+    pub outliers: Outliers,
     /// Whether it turns clients away because it has yet to get the newest catalog since it started.
     pub lacks_catalog: bool,
     /// Whether an earlier run may have had a newer catalog, which this one has yet to get back from its peers.
@@ -118,6 +118,17 @@ pub struct Status {
     pub stats: Stats,
     /// What it has done since it started.
     pub totals: Totals,
+}
+
+/// Who is out of step with the rest, as one node sees it.
+#[derive(Clone, Debug, Default)]
+pub struct Outliers {
+    /// Whether most of its neighbours find it much slower than the rest of their zone.
+    pub is_slow: bool,
+    /// The zones most of whose disks have for a while taken over a second.
+    pub slow_zones: Vec<String>,
+    /// See [`crate::AgreedTime::refused_jump`].
+    pub refused_jump: Option<(i64, u64)>,
 }
 
 /// What a node uses of the larger shares of its memory budget.

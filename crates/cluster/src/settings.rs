@@ -48,7 +48,7 @@ pub struct PlacementSettings {
     pub copyset_after: Duration,
     /// Whether old intents are collected. Off only to show what happens without.
     pub collect: bool,
-    /// No partition is created on a node that has this many replicas.
+    /// No partition is created on, or given to, a node that has this many replicas.
     pub max_replicas: u32,
     /// With less room than this on their disks, only small partitions take more data from players.
     pub ample_room_mb: u32,

@@ -4,16 +4,24 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec,
+};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// Microseconds since this process first asked. It never goes back.
+/// Microseconds since this process first asked. It never goes back, and counts while the machine is suspended.
 pub fn now_us() -> u64 {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    ORIGIN.elapsed().as_micros() as u64
+    static ORIGIN: LazyLock<u64> = LazyLock::new(since_boot_us);
+    let origin_us = *ORIGIN;
+    since_boot_us() - origin_us
+}
+
+fn since_boot_us() -> u64 {
+    let Timespec { tv_sec, tv_nsec } = rustix::time::clock_gettime(ClockId::Boottime);
+    tv_sec as u64 * 1_000_000 + tv_nsec as u64 / 1000
 }
 
 /// Wakes a task at a time given by [`now_us`].
@@ -28,7 +36,7 @@ impl Alarm {
     #[allow(unsafe_code, reason = "tokio has no safe way to register a descriptor")]
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         // SAFETY: an `OwnedFd` stays open, and the same, for as long as it lives.
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
         Ok(Self { timer, armed_us: None })

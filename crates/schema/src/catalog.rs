@@ -348,6 +348,12 @@ impl Catalog {
         (self.version, self.level) < (other.version, other.level)
     }
 
+    /// Whether `node` is given no place in a group of several, [for lack of a host](Topology::awaits_host).
+    /// Below level 4 it counts as a host of its own, since an earlier release may never name it.
+    pub fn bars_for_its_host(&self, node: NodeId) -> bool {
+        self.level >= Level::FOURTH && self.topology.awaits_host(node)
+    }
+
     /// How long after its issue a request ID's result is kept in this keyspace.
     pub fn result_ttl_ms(&self, keyspace: &str) -> u64 {
         self.keyspaces.get(keyspace).map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms)

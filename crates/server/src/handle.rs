@@ -19,6 +19,7 @@ use crate::activity::Activity;
 use crate::intermission::Intermission;
 use crate::metrics::{EventCounts, Metrics};
 use crate::terms::Terms;
+use crate::token_ends::{Ends, owed_after};
 use crate::word::Word;
 
 /// How long a connection waits for the node's response after a request's timeout. The node's error
@@ -83,6 +84,8 @@ pub(crate) struct Shared {
     program: Program,
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     synced_catalog: watch::Sender<Arc<Catalog>>,
+    /// What `catalog` has been given beyond its version.
+    owed_ends: watch::Sender<Ends>,
     /// When `catalog` last changed, by the monotonic clock.
     catalog_changed_us: AtomicU64,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
@@ -94,6 +97,8 @@ pub(crate) struct Shared {
     pub(crate) slow: AtomicBool,
     /// An operator's word for the disk, which the present run has yet to judge.
     word: Mutex<Option<Word>>,
+    /// Added to the monotonic clock, this gives the time that an operator has given, until a run takes it.
+    accepted_offset_ms: AtomicI64,
     /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
@@ -128,6 +133,7 @@ impl NodeHandle {
             program,
             catalog: watch::Sender::new(catalog.clone()),
             synced_catalog: watch::Sender::new(catalog),
+            owed_ends: watch::Sender::default(),
             catalog_changed_us: AtomicU64::new(edgeward_link::now_us()),
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
@@ -135,6 +141,7 @@ impl NodeHandle {
             has_stepped_aside: AtomicBool::new(false),
             slow: AtomicBool::new(false),
             word: Mutex::default(),
+            accepted_offset_ms: AtomicI64::new(NOT_AGREED),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             reached_offset_ms: AtomicI64::new(NOT_AGREED),
@@ -220,6 +227,11 @@ impl NodeHandle {
         self.shared.synced_catalog.subscribe()
     }
 
+    /// Follows the revocations and retirements that a rebuilt root lacks.
+    pub(crate) fn watch_owed_ends(&self) -> watch::Receiver<Ends> {
+        self.shared.owed_ends.subscribe()
+    }
+
     /// At most a second old. `None` while the disk is being opened, or has no room.
     pub fn status(&self) -> Option<Arc<Status>> {
         self.shared.status.borrow().clone()
@@ -268,6 +280,12 @@ impl NodeHandle {
         // No run can end while this is borrowed, so the word never reaches the next.
         let status = self.shared.status.borrow();
         *self.shared.word.lock().expect("no holder panics") = status.is_some().then_some(word);
+    }
+
+    /// Passes on an operator's word that it is now `unix_ms`.
+    pub(crate) fn accept_time(&self, unix_ms: i64) {
+        let offset_ms = unix_ms - (edgeward_link::now_us() / 1000) as i64;
+        self.shared.accepted_offset_ms.store(offset_ms, Relaxed);
     }
 
     /// Whether it is worth a client's while. A node that is low on room still reads and deletes.
@@ -340,8 +358,15 @@ impl NodePort {
     pub(crate) fn publish_unsynced_catalog(&self, catalog: &Arc<Catalog>) {
         // A node that starts again on an empty disk must not bring revoked tokens back to life.
         if self.shared.catalog.borrow().is_before(catalog) {
+            let owed =
+                owed_after(&self.shared.owed_ends.borrow(), &self.shared.catalog.borrow(), catalog);
+            let mut catalog = catalog.clone();
+            if !owed.is_empty() {
+                Arc::make_mut(&mut catalog).extras.extend(owed.clone());
+            }
             self.shared.catalog_changed_us.store(edgeward_link::now_us(), Release);
-            self.shared.catalog.send_replace(catalog.clone());
+            self.shared.catalog.send_replace(catalog);
+            self.shared.owed_ends.send_replace(owed);
         }
     }
 
@@ -362,7 +387,7 @@ impl NodePort {
         };
         self.shared.caught_up_at.store(version, Release);
         self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
-        self.shared.slow.store(status.as_ref().is_some_and(|it| it.is_slow), Relaxed);
+        self.shared.slow.store(status.as_ref().is_some_and(|it| it.outliers.is_slow), Relaxed);
         self.shared.status.send_replace(status.map(Arc::new));
     }
 
@@ -414,6 +439,10 @@ impl NodePort {
 impl Shared {
     pub(crate) fn take_word(&self) -> Option<Word> {
         self.word.lock().expect("no holder panics").take()
+    }
+
+    pub(crate) fn take_accepted_ms(&self) -> Option<u64> {
+        time_by(&self.accepted_offset_ms.swap(NOT_AGREED, Relaxed).into())
     }
 
     /// Adds a read or a write that succeeded to the histograms of latency.

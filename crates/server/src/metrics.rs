@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use edgeward_node::{Event, Phase, Reason, Standing, Status};
+use edgeward_node::{Event, Outliers, Phase, Reason, Standing, Status};
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -224,6 +224,7 @@ impl Metrics {
         self.register_numbers(&mut registry);
         if let Some(status) = status {
             register_status(&mut registry, status);
+            register_outliers(&mut registry, &status.outliers);
         }
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to memory cannot fail");
@@ -327,6 +328,21 @@ impl Metrics {
     }
 }
 
+fn register_outliers(registry: &mut Registry, outliers: &Outliers) {
+    let gauges = [
+        ("slow", "Whether it is much slower than the rest of its zone", outliers.is_slow.into()),
+        (
+            "time_refused",
+            "Whether most zones' clocks jumped",
+            outliers.refused_jump.is_some().into(),
+        ),
+        ("slow_zones", "Zones whose disks it finds slow", outliers.slow_zones.len() as u64),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
 fn register_status(registry: &mut Registry, status: &Status) {
     let Status { stats, totals, peers, .. } = status;
     let down = peers.iter().filter(|peer| !peer.is_up).count();
@@ -334,7 +350,6 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let is = |standing| u64::from(status.standing == standing);
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
-        ("slow", "Whether it is much slower than the rest of its zone", status.is_slow.into()),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
         ("disk_old", "Whether the disk has gone back, and has not caught up", is(Standing::Old)),
         ("awaiting_keepers", "Whether too few keepers have judged the disk", is(Standing::Unknown)),

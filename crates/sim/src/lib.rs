@@ -42,6 +42,7 @@ mod run;
 mod script;
 mod seeds;
 mod stopwatch;
+mod time_jumps;
 mod traffic;
 mod transcript;
 mod writes;

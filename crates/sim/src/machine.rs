@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use edgeward_node::{
     Client, Descriptor, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult,
-    Phase, Request, Room, SATURATED_US, Settings, Ticket, Trace,
+    Phase, Request, Room, Ruling, SATURATED_US, Settings, Ticket, Trace,
 };
 use edgeward_paxos::{PartitionId, Record};
 use edgeward_storage::simulated::Drive;
@@ -54,6 +54,8 @@ pub(crate) struct Process {
     reader: Arc<dyn Reader>,
     started: Micros,
     has_served: bool,
+    /// Whether its agreed time has been right.
+    pub(crate) was_on_time: bool,
     flush_at: Micros,
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
@@ -73,7 +75,7 @@ pub(crate) enum Input {
     Frame(Frame),
     PartOfFrame(NodeId),
     Request(Ticket, Request),
-    Vouch,
+    Ruling(Ruling),
     Synced(Lsn),
     Saved(u64),
     PageReadResult(PageReadResult),
@@ -91,7 +93,7 @@ impl Input {
         match self {
             Self::Frame(frame) => Source::Peer(frame.from()),
             Self::PartOfFrame(from) => Source::Peer(*from),
-            Self::Request(..) | Self::Vouch => Source::Clients,
+            Self::Request(..) | Self::Ruling(_) => Source::Clients,
             Self::Synced(_) | Self::Saved(_) | Self::PageReadResult(_) => Source::Disk,
         }
     }
@@ -103,7 +105,7 @@ impl Input {
             Self::Request(ticket, request) => {
                 node.handle_requests(now, Client::LOCAL, vec![(ticket, request)]);
             }
-            Self::Vouch => node.vouch(now),
+            Self::Ruling(ruling) => node.handle_ruling(now, ruling),
             Self::Synced(last) => node.handle_synced(now, last),
             Self::Saved(number) => node.handle_saved(now, number),
             Self::PageReadResult(finished) => node.handle_page_read(now, finished),
@@ -166,7 +168,7 @@ impl Cluster {
         nodes.into().iter().try_for_each(|id| {
             say!(self, "VOUCHED for the disk of {id}");
             self.tally.note(Rare::Vouched);
-            self.input(id, Input::Vouch)
+            self.input(id, Input::Ruling(Ruling::DiskIsLatest))
         })
     }
 
@@ -319,6 +321,7 @@ impl Cluster {
             reader,
             started,
             has_served: false,
+            was_on_time: false,
             flush_at: Micros::MAX,
             flushes: (started, 0),
             check_invariants_at: started,
@@ -391,6 +394,7 @@ impl Cluster {
         }
         node.flush(now, &mut stopwatch(now, step_time));
         self.check_invariants(id);
+        self.check_time(id, now)?;
         self.drain_reports(id)?;
         self.drain_disk_work(id);
         if let Process { node, seal: Some(seal), .. } = self.running(id)

@@ -267,7 +267,8 @@ impl Plan {
         let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
         let grid = TopologyFile::grid(self.shape, round_trip_ms, addresses);
         let mut file = TopologyFile { directory_partitions: self.directory_partitions, ..grid };
-        if self.names_hosts {
+        // No server runs here to learn a name, without which a zone of few sites places nothing.
+        if self.names_hosts || self.nodes_per_host == 1 && self.shape[1] < 3 && self.shape[2] > 1 {
             self.name_hosts(&mut file);
         }
         Topology::new(file).expect("a grid is a valid topology")

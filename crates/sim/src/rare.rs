@@ -53,6 +53,7 @@ rare! {
     DamageWhileServing: "a damaged page was found while serving",
     RollbackCaught: "a rolled-back disk was found to be old",
     RollbackUnseen: "a rolled-back disk that no peer showed to be old served",
+    RefusedJump: "a node refused a jump of most clocks",
     Vouched: "an operator vouched for a disk",
     RestartedBesideDeadMate: "processes restarted beside a node that stayed dead",
     ZoneRolledBack: "most disks of a zone were rolled back while another zone was silent",

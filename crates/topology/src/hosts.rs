@@ -2,9 +2,10 @@
 //!
 //! **The rule: no group names a host twice.** Where a site's hosts are not known, the whole site may be
 //! one machine, so it holds at most max(1, f_d) members of a group. A zone of under three sites could
-//! then hold no group at all, so there each node with no known host counts as a host of its own.
+//! then hold no group at all, so there each name counts as a host, and a node with none [awaits one](crate::Topology::awaits_host).
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use crate::{HostId, NodeEntry, NodeId, NodeState, SiteEntry, TopologyError, TopologyFile};
 
@@ -54,6 +55,12 @@ pub fn learnt_host(site: &str, machine_id: &str) -> String {
 /// Whether [`learnt_host`] made this name.
 pub fn is_learnt_host(name: &str) -> bool {
     name.starts_with(LEARNT)
+}
+
+/// A cluster on loopback is all on one machine, and only plays at being several.
+pub fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
 }
 
 /// Checks that a host may be called this. A stray space would make two hosts of one machine.

@@ -14,7 +14,7 @@ pub use change::ChangeError;
 pub use file::{
     NodeEntry, NodeState, SiteEntry, TopologyError, TopologyFile, ZoneEntry, check_new_site,
 };
-pub use hosts::{Hosts, check_host, is_learnt_host, learnt_host};
+pub use hosts::{Hosts, check_host, is_learnt_host, is_loopback, learnt_host};
 pub use ids::{HostId, NodeId, SiteId, ZoneId};
 pub use map::{Node, Site, Topology, Zone};
 pub use tolerance::Tolerance;

@@ -39,6 +39,7 @@ const (
 	Cluster_GetReliance_FullMethodName        = "/edgeward.v1.Cluster/GetReliance"
 	Cluster_Finalize_FullMethodName           = "/edgeward.v1.Cluster/Finalize"
 	Cluster_Vouch_FullMethodName              = "/edgeward.v1.Cluster/Vouch"
+	Cluster_AcceptTime_FullMethodName         = "/edgeward.v1.Cluster/AcceptTime"
 	Cluster_InstallCertificate_FullMethodName = "/edgeward.v1.Cluster/InstallCertificate"
 	Cluster_OpenSuccessor_FullMethodName      = "/edgeward.v1.Cluster/OpenSuccessor"
 	Cluster_IdentifyCluster_FullMethodName    = "/edgeward.v1.Cluster/IdentifyCluster"
@@ -96,6 +97,10 @@ type ClusterClient interface {
 	// Tells this very node that its disk is the latest that it ever had, so that its present run waits
 	// for no silent peer. It needs no quorum. On a disk that was put back, it can lose writes.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
+	// Lets this very node follow a jump of most zones' clocks to the given time. It needs no quorum.
+	// With no agreed time, it follows its own zone's. Whatever is due by that time expires.
+	// Repeating it is harmless.
+	AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*AcceptTimeResponse, error)
 	// Gives this very node a renewed certificate, which it saves and shows from then on.
 	// Repeating it is harmless.
 	InstallCertificate(ctx context.Context, in *InstallCertificateRequest, opts ...grpc.CallOption) (*InstallCertificateResponse, error)
@@ -296,6 +301,16 @@ func (c *clusterClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grp
 	return out, nil
 }
 
+func (c *clusterClient) AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*AcceptTimeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptTimeResponse)
+	err := c.cc.Invoke(ctx, Cluster_AcceptTime_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) InstallCertificate(ctx context.Context, in *InstallCertificateRequest, opts ...grpc.CallOption) (*InstallCertificateResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InstallCertificateResponse)
@@ -468,6 +483,10 @@ type ClusterServer interface {
 	// Tells this very node that its disk is the latest that it ever had, so that its present run waits
 	// for no silent peer. It needs no quorum. On a disk that was put back, it can lose writes.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	// Lets this very node follow a jump of most zones' clocks to the given time. It needs no quorum.
+	// With no agreed time, it follows its own zone's. Whatever is due by that time expires.
+	// Repeating it is harmless.
+	AcceptTime(context.Context, *AcceptTimeRequest) (*AcceptTimeResponse, error)
 	// Gives this very node a renewed certificate, which it saves and shows from then on.
 	// Repeating it is harmless.
 	InstallCertificate(context.Context, *InstallCertificateRequest) (*InstallCertificateResponse, error)
@@ -555,6 +574,9 @@ func (UnimplementedClusterServer) Finalize(context.Context, *FinalizeRequest) (*
 }
 func (UnimplementedClusterServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedClusterServer) AcceptTime(context.Context, *AcceptTimeRequest) (*AcceptTimeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptTime not implemented")
 }
 func (UnimplementedClusterServer) InstallCertificate(context.Context, *InstallCertificateRequest) (*InstallCertificateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InstallCertificate not implemented")
@@ -904,6 +926,24 @@ func _Cluster_Vouch_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_AcceptTime_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptTimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).AcceptTime(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_AcceptTime_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).AcceptTime(ctx, req.(*AcceptTimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_InstallCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InstallCertificateRequest)
 	if err := dec(in); err != nil {
@@ -1208,6 +1248,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Cluster_Vouch_Handler,
+		},
+		{
+			MethodName: "AcceptTime",
+			Handler:    _Cluster_AcceptTime_Handler,
 		},
 		{
 			MethodName: "InstallCertificate",

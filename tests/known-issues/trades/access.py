@@ -1,6 +1,5 @@
 """Tokens and keyspaces that reach further, or less far, than they should. The argument names the case."""
 
-import base64
 import json
 import pathlib
 import re
@@ -31,23 +30,6 @@ def revoked_while_cut_off() -> Verdict:
         time.sleep(10)
         reply = rig.call(6, "put", at("local/ada", key="gold", value="2"), token=token)
         return "error" not in reply, f"10 s after the revocation, a write gives {reply}"
-
-
-def revoked_on_an_empty_disk() -> Verdict:
-    """A node that hears no peer starts on an empty disk. CONTROL=1: on its own."""
-    with Rig(zones=1) as rig:
-        token, token_id = create_token(rig, "--access", "admin")
-        must(rig, "token", "revoke", token_id)
-        until(lambda: "revoked" in json.dumps(rig.call(2, "get-status", {}, token=token).get("error")))
-        time.sleep(2)
-        rig.kill(2)
-        if not CONTROL:
-            shutil.rmtree(f"{rig.dir}/n2/data")
-        rig.cut(2)
-        rig.start(2)
-        until(lambda: rig.call(2, "get-status", {}).get("phase", "opening") != "opening")
-        reply = rig.call(2, "get-status", {}, token=token)
-        return "error" not in reply, f"the revoked token gets {reply}"
 
 
 def removed_while_cut_off() -> Verdict:
@@ -102,29 +84,6 @@ def reader_in_a_trade() -> Verdict:
         code, said = rig.cli("trade", "--if", condition, "local/ada: add gold 1", "--token", token)
         assert code == 0 or "token" in said, said
         return code != 0, repr(said)
-
-
-def names_in_an_own_copy() -> Verdict:
-    """The admin of `local` exports a partition that is held for another keyspace's. CONTROL=1: there is no trade."""
-    with Rig(flags=["--no-follow"]) as rig:
-        token, _ = create_token(rig, "--access", "admin", "--keyspace", "local")
-        rig.keyspace("hidden")
-        sides = {"hidden/a-private-name": 6, "local/bob": 0, "local/eve": 3}
-        for name, node in sides.items():
-            rig.txn(node, name, put("gold", 0))
-        parts = [part(name, add("gold", 1)) for name in sides]
-        # The trade waits for its third part, so Bob's stays held.
-        rig.pause(*rig.zones[1])
-        assert rig.value(0, "hidden/a-private-name", "gold") == "0"
-        link = rig.link(0)
-        if not CONTROL:
-            link.send("trade", dict(request_id=new_id(), parts=parts))
-        time.sleep(0.4)
-        reply = rig.call(0, "export-partition", at("local/bob", own_copy=True), token=token)
-        assert "error" not in reply, reply
-        unsettled = reply["unsettled"]
-        shown = base64.b64decode(unsettled["base64"]) if isinstance(unsettled, dict) else unsettled.encode()
-        return b"a-private-name" in shown, f"its trades under way are {shown!r}"
 
 
 run(globals()[sys.argv[1]])

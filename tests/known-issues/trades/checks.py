@@ -2,36 +2,10 @@
 
 import os
 import sys
-import time
 
 import rig as rigging
-from rig import CONTROL, Rig, at, put, reason, run
-from steps import Verdict, must, until
-
-
-def two_stops() -> Verdict:
-    """Two zones of one node each ask whether they can stop. CONTROL=1: the first stops before the second asks."""
-    with Rig(size=1) as rig:
-        must(rig, "keyspace", "create", "thin", "--f-d", "0", "--f-z", "1")
-        rig.txn(0, "thin/ada", put("gold", 1))
-        until(lambda: rig.cli("cluster", "can-stop", "n1")[0] == 0)
-        if CONTROL:
-            rig.kill(1)
-            time.sleep(5)
-        code, said = rig.cli("cluster", "can-stop", "n2")
-        return code == 0, f"n1 may stop, and n2 is told: {said!r}"
-
-
-def slow_zone() -> Verdict:
-    """Every sync in one zone takes 2 s. CONTROL=1: none does."""
-    with Rig(flags=["--no-follow"]) as rig:
-        rig.txn(6, "local/ada", put("gold", 1))
-        rig.pin("local/ada", 6)
-        rig.set_rules(nodes={} if CONTROL else {n: {"disk_delay_us": 2_000_000} for n in rig.zones[2]})
-        for _ in range(30):
-            failure = reason(rig.call(6, "put", at("local/ada", key="gold", value="2"), ms=1000))
-        passes = rig.until_whole(30)
-        return passes and bool(failure), f"a write with a timeout of 1 s gives {failure}; status --check passes: {passes}"
+from rig import CONTROL, Rig, run
+from steps import Verdict, must
 
 
 def weak_directory() -> Verdict:

@@ -11,7 +11,7 @@ use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
 use crate::clients::{run, shell};
-use crate::clocks::wrong_by;
+use crate::clocks::{accept, wrong_by};
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// The kinds of token that one subject may hold in turn. The last is a server's.
@@ -278,6 +278,7 @@ async fn a_server_that_becomes_a_player_makes_no_second_match_after_the_first_ha
 
     cluster.zone("z0").into_iter().for_each(|node| cluster.kill(node).unwrap());
     let others = [cluster.zone("z1"), cluster.zone("z2")].concat();
+    accept(&cluster, &others, HALF_AN_HOUR_MS);
     cluster.set_rules(&wrong_by(HALF_AN_HOUR_MS, &others)).unwrap();
     let deadline = Instant::now() + PATIENCE;
     let (keyspace, partitions) = ("game".into(), vec![first.clone()]);
@@ -297,9 +298,14 @@ async fn a_server_that_becomes_a_player_makes_no_second_match_after_the_first_ha
         assert!(Instant::now() < deadline, "the match never retired: {records:?}");
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    cluster.set_rules(&Rules::harmless()).unwrap();
     let now = || UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     let is_right = |seconds: f64| seconds < now() + 60.0;
+    // A metric from before the jump must not pass for its end.
+    others
+        .iter()
+        .for_each(|node| cluster.until_metric(*node, "agreed_time_seconds", |it| !is_right(it)));
+    accept(&cluster, &others, 0);
+    cluster.set_rules(&Rules::harmless()).unwrap();
     others.iter().for_each(|node| cluster.until_metric(*node, "agreed_time_seconds", is_right));
     cluster.start_and_wait();
     until_unlisted(&cluster, &first);

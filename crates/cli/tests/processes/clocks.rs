@@ -36,6 +36,71 @@ pub(crate) fn until_agreed(cluster: &TestCluster, error_ms: i64) {
     }
 }
 
+/// Tells running nodes to follow clocks that are so far from the true time, as an operator with such a clock would.
+pub(crate) fn accept(cluster: &TestCluster, nodes: &[NodeId], error_ms: i64) {
+    let tell = async {
+        let topology = cluster.topology();
+        let site = &topology.site(topology.node(nodes[0]).unwrap().site).name;
+        let client = cluster.client_of(nodes, site).await;
+        for node in nodes {
+            let unix_ms = edgeward_backup::unix_ms().saturating_add_signed(error_ms);
+            let mut service = client.cluster(Some(node.0.into())).await.unwrap();
+            service.accept_time(api::AcceptTimeRequest { unix_ms }).await.unwrap();
+        }
+    };
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::scope(|scope| scope.spawn(|| runtime().block_on(tell)).join().unwrap());
+}
+
+/// Sets every node's clock, and has the agreed time follow.
+pub(crate) fn jump_to(cluster: &TestCluster, error_ms: i64) {
+    accept(cluster, cluster.nodes(), error_ms);
+    cluster.set_rules(&wrong_by(error_ms, cluster.nodes())).unwrap();
+    until_agreed(cluster, error_ms);
+}
+
+fn until_refused(cluster: &TestCluster, is_refused: bool) {
+    let is_so = |gauge: f64| (gauge > 0.0) == is_refused;
+    cluster.nodes().iter().for_each(|node| cluster.until_metric(*node, "time_refused", is_so));
+}
+
+#[test]
+fn a_jump_of_most_zones_is_refused_and_expires_no_key() {
+    let cluster = TestCluster::running(3, &[]);
+    run(&cluster, 0, "edgeward put local/ada pass paid --ttl 1d --site z0-s0");
+    cluster.set_rules(&wrong_by(WEEK_MS, &cluster.nodes()[3..])).unwrap();
+    until_refused(&cluster, true);
+    assert!(run(&cluster, 3, "edgeward status --check").contains("have jumped ahead by 7days,"));
+    assert!(
+        run(&cluster, 1, "edgeward cluster accept-time")
+            .contains("do not agree with this machine's")
+    );
+
+    ZONE.iter().for_each(|node| cluster.kill(*node).unwrap());
+    cluster.start_and_wait();
+    until_refused(&cluster, true);
+    until_agreed(&cluster, 0);
+    assert!(run(&cluster, 0, "edgeward get local/ada pass").contains("paid"));
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_refused(&cluster, false);
+    assert!(run(&cluster, 0, "edgeward cluster accept-time").contains("No node"));
+}
+
+#[test]
+fn an_operator_accepts_the_correction_of_clocks_that_a_cluster_started_with() {
+    let cluster = TestCluster::running(1, &[]);
+    ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    cluster.set_rules(&wrong_by(HOUR_MS, &ZONE)).unwrap();
+    cluster.start_and_wait();
+    until_agreed(&cluster, HOUR_MS);
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_refused(&cluster, true);
+    assert!(run(&cluster, 3, "edgeward status --check").contains("have jumped back by 1h,"));
+    assert!(run(&cluster, 0, "edgeward cluster accept-time").contains("n0, n1, n2"));
+    until_agreed(&cluster, 0);
+    until_refused(&cluster, false);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_wrong_zone_fails_no_write_and_expires_no_key() {
     let cluster = TestCluster::running(3, &[]);
@@ -75,8 +140,7 @@ async fn writes_go_on_after_all_clocks_were_a_week_ahead() {
     let load = Load::start(&client, "local");
     load.advance(5);
     for error_ms in [WEEK_MS, 0] {
-        cluster.set_rules(&wrong_by(error_ms, &ZONE)).unwrap();
-        until_agreed(&cluster, error_ms);
+        jump_to(&cluster, error_ms);
         load.advance(20);
         client.partition("local", format!("new {error_ms}")).put("k", "v").await.unwrap();
     }
@@ -114,6 +178,27 @@ async fn a_zone_with_no_agreed_time_restores_nothing() {
     partition.put("gold", "300").await.unwrap();
 }
 
+#[test]
+fn a_zone_that_restarts_alone_expires_keys_once_an_operator_accepts_its_clocks() {
+    let cluster = TestCluster::running(2, &[]);
+    run(&cluster, 0, "edgeward put local/ada gold 1 --site z0-s0");
+    cluster.until_settled();
+    cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
+    ZONE.iter().for_each(|node| cluster.start(*node).unwrap());
+    let address = &cluster.topology().node(ZONE[0]).unwrap().client_address;
+    let edgeward = |words| {
+        let output = shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {words}"));
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    };
+    until("the word", || edgeward("cluster vouch n0 n1 n2").0 == Some(0));
+    until("the advice", || {
+        edgeward("status").1.contains("n0, n1, n2: too few zones have confirmed")
+    });
+    until("the write", || edgeward("put local/ada pass paid --ttl 1s").0 == Some(0));
+    assert!(edgeward("cluster accept-time").1.contains("followed by n0, n1, n2"));
+    until("the expiry", || edgeward("get local/ada pass").0 == Some(3));
+}
+
 /// The cluster service's own method has no operator's clock to compare with.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_are_corrected() {
@@ -121,8 +206,7 @@ async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_
     let client = cluster.client().await;
     let (partition, id) = (client.partition("local", "ada"), RequestId::generate());
     partition.put("gold", "100").request_id(id).await.unwrap();
-    cluster.set_rules(&wrong_by(24 * HOUR_MS, &ZONE)).unwrap();
-    until_agreed(&cluster, 24 * HOUR_MS);
+    jump_to(&cluster, 24 * HOUR_MS);
     let request = api::RestorePartitionRequest {
         keyspace: "local".into(),
         partition: "ada".into(),
@@ -135,8 +219,7 @@ async fn a_partition_that_was_restored_under_fast_clocks_takes_writes_once_they_
     while let Err(status) = service.restore_partition(request.clone()).await {
         assert_ne!(api::Error::from(status).fate(), Fate::Refused);
     }
-    cluster.set_rules(&Rules::harmless()).unwrap();
-    until_agreed(&cluster, 0);
+    jump_to(&cluster, 0);
     let retried = partition.put("gold", "100").request_id(id).await.unwrap_err();
     assert_eq!(retried.reason(), Reason::RequestIdExpired);
     partition.put("gold", "300").await.unwrap();
@@ -152,8 +235,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
     let game = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z0-s0");
     run(&cluster, 0, "edgeward export local --to $OUT/lines");
     run(&cluster, 0, "edgeward keyspace create copy");
-    cluster.set_rules(&wrong_by(HOUR_MS / 2, cluster.nodes())).unwrap();
-    until_agreed(&cluster, HOUR_MS / 2);
+    jump_to(&cluster, HOUR_MS / 2);
 
     let refuse = |line| assert!(run(&cluster, 1, line).contains("ahead of this machine"));
     refuse("edgeward restore $OUT/backups/* --overwrite");
@@ -163,7 +245,7 @@ fn nothing_is_restored_or_given_up_while_the_agreed_time_is_ahead_of_the_operato
 
     cluster.set_rules(&Rules::harmless()).unwrap();
     cluster.start_and_wait();
-    until_agreed(&cluster, 0);
+    jump_to(&cluster, 0);
     run(&cluster, 0, "edgeward put local/bob gold 200");
     let restore = run(&cluster, 0, "echo restore $OUT/backups/* --overwrite");
     assert_eq!(cluster.only_sides(&restore), ["local/bob", game.lines().next().unwrap()]);
@@ -177,8 +259,7 @@ async fn the_catalog_can_be_changed_at_a_time_that_wrong_clocks_have_passed_thro
     let client = cluster.client().await;
     // With so many spells the root runs the first few together, and refuses every ID in between.
     for half_hours in (1..=12).map(|hours| 2 * hours).chain([3]) {
-        cluster.set_rules(&wrong_by(half_hours * HOUR_MS / 2, &ZONE)).unwrap();
-        until_agreed(&cluster, half_hours * HOUR_MS / 2);
+        jump_to(&cluster, half_hours * HOUR_MS / 2);
         let name = format!("k{half_hours}");
         client.create_keyspace(api::Keyspace { name, f_d: 1, ..Default::default() }).await.unwrap();
     }

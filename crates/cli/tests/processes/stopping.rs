@@ -1,6 +1,6 @@
 //! No check or command calls it safe to stop a node, or to delete a disk, that a partition needs.
 
-use edgeward_link::{Cut, Rules};
+use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_local::loopback_addresses;
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, TopologyFile};
@@ -36,10 +36,24 @@ fn nodes_of_two_zones_that_share_a_partition_with_groups_of_one_may_not_stop_tog
     let file = TopologyFile::grid([3, 1, 1], |_, _| 10, loopback_addresses());
     let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
     cluster.start_and_wait();
-    until_it_says(&cluster, "cluster can-stop n0", 0, "Yes");
-    until_it_says(&cluster, "cluster can-stop n0 n1", 3, "stop one of them at a time");
+    until_it_says(&cluster, "cluster can-stop n0 --alone", 0, "Yes");
+    until_it_says(&cluster, "cluster can-stop n0", 3, "say so with --alone");
+    until_it_says(&cluster, "cluster can-stop n0 n1 --alone", 3, "stop one of them at a time");
     cluster.kill(NodeId(1)).unwrap();
-    until_it_says(&cluster, "cluster can-stop n0", 3, "n0: needed");
+    until_it_says(&cluster, "cluster can-stop n0 --alone", 3, "n0: needed");
+}
+
+#[test]
+fn the_check_fails_while_every_sync_of_a_zone_is_slow() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    run(&cluster, 0, "edgeward put local/ada gold 1 --site z2-s0");
+    let slow = NodeFaults { disk_delay_us: 2_000_000, ..NodeFaults::default() };
+    let nodes = cluster.zone("z2").into_iter().map(|node| (node, slow)).collect();
+    cluster.set_rules(&Rules { nodes, ..Rules::harmless() }).unwrap();
+    shell(&cluster, "edgeward put local/ada gold 2 --site z2-s0");
+    until_it_says(&cluster, "status --check", 3, "Most disks of zone z2");
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_it_says(&cluster, "status --check", 0, "are serving");
 }
 
 /// The directory is in the other zones, and still names the former members, whose disks are all there.

@@ -30,6 +30,7 @@ const PLAIN: &[&str] = &[
     "Mark",
     "MemoryUse",
     "Now",
+    "Outliers",
     "PeerChange",
     "PeerStatus",
     "Place",

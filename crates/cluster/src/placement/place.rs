@@ -78,7 +78,9 @@ pub struct Target {
 /// asked for cannot have the partition.
 pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Target>, Failure> {
     let (me, present) = (view.me().node, partition.configuration);
-    let placer = Placer::new(view, partition.id, partition.keyspace, Some(present))?;
+    let begun =
+        if let Some(Wish::Begun(it)) = partition.wish { Some(&it.configuration) } else { None };
+    let placer = Placer::new(view, partition.id, partition.keyspace, Some(present))?.amid(begun);
     let is_free = partition.pinned.is_none() && partition.keyspace != SYSTEM_KEYSPACE;
     let led_by =
         |leader, rule| Some(Target { leader, configuration: placer.configure(leader)?, rule });
@@ -186,7 +188,8 @@ fn improve_followers(
         return None;
     };
     let has_new_members = configuration.members().iter().any(|it| !present.members().contains(it));
-    has_new_members.then_some(Target { leader, configuration, rule })
+    let is_allowed = configuration.members().iter().all(|it| placer.bar(it.node).is_none());
+    (has_new_members && is_allowed).then_some(Target { leader, configuration, rule })
 }
 
 impl Profile<'_> {

@@ -48,6 +48,11 @@ pub(super) fn is_full(load: Load) -> bool {
     !is_well_under(load.busy_us, SATURATED_US)
 }
 
+/// Whether the node has as many replicas as fit in memory, if it has as much as this one.
+pub fn lacks_memory(node: NodeId, view: View) -> bool {
+    view.load(node).replicas >= view.settings().placement.max_replicas
+}
+
 /// Whether a peer answers too late to be given leaders. A saturated node reads every answer late, so
 /// it believes a peer that says that it is not busy, unless both may be starved by one cause.
 pub(super) fn lacks_cpu(peer: NodeId, view: View) -> bool {

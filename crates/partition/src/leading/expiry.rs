@@ -24,7 +24,7 @@ use crate::residency;
 
 /// The leader looks again this soon at the latest, in case the clocks are set meanwhile.
 const LONGEST_SLEEP_MS: u64 = 60_000;
-/// Reads add at most so many steps for each commit, since writes queue behind them.
+/// At most so many steps are added for each commit, since writes queue behind them.
 const MOST_EXTRA_STEPS: u8 = 128;
 /// A page of an export waits for so long, or for half its time. A backup with due keys is better than none.
 const LONGEST_EXPORT_WAIT_MS: u64 = 5000;
@@ -35,7 +35,7 @@ pub(super) struct Expiry {
     next_ms: Option<NonZeroU64>,
     /// Whether it has had its turn, and waits only for its head. Thousands may be due at one time.
     has_turn: bool,
-    /// Steps that reads have added since the last one that waited for the leader's own commands to apply.
+    /// Steps that were added since the last one that waited for the leader's own commands to apply.
     extra_steps: u8,
 }
 
@@ -88,6 +88,7 @@ impl Expiry {
         } else if generation.may_propose(core) && residency::load_head(core, env) {
             (self.has_turn, self.extra_steps) = (false, 0);
             expire_or_retire(generation, core, env);
+            self.add_steps_for_crowd(core, env);
         }
     }
 
@@ -135,25 +136,25 @@ impl Expiry {
         core: &mut Core,
         env: &mut Env,
     ) {
-        let (view, Some(state)) = (env.view(), core.content().cached()) else { return };
-        let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
-        let clock =
-            Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level };
-        // The other half is left for the keys of other reads.
-        let overdue = state.overdue_leaves(usize::from(MOST_EXTRA_STEPS / 2));
+        let (clock, Some(overdue)) = (step_clock(env.view()), overdue_leaves(core)) else { return };
         let may_add = self.extra_steps < MOST_EXTRA_STEPS && generation.is_confirmed();
         if generation.may_propose(core) {
             self.extra_steps = 0;
             generation.propose(&step_for(items, clock), core, env);
         } else if overdue > 0 && may_add && core.is_current() {
-            if level >= Level::THIRD && !items.is_empty() {
+            if clock.level >= Level::THIRD && !items.is_empty() {
                 self.add_step(&step_for(items, clock), core, env);
             }
         } else {
             return;
         }
-        while usize::from(self.extra_steps) < overdue {
-            self.add_step(&Command::Tick(clock), core, env);
+        self.add_steps_for_crowd(core, env);
+    }
+
+    /// One step expires about a leaf, so a crowd would otherwise take a commit for each.
+    fn add_steps_for_crowd(&mut self, core: &mut Core, env: &mut Env) {
+        for _ in usize::from(self.extra_steps)..overdue_leaves(core).unwrap_or(0) {
+            self.add_step(&Command::Tick(step_clock(env.view())), core, env);
         }
     }
 
@@ -170,6 +171,16 @@ impl Expiry {
             env.wake(env.now() + ms(wait_ms));
         }
     }
+}
+
+/// It counts to half of the most extra steps. The other half is left for the keys of reads.
+fn overdue_leaves(core: &Core) -> Option<usize> {
+    Some(core.content().cached()?.overdue_leaves(usize::from(MOST_EXTRA_STEPS / 2)))
+}
+
+fn step_clock(view: View) -> Clock {
+    let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
+    Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level }
 }
 
 fn items_of(finding: &Finding) -> &[Item] {

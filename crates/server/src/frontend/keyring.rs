@@ -10,10 +10,10 @@ use edgeward_node::Catalog;
 use edgeward_token::{ALL_KEYSPACES, PublicKey, Scope, whole_keyspaces};
 use prost::Message;
 
+use crate::token_ends::RETIRED;
+
 /// Among the catalog's extras, this and an ID name an encoded `SigningKey`.
 const ADDED: &str = "signing-key/";
-/// This and a fingerprint name the time at which the key's tokens end.
-pub(super) const RETIRED: &str = "retired-key/";
 /// With these limits and that on revocations, the catalog fits in one value.
 const MAX_KEYS: usize = 64;
 const MAX_KEY_BYTES: usize = 4096;

@@ -75,6 +75,7 @@ use tower::{Layer, Service, ServiceExt};
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::{
     OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, renew_when_due,
+    restore_ends,
 };
 pub use self::cluster::{proposed_host, settled_host};
 use self::connection::{Connection, ConnectionLimit, NodeProof, SharedTurns};

@@ -9,10 +9,8 @@ use edgeward_api::{Error, Reason};
 use edgeward_node::Catalog;
 use edgeward_store::limits::MAX_VALUE_BYTES;
 
-use super::keyring::RETIRED;
+use crate::token_ends::{RETIRED, REVOKED};
 
-/// Begins the names of the catalog's extras that are revocations. Each holds a hash of the revoker's ID, or nothing.
-pub(super) const REVOKED: &str = "revoked-token/";
 /// A revocation outlives its token by this much, in case the clock that drops it is ahead.
 const MARGIN_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 const URGENT_PER_TOKEN: usize = 16;

@@ -7,9 +7,9 @@ use edgeward_node::Catalog;
 use edgeward_token::{Claims, PublicKey, Scope};
 
 use super::keyring::Retirement;
-use super::revocations::REVOKED;
 use crate::NodeHandle;
 use crate::handle::LOG_TIME_EVERY_MS;
+use crate::token_ends::REVOKED;
 
 /// The rate of a token with narrow rules that names none.
 const DEFAULT_RATE: u32 = 100;

@@ -169,3 +169,17 @@ async fn health_needs_no_token() {
     let check = server.send("POST", "/grpc.health.v1.Health/Check", "", frame(&[])).await;
     assert_eq!(error_of(check).await, None);
 }
+
+#[tokio::test]
+async fn only_an_admin_of_every_keyspace_may_read_a_nodes_own_copy() {
+    let server = Server::start().await;
+    for (keyspaces, own_copy, is_forbidden) in
+        [(&["local"][..], true, true), (&["local"], false, false), (&[], true, false)]
+    {
+        let body =
+            json!({ "keyspace": "local", "partition": "p", "own_copy": own_copy }).to_string();
+        let token = token(Access::Admin, keyspaces).secret;
+        let error = error_of(server.send("POST", "/v1/export-partition", &token, body).await).await;
+        assert_eq!(error.is_some_and(|it| it.reason() == Reason::Forbidden), is_forbidden);
+    }
+}

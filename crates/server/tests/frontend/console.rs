@@ -98,7 +98,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         standing: edgeward_node::Standing::Current,
         awaited_keepers: Vec::new(),
         disk_stalled: false,
-        is_slow: false,
+        outliers: edgeward_node::Outliers::default(),
         lacks_catalog: false,
         may_have_old_catalog: false,
         is_unfounded: false,

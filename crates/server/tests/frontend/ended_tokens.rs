@@ -63,6 +63,20 @@ async fn a_node_that_lacks_its_catalog_tells_only_its_status_and_topology() {
     assert!(matches!(reply, Some(Response::Error(it)) if it.reason() == Reason::NotServing));
 }
 
+#[tokio::test]
+async fn a_node_that_lacks_its_catalog_tells_only_how_its_start_is_going() {
+    for (server, is_told) in
+        [(Server::start().await, true), (Server::start_without_catalog().await, false)]
+    {
+        let (_, status) = server.http("POST", "/v1/get-status", "{}").await;
+        assert_eq!(status["phase"], "serving");
+        for field in ["stats", "totals", "events"] {
+            assert_eq!(status[field].is_object(), is_told, "{status}");
+        }
+        assert_eq!(status["zone"] == "z0", is_told, "{status}");
+    }
+}
+
 /// Lets the node take requests only once every token but the admin's has expired.
 async fn after_expiry<T>(server: &Server, ask: impl Future<Output = T>) -> T {
     server.stalled.send_replace(true);

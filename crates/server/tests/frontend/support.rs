@@ -76,7 +76,7 @@ impl Server {
             standing: edgeward_node::Standing::Current,
             awaited_keepers: Vec::new(),
             disk_stalled: false,
-            is_slow: false,
+            outliers: edgeward_node::Outliers::default(),
             lacks_catalog,
             may_have_old_catalog: false,
             is_unfounded: false,

@@ -157,7 +157,7 @@ fn check_memory(
     let is_exempt = **request.address.keyspace() == *SYSTEM_KEYSPACE
         || matches!(&request.operation, Operation::Write { body, .. } if body.is_inquiry());
     let mut nodes = configuration.members().iter().map(|member| member.node);
-    match nodes.find(|node| view.load(*node).replicas >= view.settings().placement.max_replicas) {
+    match nodes.find(|node| edgeward_cluster::lacks_memory(*node, view)) {
         Some(node) if !is_exempt => Err(Failure::NotPlaced(format!(
             "{node} has no memory for more partitions: add nodes or memory, or delete partitions"
         ))),

@@ -51,6 +51,8 @@ pub(crate) struct Nemesis {
     is_active: bool,
     /// Whether it destroys more disks than the partitions survive.
     pub(crate) is_reckless: bool,
+    /// Whether it has set most clocks far wrong.
+    pub(crate) has_jumped_most_clocks: bool,
     /// Nodes whose disks were lost since the partitions were last whole.
     pub(crate) lost: Nodes,
     /// Nodes whose disks may be damaged without anybody knowing yet.
@@ -79,6 +81,7 @@ impl Nemesis {
             longest_ms: dice.pick(&[500, 1500, 5000]),
             is_active: false,
             is_reckless: false,
+            has_jumped_most_clocks: false,
             lost: Nodes::default(),
             tainted: Nodes::default(),
             rewound: Nodes::default(),
@@ -425,10 +428,12 @@ impl Cluster {
         self.dice.pick(&[Harm::SlowDisk, Harm::StalledDisk, Harm::LowDisk, Harm::FullDisk])
     }
 
-    /// Clocks are far wrong only where others can outvote them: one node's at a time, or a whole
-    /// zone's if there are three zones or more.
+    /// Clocks are far wrong where others can outvote them: one node's at a time, or a whole zone's if
+    /// there are three zones or more. Or all the others are, by a jump that must be refused.
     fn draw_clock_jump(&mut self, node: NodeId) -> Fault {
         const WEEK_MS: u64 = 7 * 86_400_000;
+        /// No errors that are drawn beside it bring such a jump within one step.
+        const REFUSED_JUMP_MS: u64 = 3 * edgeward_node::LONGEST_TIME_STEP_MS;
         let is_alone = self.all().iter().all(|node| self.faults.clock_error_ms(node) == 0);
         let (nodes, furthest) =
             if is_alone && self.topology.zones().len() >= 3 && self.dice.percent(50) {
@@ -439,7 +444,13 @@ impl Cluster {
                     if is_alone && self.plan.tolerance().f_d > 0 { 100_000_000 } else { 5000 },
                 )
             };
-        Harm::ClockJump(self.dice.scale(100..=furthest) as i64 * self.dice.pick(&[1, -1])).on(nodes)
+        let size_ms = self.dice.scale(100..=furthest);
+        let jump = Harm::ClockJump(size_ms as i64 * self.dice.pick(&[1, -1]));
+        if size_ms <= REFUSED_JUMP_MS || size_ms.is_multiple_of(3) {
+            return jump.on(nodes);
+        }
+        self.before_most_clocks_jump();
+        jump.on(self.all() - nodes)
     }
 
     fn draw_lasting_harm(&mut self) -> Harm {

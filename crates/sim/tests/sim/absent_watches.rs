@@ -108,7 +108,7 @@ fn a_watcher_is_given_the_first_writes_although_a_jump_of_the_time_expired_its_m
 -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
     let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
-    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.jump_time(3_600_000)?;
     cluster.wait(70_000)?;
     cluster.try_put(NodeId(0), 0)?.expect("clocks that are ahead fail no write");
     assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 1);
@@ -121,7 +121,7 @@ fn a_watcher_that_leaves_after_a_jump_of_the_time_may_be_away_for_almost_five_mi
 -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
     step(&mut cluster, 0, Operation::FROM_NOW)?;
-    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.jump_time(3_600_000)?;
     cluster.wait(58_000)?;
     let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
     for wait_ms in [100_000, 198_000] {
@@ -224,7 +224,7 @@ fn a_watcher_that_is_away_across_a_jump_of_the_time_is_told_of_a_deletion() -> R
     for (created_ms, back_ms) in [(15_000, 280_000), (290_000, 5000), (290_000, 200_000)] {
         let mut cluster = three_zones(1)?;
         step(&mut cluster, 0, Operation::FROM_NOW)?;
-        cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+        cluster.jump_time(3_600_000)?;
         cluster.wait(58_000)?;
         let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
         cluster.wait(created_ms)?;
@@ -247,7 +247,7 @@ fn a_watcher_that_is_away_across_a_jump_of_the_time_is_told_of_a_deletion() -> R
 #[test]
 fn a_marker_counts_although_the_time_has_jumped_before_it() -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
-    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.jump_time(3_600_000)?;
     cluster.wait(360_000)?;
     let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
     for wait_ms in [0, 290_000] {
@@ -321,7 +321,7 @@ fn a_watcher_of_one_name_too_many_is_given_the_first_writes() -> Result<(), Viol
 fn a_marker_outlasts_a_jump_of_the_time_and_a_power_cut() -> Result<(), Violation> {
     let mut cluster = three_zones(1)?;
     let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
-    cluster.inflict(Harm::ClockJump(3_600_000).on(cluster.all()));
+    cluster.jump_time(3_600_000)?;
     cluster.wait(30_000)?;
     cluster.all().iter().try_for_each(|node| cluster.await_checkpoint(node))?;
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);

@@ -195,11 +195,11 @@ fn a_zone_whose_clocks_and_logged_time_are_both_ahead_forgets_no_timely_result()
 fn check_retry_after_fast_clocks(error_ms: i64) -> Result<(), Violation> {
     for (is_in_flight, has_led_for_long) in [(false, false), (true, false), (true, true)] {
         let (mut cluster, zone) = start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]))?;
-        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+        cluster.jump_time(WEEK_MS)?;
         cluster.wait(15_000)?;
         cluster.await_checkpoint(NodeId(2))?;
         cluster.inflict_for(Harm::Kill.on(NodeId(2)), 150_100);
-        cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all()));
+        cluster.jump_time(-WEEK_MS)?;
         cluster.wait(150_000)?;
         cluster.isolate(zone);
         if error_ms != 0 {
@@ -281,7 +281,7 @@ fn writes_resume_after_all_clocks_were_wrong() -> Result<(), Violation> {
         cluster.put(LOCAL)?;
 
         // Moves write to the directory, with IDs that carry the wrong time and are then forgotten.
-        cluster.inflict(Harm::ClockJump(error_ms).on(cluster.all()));
+        cluster.jump_time(error_ms)?;
         for node in [NodeId(1), NodeId(2), HOME] {
             cluster.wait(70_000)?;
             _ = cluster.try_put(HOME, LOCAL)?;
@@ -289,6 +289,7 @@ fn writes_resume_after_all_clocks_were_wrong() -> Result<(), Violation> {
         }
         cluster.wait(3000)?;
         cluster.heal();
+        cluster.accept_time(0)?;
         cluster.wait(3000)?;
 
         check_writes(&mut cluster, &[LOCAL, REGIONAL])?;
@@ -330,12 +331,13 @@ fn names_can_be_created_when_the_true_time_reaches_that_of_clocks_that_were_ahea
     const NAMES: usize = 60;
     let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2 * NAMES]))?;
     let began = cluster.now_ms();
-    cluster.inflict(Harm::ClockJump(AHEAD_MS as i64).on(cluster.all()));
+    cluster.jump_time(AHEAD_MS as i64)?;
     for name in 0..NAMES {
         cluster.wait(10_000)?;
         assert!(cluster.try_put(HOME, name)?.is_ok());
     }
     cluster.heal();
+    cluster.accept_time(0)?;
     cluster.wait(began + AHEAD_MS + 60_000 - cluster.now_ms())?;
     for name in NAMES..2 * NAMES {
         let answer = cluster.try_put(HOME, name)?;
@@ -383,13 +385,12 @@ fn check_watcher_in(
 
 #[test]
 fn a_watcher_misses_nothing_when_the_time_jumps_ahead() -> Result<(), Violation> {
-    let jump = |cluster: &mut Cluster| cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
     check_watcher(|cluster, _| {
-        jump(cluster);
+        cluster.jump_time(WEEK_MS)?;
         cluster.wait(15_000)
     })?;
     check_watcher(|cluster, _| {
-        jump(cluster);
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
         restart(cluster, cluster.all())
     })
 }
@@ -409,7 +410,7 @@ fn check_watcher_after_jump(
     then: impl Fn(&mut Cluster, Nodes) -> Result<(), Violation>,
 ) -> Result<(), Violation> {
     check_watcher_in(zones, |cluster, zone| {
-        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all()));
+        cluster.jump_time(WEEK_MS)?;
         cluster.wait(15_000)?;
         zone.iter().try_for_each(|node| cluster.await_checkpoint(node))?;
         then(cluster, zone)
@@ -438,6 +439,12 @@ fn a_watcher_misses_nothing_when_its_leader_has_a_new_disk_after_a_jump() -> Res
 
 /// Whether a key is there `wait_ms` after its zone restarts, with the only other zone drained and switched off.
 fn is_kept_beside_a_drained_zone(error_ms: i64, wait_ms: u64) -> Result<bool, Violation> {
+    let mut cluster = restarted_beside_a_drained_zone(error_ms)?;
+    cluster.wait(wait_ms)?;
+    has(&mut cluster, "k99")
+}
+
+fn restarted_beside_a_drained_zone(error_ms: i64) -> Result<Cluster, Violation> {
     let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
     cluster.put(LOCAL)?;
     cluster.move_to(LOCAL, HOME)?;
@@ -448,9 +455,23 @@ fn is_kept_beside_a_drained_zone(error_ms: i64, wait_ms: u64) -> Result<bool, Vi
     assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
     cluster.inflict(Harm::Kill.on(drained));
     cluster.inflict(Harm::ClockJump(error_ms).on(zone));
-    restart_cut_off(&mut cluster, zone)?;
-    cluster.wait(wait_ms)?;
-    has(&mut cluster, "k99")
+    restart_cut_off(&mut cluster, zone).map(|()| cluster)
+}
+
+#[test]
+fn a_zone_that_restarts_alone_expires_keys_once_an_operator_confirms_its_clocks()
+-> Result<(), Violation> {
+    for error_ms in [0, WEEK_MS] {
+        let mut cluster = restarted_beside_a_drained_zone(error_ms)?;
+        let put = put_expiring(&mut cluster, "k98");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.accept_time(0)?;
+        for (wait_ms, is_kept) in [(TTL_MS / 3, true), (TTL_MS, error_ms != 0)] {
+            cluster.wait(wait_ms)?;
+            assert_eq!([has(&mut cluster, "k98")?, has(&mut cluster, "k99")?], [is_kept; 2]);
+        }
+    }
+    Ok(())
 }
 
 #[test]
@@ -466,48 +487,82 @@ fn open_bug_a_right_zone_that_restarts_beside_a_drained_one_expires_none_either(
     assert!(!is_kept, "the key outlived its time");
 }
 
+fn three_zones() -> Cluster {
+    start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2])).expect("no rule is broken").0
+}
+
+/// The same write from a client whose clock is wrong.
+fn shifted(write: Operation, error_ms: i64) -> Operation {
+    let Operation::Write { id, body } = write else { unreachable!() };
+    let id = RequestId::new(id.issued_ms().saturating_add_signed(error_ms), id.0);
+    Operation::Write { id, body }
+}
+
+fn count_refusing(cluster: &Cluster) -> usize {
+    let nodes = cluster.all().iter().filter_map(|id| cluster.node(id));
+    nodes.filter(|it| it.status().outliers.refused_jump.is_some()).count()
+}
+
+#[test]
+fn a_key_lasts_its_time_while_most_zones_are_ahead() -> Result<(), Violation> {
+    for restarted_zones in [&[][..], &[0], &[0, 1], &[1, 2]] {
+        let mut cluster = three_zones();
+        cluster.log_time();
+        let put = put_expiring(&mut cluster, "k99");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
+        let restarted = restarted_zones.iter().flat_map(|it| cluster.zone(ZoneId(*it)).iter());
+        let restarted = Nodes::from_iter(restarted);
+        restart(&mut cluster, restarted)?;
+        cluster.wait(TTL_MS / 2)?;
+        assert!(has(&mut cluster, "k99")?, "the key expired early");
+        assert_eq!(count_refusing(&cluster), 9);
+        check_writes(&mut cluster, &[LOCAL, REGIONAL])?;
+        cluster.wait(TTL_MS / 2)?;
+        assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
+        cluster.heal();
+        cluster.wait(5000)?;
+        assert_eq!(count_refusing(&cluster), 0);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The others have nobody to tell them that they were not off for a week.
+#[test]
+fn a_zone_that_kept_running_does_not_follow_two_that_started_with_fast_clocks()
+-> Result<(), Violation> {
+    let mut cluster = three_zones();
+    cluster.log_time();
+    let put = put_expiring(&mut cluster, "k99");
+    assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+    let others = cluster.all() - cluster.zone(ZoneId(0));
+    cluster.inflict_for(Harm::Pause.on(cluster.zone(ZoneId(0))), 20_000);
+    cluster.inflict(Harm::ClockJump(WEEK_MS).on(others));
+    cluster.inflict_for(Harm::Kill.on(others), 1000);
+    cluster.wait(40_000)?;
+    assert_eq!(count_refusing(&cluster), 3);
+    assert!(has(&mut cluster, "k99")?, "the key expired early");
+    Ok(())
+}
+
+#[test]
+fn a_key_that_was_put_while_most_zones_were_behind_outlives_their_correction()
+-> Result<(), Violation> {
+    let mut cluster = three_zones();
+    cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
+    cluster.wait(15_000)?;
+    let put = shifted(put_expiring(&mut cluster, "k99"), -WEEK_MS);
+    let answer = cluster.ask(HOME, LOCAL, put)?;
+    assert!(answer.is_ok(), "{answer:?}");
+    cluster.heal();
+    cluster.wait(TTL_MS / 2)?;
+    assert!(has(&mut cluster, "k99")?, "the key expired early");
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
-
-    fn three_zones() -> Cluster {
-        start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2])).expect("no rule is broken").0
-    }
-
-    fn put_and_find(cluster: &mut Cluster, put: Operation) {
-        cluster.ask(HOME, LOCAL, put).expect("no rule is broken").expect("it is calm");
-        assert!(has(cluster, "k99").expect("no rule is broken"));
-    }
-
-    /// The same write from a client whose clock is wrong.
-    fn shifted(write: Operation, error_ms: i64) -> Operation {
-        let Operation::Write { id, body } = write else { unreachable!() };
-        let id = RequestId::new(id.issued_ms().saturating_add_signed(error_ms), id.0);
-        Operation::Write { id, body }
-    }
-
-    #[test]
-    #[should_panic(expected = "the key expired early")]
-    fn a_key_lasts_its_time_while_most_zones_are_ahead() {
-        let mut cluster = three_zones();
-        let put = put_expiring(&mut cluster, "k99");
-        put_and_find(&mut cluster, put);
-        cluster.inflict(Harm::ClockJump(WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
-        cluster.wait(TTL_MS / 2).unwrap();
-        assert!(has(&mut cluster, "k99").unwrap(), "the key expired early");
-    }
-
-    #[test]
-    #[should_panic(expected = "the key expired early")]
-    fn a_key_that_was_put_while_most_zones_were_behind_outlives_their_correction() {
-        let mut cluster = three_zones();
-        cluster.inflict(Harm::ClockJump(-WEEK_MS).on(cluster.all() - cluster.zone(ZoneId(0))));
-        cluster.wait(15_000).unwrap();
-        let put = shifted(put_expiring(&mut cluster, "k99"), -WEEK_MS);
-        put_and_find(&mut cluster, put);
-        cluster.heal();
-        cluster.wait(TTL_MS / 2).unwrap();
-        assert!(has(&mut cluster, "k99").unwrap(), "the key expired early");
-    }
 
     #[test]
     #[should_panic(expected = "a timely ID gave Err(Rejected(RequestIdExpired))")]
@@ -516,7 +571,7 @@ mod known_issues {
         let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]);
         plan.result_ttl_ms = 5000;
         let (mut cluster, _) = start(plan).unwrap();
-        cluster.inflict(Harm::ClockJump(AHEAD_MS as i64).on(cluster.all()));
+        cluster.jump_time(AHEAD_MS as i64).unwrap();
         cluster.wait(15_000).unwrap();
         let began = cluster.now_ms();
         for _ in 0..20 {
@@ -525,6 +580,7 @@ mod known_issues {
             cluster.wait(4000).unwrap();
         }
         cluster.heal();
+        cluster.accept_time(0).unwrap();
         cluster.wait(15_000).unwrap();
         check_writes(&mut cluster, &[LOCAL]).unwrap();
         cluster.wait(began + AHEAD_MS + 10_000 - cluster.now_ms()).unwrap();

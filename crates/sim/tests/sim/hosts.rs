@@ -1,12 +1,17 @@
 //! Machines that run several nodes each. None may come to hold two members of a group.
 
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
+use edgeward_store::Level;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 /// Nodes 0 to 2 share the first host, 3 to 5 the second, and so on.
 fn started(shape: [usize; 3], names_hosts: bool) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm(shape, &[Tolerance::LOCAL]);
     (plan.nodes_per_host, plan.names_hosts) = (3, names_hosts);
+    // Only there can a group come to lie on one machine.
+    if !names_hosts && shape[1] < 3 {
+        plan.settings.limits.level = Level::THIRD;
+    }
     Cluster::start(plan)
 }
 
@@ -173,21 +178,23 @@ fn failing_disks_wait_for_no_spare_if_every_other_host_has_a_member() -> Result<
     cluster.finish()
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "one machine has the whole group")]
-    fn a_site_of_three_machines_that_are_not_named_spreads_its_groups() {
-        for seed in 0..10 {
-            let mut plan = Plan::calm([1, 1, 9], &[Tolerance::LOCAL; 9]);
-            (plan.seed, plan.nodes_per_host, plan.names_hosts) = (seed, 3, false);
-            let mut cluster = Cluster::start(plan).unwrap();
-            for partition in 0..9 {
-                cluster.put(partition).unwrap();
-                let machine = cluster.host(cluster.leader(partition).unwrap());
-                assert_ne!(cluster.members(partition), machine, "one machine has the whole group");
-            }
+#[test]
+fn a_site_of_three_machines_places_nothing_until_they_are_named() -> Result<(), Violation> {
+    for seed in 0..10 {
+        let mut plan = Plan::calm([1, 1, 9], &[Tolerance::LOCAL; 9]);
+        (plan.seed, plan.nodes_per_host, plan.names_hosts) = (seed, 3, false);
+        let mut cluster = Cluster::start(plan)?;
+        cluster.wait(3000)?;
+        let refusal =
+            cluster.try_put(NodeId(0), 0)?.expect_err("one machine may have the whole group");
+        assert_eq!(refusal.fate(), edgeward_node::Fate::Retry);
+        assert!(refusal.to_string().contains("has yet to name its host"), "{refusal}");
+        cluster.name_hosts()?;
+        for partition in 0..9 {
+            cluster.put(partition)?;
+            let hosts = cluster.members(partition).iter().map(|node| node.0 / 3);
+            assert_eq!(Vec::from_iter(hosts), [0, 1, 2]);
         }
     }
+    Ok(())
 }

@@ -186,6 +186,38 @@ fn nodes_that_have_all_the_replicas_that_fit_in_memory_get_no_new_ones() -> Resu
     Ok(())
 }
 
+const MOST_REPLICAS: usize = 20;
+
+/// The partitions begin at `homes` by turns.
+fn with_little_memory(
+    shape: [usize; 3],
+    count: usize,
+    homes: &[u16],
+) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm(shape, &vec![Tolerance::LOCAL; count]);
+    (plan.settings.placement.max_replicas, plan.settings.placement.follow) =
+        (MOST_REPLICAS as u32, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle()?;
+    for (partition, home) in (0..count).zip(homes.iter().cycle()) {
+        cluster.try_put(NodeId(*home), partition)?.expect("there is room");
+    }
+    Ok(cluster)
+}
+
+#[test]
+fn moves_give_no_node_more_replicas_than_fit_in_memory() -> Result<(), Violation> {
+    let all = 0..MOST_REPLICAS + 2;
+    let mut cluster = with_little_memory([2, 3, 1], all.len(), &[0, 3])?;
+    for partition in all.clone() {
+        cluster.start_move(partition, NodeId(0));
+        cluster.wait(2000)?;
+    }
+    let held = all.filter(|it| cluster.holders(*it).contains(NodeId(0))).count();
+    assert!((MOST_REPLICAS - 4..=MOST_REPLICAS).contains(&held), "{held} replicas");
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
@@ -201,26 +233,6 @@ mod known_issues {
         put(cluster, None, 0, name).unwrap().unwrap();
         let second = cluster.ask_as(None, NodeId(0), name, read).unwrap().unwrap();
         assert_eq!(first, second, "the retry read afresh");
-    }
-
-    #[test]
-    #[should_panic(expected = "more replicas than fit")]
-    fn moves_give_no_node_more_replicas_than_fit_in_memory() {
-        const MOST: usize = 20;
-        let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; MOST + 2]);
-        (plan.settings.placement.max_replicas, plan.settings.placement.follow) =
-            (MOST as u32, false);
-        let (mut cluster, all) = (Cluster::start(plan).unwrap(), 0..MOST + 2);
-        cluster.settle().unwrap();
-        for (partition, node) in all.clone().zip([0, 3].map(NodeId).into_iter().cycle()) {
-            cluster.try_put(node, partition).unwrap().expect("each zone has room for half");
-        }
-        for partition in all.clone() {
-            cluster.start_move(partition, NodeId(0));
-            cluster.wait(2000).unwrap();
-        }
-        let held = all.filter(|it| cluster.holders(*it).contains(NodeId(0))).count();
-        assert!(held <= MOST, "{held} are more replicas than fit");
     }
 
     /// With a reserve of 1 MiB, the disks have 1 MiB left for players.

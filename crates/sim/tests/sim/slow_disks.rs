@@ -80,7 +80,7 @@ fn when_all_disks_are_slow_nothing_moves_and_partitions_are_created() -> Result<
             (9..12).for_each(|new| cluster.start_putting(NodeId(0), new));
         }
         write_for(&mut cluster, 1)?;
-        let is_slow = |node| cluster.node(node).is_some_and(|it| it.status().is_slow);
+        let is_slow = |node| cluster.node(node).is_some_and(|it| it.status().outliers.is_slow);
         assert!(!cluster.all().iter().any(is_slow), "a node is slow after {second} s");
     }
     assert_eq!(places(&cluster), before);

@@ -12,6 +12,7 @@ use edgeward_topology::{NodeId, Topology};
 use serde_json::json;
 
 use super::Run;
+use super::accept_time::accept_time;
 use super::invite::Invite;
 use super::output::Output;
 use super::renew::Renew;
@@ -61,7 +62,13 @@ enum Action {
     /// Remove drained nodes for good. They may be running or dead
     Remove(Nodes),
     /// Say whether some nodes can all be stopped now, with every group keeping a majority. Exits with 3 if not
-    CanStop(Nodes),
+    CanStop {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// Declare that nobody stops any other node meanwhile, in any zone. Nodes with partitions of f_d = 0 need that
+        #[arg(long)]
+        alone: bool,
+    },
     /// End an upgrade: raise the cluster to its nodes' level. No node can go back after that
     ///
     /// Nodes that are down take no part again until they have been upgraded.
@@ -76,6 +83,12 @@ enum Action {
     /// that are silent. Use it only if you know that the disks were not put back to an earlier state.
     /// On a backup or a snapshot of a volume, it can LOSE ACKNOWLEDGED WRITES.
     Vouch(Vouch),
+    /// Let nodes follow clocks that they doubt, if those agree with this machine's
+    ///
+    /// Nodes refuse a jump of over a minute, and a zone that starts cut off distrusts its own clocks.
+    /// `edgeward status` then says so. Once you accept them,
+    /// every key, partition and token that is due by the new time EXPIRES AT ONCE.
+    AcceptTime,
 }
 
 #[derive(clap::Args)]
@@ -89,6 +102,7 @@ impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = match self.action {
             Action::Vouch(vouch) => return vouch.run(options, output).await,
+            Action::AcceptTime => return accept_time(&options.connect().await?, output).await,
             Action::Renew(renew) => return renew.run(options, output).await,
             Action::Invite(ref invite) => options.connect_trusting(invite.ca_path()).await?,
             _ => options.connect().await?,
@@ -102,7 +116,9 @@ impl Run for Args {
                     .await
                     .map(|()| true);
             }
-            Action::Vouch(_) | Action::Renew(_) => unreachable!("they have returned"),
+            Action::Vouch(_) | Action::AcceptTime | Action::Renew(_) => {
+                unreachable!("they have returned")
+            }
             Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
             Action::Topology => return output.raw(file.toml.as_bytes()).map(|()| true),
             Action::Apply { file } => {
@@ -110,8 +126,9 @@ impl Run for Args {
                 let toml = toml.with_context(|| format!("cannot read {}", file.display()))?;
                 return apply(&client, &topology, toml, output).await.map(|()| true);
             }
-            Action::CanStop(nodes) => {
-                return can_stop(&client, &nodes.resolve(&topology)?, &topology, output).await;
+            Action::CanStop { nodes, alone } => {
+                let nodes = nodes.resolve(&topology)?;
+                return can_stop(&client, (&nodes, *alone), &topology, output).await;
             }
             Action::Finalize { force } => return finalize(&client, *force, output).await,
             Action::Drain { nodes, .. } => (nodes, State::Draining, "Draining {}."),

@@ -1,5 +1,6 @@
 //! The commands that talk to a running cluster.
 
+mod accept_time;
 mod backup;
 mod cluster;
 mod forks;

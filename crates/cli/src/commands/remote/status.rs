@@ -1,6 +1,6 @@
 //! `edgeward status`. It asks each node by itself, so it needs no quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -20,7 +20,7 @@ use super::weak_directory::weak_directory;
 use crate::connection::{EXPIRED_CERTIFICATE, Options, met_expired_certificate};
 
 const PATIENCE: Duration = Duration::from_secs(2);
-const ASKED_AT_ONCE: usize = 200;
+pub(super) const ASKED_AT_ONCE: usize = 200;
 /// A larger cluster is shown by zone.
 const MAX_LISTED_NODES: usize = 60;
 const MAX_NAMED_NODES: usize = 8;
@@ -175,6 +175,13 @@ impl Report<'_> {
                 "low on disk space, so its groups take new data only while the others are up. Free \
                  some space, or add nodes. Until then, stop no other node."
             }
+            Phase::Serving if status.stats.is_none() => {
+                "waiting to hear the newest catalog from a peer that serves. Start those that are down."
+            }
+            Phase::Serving if status.awaits_host => {
+                "given no partitions until the host has a name. If that lasts, see the log, or \
+                 start the node with `--host`."
+            }
             Phase::Serving => return None,
             Phase::Opening => "opening the disk. If that lasts, check for free space.",
             Phase::Checking if status.catalog_version == 0 && status.incarnation != 0 => {
@@ -274,6 +281,9 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
         }
     }
     problems.extend(refusing);
+    problems.extend(refused_jump(reports));
+    problems.extend(lacking_time(reports));
+    problems.extend(slow_zones(reports));
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
     for report in reports {
         if let Some(trouble) = report.trouble() {
@@ -309,6 +319,46 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
     }
     problems.extend(nearly_full(reports));
     problems
+}
+
+fn refused_jump(reports: &[Report]) -> Option<String> {
+    let jumps =
+        reports.iter().filter_map(|it| Some((it.node.id, it.status.as_ref().ok()?.refused_jump?)));
+    let (nodes, jumps): (Vec<_>, Vec<_>) = jumps.unzip();
+    let by_ms = jumps.first()?.by_ms;
+    Some(format!(
+        "{}: most zones' clocks have jumped {} by {}, and are not followed. If they are wrong, mend \
+         them. If they are right, run `edgeward cluster accept-time`.",
+        names(&nodes),
+        if by_ms > 0 { "ahead" } else { "back" },
+        humantime::format_duration(Duration::from_secs(
+            (by_ms.unsigned_abs() + 30_000) / 60_000 * 60
+        )),
+    ))
+}
+
+fn lacking_time(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let nodes = Vec::from_iter(statuses.filter(|it| it.lacks_time).map(|it| it.node));
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "{}: too few zones have confirmed the time since the start, so nothing expires there. If \
+             that lasts, and you know their clocks to be right, run `edgeward cluster accept-time`.",
+            names(&nodes)
+        )
+    })
+}
+
+fn slow_zones(reports: &[Report]) -> Vec<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let zones = BTreeSet::from_iter(statuses.flat_map(|it| &it.slow_zones));
+    let line = |zone| {
+        format!(
+            "Most disks of zone {zone} take over a second to sync, and so do its writes. Partitions \
+             that can do without it have left. Check its storage."
+        )
+    };
+    zones.into_iter().map(line).collect()
 }
 
 fn ending_certificates(reports: &[Report]) -> Vec<String> {

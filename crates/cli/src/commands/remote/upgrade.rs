@@ -35,13 +35,15 @@ pub(super) async fn finalize(client: &Client, force: bool, output: &mut Output) 
 
 pub(super) async fn can_stop(
     client: &Client,
-    nodes: &[NodeId],
+    (nodes, are_alone): (&[NodeId], bool),
     topology: &Topology,
     output: &mut Output,
 ) -> Result<bool> {
     let listed = client.topology();
     let statuses = ask_all(client, &listed).await.into_iter().filter_map(|it| it.status.ok());
-    let obstacles = obstacles(nodes, &Vec::from_iter(statuses), topology);
+    let statuses = Vec::from_iter(statuses);
+    let mut obstacles = obstacles(nodes, &statuses, topology);
+    obstacles.extend(need_to_stop_alone(nodes, &statuses).filter(|_| !are_alone));
     output.line(match &obstacles[..] {
         _ if output.is_json => json!({ "obstacles": obstacles }).to_string(),
         [] => "Yes. Every group would keep a majority.".to_owned(),
@@ -78,7 +80,7 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
             obstacles
                 .push(format!("{}: groups share hosts, so stop one node at a time.", zone.name));
         }
-        let counting = here().filter(|it| it.stats.as_ref().is_some_and(|it| it.counting));
+        let counting = here().filter(|it| it.stats.as_ref().is_none_or(|it| it.counting));
         if let Some(names) = among(&zone.nodes, &counting.map(|it| it.node).collect())
             && hosts > 0
         {
@@ -99,6 +101,21 @@ fn obstacles(nodes: &[NodeId], statuses: &[NodeStatus], topology: &Topology) -> 
     }
     obstacles.extend(obstacles_of_lone_members(nodes, &Vec::from_iter(serving())));
     obstacles
+}
+
+/// An answer reserves nothing, so it must hold whatever another zone is told at the same moment.
+fn need_to_stop_alone(nodes: &[NodeId], statuses: &[NodeStatus]) -> Option<String> {
+    let leaving =
+        statuses.iter().filter(|it| nodes.iter().any(|node| it.node == u32::from(node.0)));
+    let lone = leaving.filter(|it| it.stats.as_ref().is_some_and(|it| !it.lone_mates.is_empty()));
+    let lone = Vec::from_iter(lone.map(|it| it.node));
+    (!lone.is_empty()).then(|| {
+        format!(
+            "{}: in partitions of f_d = 0, which need the other zones' nodes to stay. Stop one zone's \
+             host at a time, and say so with --alone.",
+            names(&lone)
+        )
+    })
 }
 
 /// With f_d = 0 a node is a whole group. Another zone stands in for it, or else it hands its data off as it stops.

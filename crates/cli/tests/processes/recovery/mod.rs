@@ -20,6 +20,7 @@ mod premises;
 mod recorders;
 mod repeats;
 mod retire;
+mod revocations;
 mod salvages;
 mod schedule;
 mod sides;

@@ -59,7 +59,7 @@ impl Recorded {
         let offset_ms = unix_ms as i64 - UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
         self.set_rules(&wrong_by(offset_ms, self.nodes())).unwrap();
         self.start_and_wait();
-        crate::clocks::until_agreed(self, offset_ms);
+        crate::clocks::jump_to(self, offset_ms);
     }
 
     /// Replaces a node's volume by a snapshot of it.

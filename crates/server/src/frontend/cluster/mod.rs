@@ -6,6 +6,7 @@ mod directory_reader;
 mod dropping;
 mod finalize;
 mod membership;
+mod owed_ends;
 mod own_host;
 mod page_tokens;
 mod recovery;
@@ -30,6 +31,7 @@ use edgeward_topology::{Hosts, NodeId, NodeState, Tolerance, Zone};
 use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
+pub(crate) use self::owed_ends::restore_ends;
 pub(crate) use self::own_host::{OwnHost, announce_host};
 pub use self::own_host::{proposed_host, settled_host};
 use self::recovery::Recovery;
@@ -73,7 +75,10 @@ impl Cluster for Service {
     }
 
     async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
-        Ok(Response::new(status(&Caller::provisional(&request)?.handle)))
+        let caller = Caller::provisional(&request)?;
+        let (status, is_judged) =
+            (status(&caller.handle), caller.check_token(&caller.handle.catalog()).is_ok());
+        Ok(Response::new(if is_judged { status } else { status::of_the_start(status) }))
     }
 
     async fn list_keyspaces(
@@ -175,6 +180,14 @@ impl Cluster for Service {
     async fn vouch(&self, request: Request<api::VouchRequest>) -> Answer<api::VouchResponse> {
         let caller = Caller::provisional(&request)?;
         Ok(Response::new(vouching::vouch(caller, request.into_inner()).await?))
+    }
+
+    async fn accept_time(
+        &self,
+        request: Request<api::AcceptTimeRequest>,
+    ) -> Answer<api::AcceptTimeResponse> {
+        let (caller, _) = Caller::once_started(&request).await?;
+        Ok(Response::new(vouching::accept_time(&caller, request.into_inner())?))
     }
 
     async fn install_certificate(

@@ -1,11 +1,12 @@
 //! A node writes the name of its host into the catalog, so that no group has two nodes of one machine.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use edgeward_api::{Error, Reason};
-use edgeward_node::Catalog;
-use edgeward_topology::{Address, Node, NodeId, Topology, is_learnt_host, learnt_host};
+use edgeward_node::{Catalog, Level};
+use edgeward_topology::{
+    Address, Node, NodeId, Topology, is_learnt_host, is_loopback, learnt_host,
+};
 
 use super::catalog::change_catalog_as_node;
 use crate::NodeHandle;
@@ -14,17 +15,20 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_secs(5);
 /// Every node works at each new catalog. So the first names come this far apart, for each node of the cluster.
 const GAP_PER_NODE: Duration = Duration::from_millis(10);
+/// And at most this far, if their nodes take no partitions meanwhile.
+const AWAITED_GAP: Duration = Duration::from_millis(500);
 
 /// What a node knows of the machine that it runs on.
 pub(crate) enum OwnHost {
     /// The name that it was started with.
     Given(String),
     /// The operating system's ID for it, which its clones may have too, and that of its boot, which they do not.
-    Machine { id: String, boot: String },
+    /// Most containers see only the second, and then go by it as if all machines were clones.
+    Machine { id: Option<u128>, boot: String },
 }
 
 impl OwnHost {
-    /// `None` if no name is given and the machine has no ID, as in most containers.
+    /// `None` if no name is given, and the machine shows neither ID.
     pub(crate) fn find(given: Option<String>) -> Option<Self> {
         let read = |path| std::fs::read_to_string(path).unwrap_or_default();
         let machine =
@@ -34,9 +38,9 @@ impl OwnHost {
 
     /// An image that has yet to boot has an empty file, or the word `uninitialized`.
     fn machine(file: &str, boot: &str) -> Option<Self> {
-        let id = u128::from_str_radix(file.trim(), 16).ok().filter(|id| *id != 0)?;
-        let boot = boot.chars().filter(char::is_ascii_hexdigit).take(8).collect();
-        Some(Self::Machine { id: format!("{id:032x}"), boot })
+        let id = u128::from_str_radix(file.trim(), 16).ok().filter(|id| *id != 0);
+        let boot: String = boot.chars().filter(char::is_ascii_hexdigit).take(8).collect();
+        (id.is_some() || !boot.is_empty()).then_some(Self::Machine { id, boot })
     }
 
     /// The name that `topology` should have for the host of `me`, if it has another or none.
@@ -44,6 +48,12 @@ impl OwnHost {
         let node = topology.node(me).filter(|_| !topology.is_removed(me))?;
         let name = match self {
             Self::Given(name) => Some(name.clone()),
+            // The limit on its site serves better than a name that a reboot can mislead.
+            Self::Machine { id: None, .. }
+                if node.host_name.is_none() && !topology.awaits_host(me) =>
+            {
+                None
+            }
             Self::Machine { .. } => {
                 settled_host(&self.proposal(&topology.site(node.site).name), node, topology)
             }
@@ -51,17 +61,31 @@ impl OwnHost {
         name.filter(|name| node.host_name.as_ref() != Some(name))
     }
 
+    /// Until an upgrade is finished, a name that the earlier release would not have learnt costs no keyspace a zone.
+    fn due_correction(&self, me: NodeId, catalog: &Catalog) -> Option<String> {
+        let (name, old) = (self.correction(me, &catalog.topology)?, &catalog.topology);
+        if catalog.level >= Level::FOURTH || !matches!(self, Self::Machine { id: None, .. }) {
+            return Some(name);
+        }
+        let (new, zone) = (old.with_host(me, &name).ok()?, old.node(me)?.zone);
+        let mut tolerances = catalog.keyspaces.values().map(|it| it.tolerance);
+        tolerances.all(|it| new.zone_holds(zone, it) || !old.zone_holds(zone, it)).then_some(name)
+    }
+
     fn proposal(&self, site: &str) -> String {
         match self {
             Self::Given(name) => name.clone(),
-            Self::Machine { id, boot } => format!("{}-{boot}", learnt_host(site, id)),
+            Self::Machine { id, boot } => {
+                format!("{}-{boot}", learnt_host(site, &format!("{:032x}", id.unwrap_or(0))))
+            }
         }
     }
 }
 
 /// What a node of `site` calls its host before it has seen the topology.
 pub fn proposed_host(given: Option<String>, site: &str) -> Option<String> {
-    OwnHost::find(given).map(|it| it.proposal(site))
+    let is_sure = |it: &OwnHost| !matches!(it, OwnHost::Machine { id: None, .. });
+    OwnHost::find(given).filter(is_sure).map(|it| it.proposal(site))
 }
 
 /// The name, if any, that `topology` should have for the host of a node with this `proposal`.
@@ -82,23 +106,25 @@ fn name_among_clones(stem: &str, boot: &str, me: &Node, topology: &Topology) -> 
     let new = format!("{stem}-{boot}");
     let address = |node: &Node| Address::parse(&node.peer_address, 1).ok().map(|it| it.host);
     let names = || {
-        let named = topology.nodes().filter_map(|node| Some((node, node.host_name.as_ref()?)));
-        named.filter(|(node, name)| name.starts_with(stem) && !topology.is_removed(node.id))
+        let site = topology.site(me.site).nodes.iter().filter_map(|node| topology.node(*node));
+        site.filter_map(|node| {
+            Some((node, node.host_name.as_ref().filter(|it| is_learnt_host(it))?))
+        })
     };
-    let of_this_boot = names().find(|(_, name)| **name == new);
-    let known = of_this_boot.or_else(|| names().find(|(node, _)| address(node) == address(me)));
+    // A container that sees no machine ID has another stem than its machine's other nodes.
+    let of_this_boot = names().find(|(_, name)| match boot {
+        "" => **name == new,
+        _ => name.rsplit_once('-').is_some_and(|(_, theirs)| theirs == boot),
+    });
+    let known = of_this_boot.or_else(|| {
+        names().find(|(node, name)| name.starts_with(stem) && address(node) == address(me))
+    });
     known.map_or(new, |(_, name)| name.clone())
-}
-
-/// A cluster on loopback is all on one machine, and only plays at being several.
-fn is_loopback(address: &str) -> bool {
-    address.starts_with("localhost:")
-        || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
 }
 
 /// Corrects the catalog whenever that lacks this node's host, or has the wrong one.
 pub(crate) async fn announce_host(handle: NodeHandle, host: OwnHost) {
-    let correction = |catalog: &Catalog| host.correction(handle.me(), &catalog.topology);
+    let correction = |catalog: &Catalog| host.due_correction(handle.me(), catalog);
     let announce = |catalog: &mut Catalog| {
         if let Some(name) = correction(catalog) {
             let topology = catalog.topology.with_host(handle.me(), &name);
@@ -124,7 +150,8 @@ fn longest_wait(me: NodeId, topology: &Topology) -> Duration {
     let present = || topology.nodes().filter(|node| !topology.is_removed(node.id));
     let unnamed = || present().filter(|node| node.host_name.is_none());
     let rivals = if unnamed().any(|node| node.id == me) { unnamed().count() - 1 } else { 0 };
-    GAP_PER_NODE * present().count() as u32 * rivals as u32
+    let gap = GAP_PER_NODE * present().count() as u32;
+    rivals as u32 * if topology.awaits_host(me) { gap.min(AWAITED_GAP) } else { gap }
 }
 
 #[cfg(test)]
@@ -142,7 +169,8 @@ mod tests {
 
     #[test]
     fn nodes_of_one_machine_and_site_learn_one_name_and_correct_it_when_they_move() {
-        let [old, new] = ["1f\n", "2e\n"].map(|id| OwnHost::machine(id, "b0").unwrap());
+        let [old, new] =
+            [("1f\n", "b0"), ("2e\n", "b1")].map(|it| OwnHost::machine(it.0, it.1).unwrap());
         let topology = at("192.0.2.1:7401", 2);
         let names = [0, 1, 2].map(|node| old.correction(NodeId(node), &topology).unwrap());
         assert!(names[0] == names[1] && names[0] != names[2], "{names:?}");
@@ -154,6 +182,10 @@ mod tests {
 
     /// Node n has the nth of `addresses`. Those that run learn their hosts, each with its boot and the same ID.
     fn learn(addresses: [u8; 4], runs: &[[&str; 4]]) -> Vec<Topology> {
+        learn_with(["1f"; 4], addresses, runs)
+    }
+
+    fn learn_with(ids: [&str; 4], addresses: [u8; 4], runs: &[[&str; 4]]) -> Vec<Topology> {
         let address = |it: NodeId| {
             (format!("192.0.2.{}:740{}", addresses[usize::from(it.0)], it.0), String::new())
         };
@@ -162,7 +194,7 @@ mod tests {
             let running = (0..).map(NodeId).zip(boots).filter(|(_, boot)| !boot.is_empty());
             for (node, boot) in running.clone().chain(running) {
                 if let Some(name) =
-                    OwnHost::machine("1f", boot).unwrap().correction(node, &topology)
+                    OwnHost::machine(ids[node.index()], boot).unwrap().correction(node, &topology)
                 {
                     topology = topology.with_host(node, &name).unwrap();
                 }
@@ -193,6 +225,34 @@ mod tests {
     }
 
     #[test]
+    fn containers_with_no_machine_id_learn_which_of_them_share_a_machine() {
+        for ids in [[""; 4], ["", "", "1f", ""], ["", "", "", "1f"]] {
+            let runs = learn_with(ids, [1, 2, 3, 4], &[["a", "b", "c", "c"], ["d", "e", "f", "f"]]);
+            for topology in runs {
+                assert_eq!(hosts(&topology), [0, 1, 2, 2]);
+                assert!(topology.nodes().all(|it| !topology.awaits_host(it.id)));
+            }
+        }
+    }
+
+    #[test]
+    fn containers_on_one_machine_keep_their_zone_until_the_upgrade_is_finished() {
+        let address = |it: NodeId| (format!("{it}:1"), String::new());
+        let topology = Topology::new(TopologyFile::grid([1, 1, 3], |_, _| 0, address)).unwrap();
+        let (host, mut catalog) =
+            (OwnHost::machine("", "b0").unwrap(), Catalog::founding(topology));
+        for (level, expected) in [(Level::THIRD, [0, 1, 2]), (Level::FOURTH, [0; 3])] {
+            catalog.level = level;
+            for node in (0..3).map(NodeId) {
+                if let Some(name) = host.due_correction(node, &catalog) {
+                    catalog.topology = catalog.topology.with_host(node, &name).unwrap();
+                }
+            }
+            assert_eq!(hosts(&catalog.topology), expected);
+        }
+    }
+
+    #[test]
     fn a_flag_comes_before_the_file_and_the_file_before_the_machine() {
         let topology = at("192.0.2.1:7401", 2).with_host(ME, "a").unwrap();
         assert_eq!(OwnHost::machine("1f", "b0").unwrap().correction(ME, &topology), None);
@@ -206,9 +266,7 @@ mod tests {
             assert_eq!(OwnHost::machine("1f", "b0").unwrap().correction(ME, topology), None);
         }
         assert!(
-            ["", "\n", "uninitialized\n", "00"]
-                .iter()
-                .all(|it| OwnHost::machine(it, "b0").is_none())
+            ["", "\n", "uninitialized\n", "00"].iter().all(|it| OwnHost::machine(it, "").is_none())
         );
     }
 }

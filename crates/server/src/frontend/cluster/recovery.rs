@@ -199,6 +199,10 @@ impl Recovery {
         self,
         request: api::ExportPartitionRequest,
     ) -> Result<api::ExportPartitionResponse, Error> {
+        // Its trades under way name partitions of other keyspaces.
+        if request.own_copy {
+            self.caller.admin(None, "read a node's own copy")?;
+        }
         self.admit_or_system(&request.keyspace, None).await?;
         let address = address(&request.keyspace, &request.partition)?;
         let (part, start, own_copy) = (request.part(), request.start, request.own_copy);

@@ -15,7 +15,7 @@ macro_rules! mirror {
 }
 
 pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
-    use api::node_status::{Peer, Phase as Shown};
+    use api::node_status::{Jump, Peer, Phase as Shown};
     let (catalog, counts) = (handle.catalog(), handle.counts());
     let (site, zone) = place(handle.me(), &catalog.topology);
     let events = Some(mirror!(counts => EventCounts {
@@ -56,11 +56,37 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase_detail,
         disk_stalled: status.disk_stalled,
         disk_low: handle.metrics().disk_low.get() != 0,
+        refused_jump: status.outliers.refused_jump.map(|(by_ms, to_ms)| Jump { by_ms, to_ms }),
+        awaits_host: catalog.bars_for_its_host(handle.me()),
+        slow_zones: status.outliers.slow_zones.clone(),
+        lacks_time: phase == Shown::Serving && !handle.has_agreed_time(),
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats)),
         totals: Some(totals(&status.totals)),
         ..known
+    }
+}
+
+/// What an operator needs to get a node going, for a token that the node cannot yet tell from a revoked one.
+pub(super) fn of_the_start(status: api::NodeStatus) -> api::NodeStatus {
+    let api::NodeStatus { node, incarnation, phase, phase_detail, disk_stalled, disk_low, .. } =
+        status;
+    let api::NodeStatus { catalog_version, release, newest_level, level, certificates, .. } =
+        status;
+    api::NodeStatus {
+        node,
+        incarnation,
+        phase,
+        phase_detail,
+        disk_stalled,
+        disk_low,
+        catalog_version,
+        release,
+        newest_level,
+        level,
+        certificates,
+        ..Default::default()
     }
 }
 

@@ -1,4 +1,4 @@
-//! An operator's word for this node's disk.
+//! An operator's word for this node's disk, or for the time.
 
 use std::sync::Arc;
 
@@ -29,4 +29,16 @@ pub(super) async fn vouch(
     let message = format!("{me} is still opening its disk, or took a later call instead");
     verdict.await.map_err(|_| Error::new(Reason::NotServing, message))??;
     Ok(api::VouchResponse {})
+}
+
+pub(super) fn accept_time(
+    caller: &Caller,
+    request: api::AcceptTimeRequest,
+) -> Result<api::AcceptTimeResponse, Error> {
+    caller.admin(None, "accept a jump of the clocks")?;
+    let Ok(unix_ms @ 1..) = i64::try_from(request.unix_ms) else {
+        return Err(Error::new(Reason::Malformed, "give the present time as `unix_ms`"));
+    };
+    caller.handle.accept_time(unix_ms);
+    Ok(api::AcceptTimeResponse {})
 }

@@ -61,6 +61,10 @@ fn a_key_behind_a_crowd_is_gone_at_its_time() -> Result<(), Violation> {
 
 /// Asks a `regional` partition just after 60,000 of its keys have fallen due. Only `gold` stays.
 fn ask_behind_a_crowd(level: Level, operation: Operation) -> Outcome {
+    ask_after_a_crowd(level, 200, operation)
+}
+
+fn ask_after_a_crowd(level: Level, after_ms: u64, operation: Operation) -> Outcome {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
     (plan.settings.limits.level, plan.settings.placement.follow) = (level, false);
     let mut cluster = Cluster::start(plan)?;
@@ -77,7 +81,7 @@ fn ask_behind_a_crowd(level: Level, operation: Operation) -> Outcome {
         let write = cluster.identify(&write);
         cluster.ask_as(None, NodeId(3), &board, write)?.expect("it is calm");
     }
-    cluster.wait(due_ms + 200 - cluster.now_ms())?;
+    cluster.wait(due_ms + after_ms - cluster.now_ms())?;
     cluster.ask_as(None, NodeId(3), &board, operation)
 }
 
@@ -93,6 +97,17 @@ fn reads_are_answered_in_time_behind_a_crowd_that_takes_long_to_expire() -> Resu
         let answer = ask_behind_a_crowd(level, Operation::Read(read))?;
         assert!(matches!(&answer, Ok(Answer::Found(it)) if it.finding == expected), "{answer:?}");
     }
+    Ok(())
+}
+
+/// A node's own copy is read as it is, and hurries nothing.
+#[test]
+fn a_crowd_that_nobody_reads_has_gone_within_two_seconds() -> Result<(), Violation> {
+    let export = Operation::Export { start: "".into(), own_copy: true };
+    let Ok(Answer::Exported(it)) = ask_after_a_crowd(Level::NEWEST, 2000, export)? else {
+        panic!("the export failed");
+    };
+    assert_eq!(it.page.items.len(), 1);
     Ok(())
 }
 

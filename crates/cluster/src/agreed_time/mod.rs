@@ -1,5 +1,9 @@
 //! The time of day by which keys and tokens expire, and which no one zone's clocks can move.
 //!
+//! **The rule: wall clocks move it by a minute at most from what monotonic clocks have counted, unless an
+//! operator accepts more.** Those are this node's own, or its peers' if it has just started or was suspended.
+//! Only time for which every node was off is taken on trust, and so are the jumps of a node that is alone.
+//!
 //! The agreed time is the monotonic clock plus an offset. Every few seconds a node polls some wall
 //! clocks in every zone. As in NTP, each reply bounds that clock's offset from both sides, because
 //! the clock was read between the request and the reply. A zone vouches for a bound if most of its
@@ -7,6 +11,9 @@
 //! that it is too high. A node or a zone that does not answer vouches for nothing, but still counts.
 //!
 //! Where there are many zones, it polls a *sample* of them, and all only if one of those disagrees with it.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,11 +35,15 @@ const SAMPLED_ZONES: usize = 3;
 /// In a sample, so many nodes speak for its own zone, itself included.
 const SAMPLED_NEIGHBOURS: usize = 3;
 /// A sampled zone disagrees if its clocks are further off than this.
-const DRIFT_MS: i64 = 50;
+const DRIFT_MS: u64 = 50;
 /// Two times that differ by no more than this count as the same.
 const TOLERANCE_MS: u64 = 1000;
 /// A longer gap between the last time on the disk and the first agreed one may hide a jump.
 const BRIEF_RESTART_MS: u64 = 60_000;
+/// A longer step of the wall clocks, either way, is refused.
+pub const LONGEST_TIME_STEP_MS: u64 = 60_000;
+/// After a longer absence than that, a node waits so long for a silent peer that may have kept the time.
+const WAIT_FOR_TIMEKEEPERS: Duration = ms(10_000);
 
 /// One node's estimate of the cluster's time.
 pub struct AgreedTime {
@@ -49,6 +60,10 @@ pub struct AgreedTime {
     knows_past_jumps: bool,
     /// The offset when it was last agreed, or else the disk's, and by how much it may grow unremarked.
     steady: Option<(i64, u64)>,
+    /// The offset that most zones' wall clocks call for in vain, by this poll or the last.
+    refused_offset_ms: Option<i64>,
+    /// The offset that an operator last gave.
+    accepted_offset_ms: Option<i64>,
 }
 
 enum Standing {
@@ -69,7 +84,19 @@ struct Poll {
     is_sample: bool,
     /// Whether a zone of the sample disagrees.
     is_disputed: bool,
+    /// Whether it has shown a step that is refused.
+    is_refused: bool,
     wall_clocks: BTreeMap<NodeId, Bounds>,
+    /// The peers' agreed times, but for those whose lead over this node's may be due to a jump of their own.
+    kept_times: BTreeMap<NodeId, Bounds>,
+}
+
+enum Verdict {
+    Follow,
+    /// For a peer that may have an agreed time.
+    Wait,
+    /// They call for this offset.
+    Refuse(i64),
 }
 
 /// The least and the most that an offset can be.
@@ -92,6 +119,8 @@ impl AgreedTime {
             jumped_at_ms: None,
             knows_past_jumps: false,
             steady: None,
+            refused_offset_ms: None,
+            accepted_offset_ms: None,
         }
     }
 
@@ -104,6 +133,19 @@ impl AgreedTime {
     /// How long ago the agreed time last jumped ahead, or may have.
     pub fn since_jump_ms(&self, now: Instant) -> Option<u64> {
         self.jumped_at_ms.map(|it| (now.0 / 1000).saturating_sub_signed(it))
+    }
+
+    /// By how much most zones' clocks have jumped ahead without it, and what they read.
+    pub fn refused_jump(&self, now: Instant) -> Option<(i64, u64)> {
+        let (to_ms, from_ms) = self.refused_offset_ms.zip(self.counted_offset_ms())?;
+        Some((to_ms - from_ms, (now.0 / 1000).saturating_add_signed(to_ms)))
+    }
+
+    /// Takes an operator's word that it is now `unix_ms`. For the rest of this run, most zones' clocks are
+    /// followed whenever they agree with that. While it has no agreed time, so are its own zone's.
+    pub fn accept(&mut self, unix_ms: u64, now: Instant) {
+        self.accepted_offset_ms = Some(offset_ms(unix_ms, now));
+        self.follow_majority(now);
     }
 
     fn on_jump(&mut self, ago_ms: u64, now: Instant) {
@@ -119,8 +161,11 @@ impl AgreedTime {
     /// The agreed time, or else the last one from before the start and what has passed since the
     /// start. Slow wall clocks cannot set it back, so a token that has expired stays so.
     pub fn reached_ms(&self, now: Instant) -> Option<u64> {
-        let offset_ms = if self.is_agreed() { self.offset_ms } else { self.least_offset_ms? };
-        Some((now.0 / 1000).saturating_add_signed(offset_ms))
+        Some((now.0 / 1000).saturating_add_signed(self.counted_offset_ms()?))
+    }
+
+    fn counted_offset_ms(&self) -> Option<i64> {
+        if self.is_agreed() { Some(self.offset_ms) } else { self.least_offset_ms }
     }
 
     /// Milliseconds since 1970. It is only a guess unless [`Self::is_agreed`].
@@ -145,7 +190,9 @@ impl AgreedTime {
         choose: impl FnOnce() -> Vec<Vec<NodeId>>,
     ) -> Vec<NodeId> {
         let (is_agreed, at) = (self.is_agreed(), now.instant);
-        let is_in_doubt = !is_agreed || self.now_ms(at).abs_diff(now.unix_ms) > TOLERANCE_MS;
+        let is_in_doubt = !is_agreed
+            || self.refused_offset_ms.is_some()
+            || self.now_ms(at).abs_diff(now.unix_ms) > TOLERANCE_MS;
         let period = if is_in_doubt { POLL_IN_DOUBT_EVERY } else { POLL_EVERY };
         // A node that restarts gets the time from the first peer that answers.
         let is_sample_short = self.poll.as_ref().is_some_and(|poll| {
@@ -163,6 +210,7 @@ impl AgreedTime {
                 poll
             }
             poll => {
+                self.refused_offset_ms.take_if(|_| poll.as_ref().is_none_or(|it| !it.is_refused));
                 let wall_clocks = [(self.me, Bounds::of_reading(now.unix_ms, at, at))].into();
                 let mut zones = choose();
                 let is_sample = may_sample && zones.len() > FEW_ZONES;
@@ -181,7 +229,9 @@ impl AgreedTime {
                     zones,
                     is_sample,
                     is_disputed: false,
+                    is_refused: false,
                     wall_clocks,
+                    kept_times: BTreeMap::new(),
                 })
             }
         };
@@ -205,6 +255,12 @@ impl AgreedTime {
         let is_current = |poll: &&mut Poll| (poll.began_at..=now).contains(&asked_at);
         let Some(poll) = self.poll.as_mut().filter(is_current) else { return };
         poll.wall_clocks.entry(from).or_insert(Bounds::of_reading(reply.wall_ms, asked_at, now));
+        if let Some(theirs) = reply.agreed_ms.map(|it| Bounds::of_reading(it, asked_at, now)) {
+            let lead_ms = u64::try_from(theirs.least - self.offset_ms).unwrap_or(0);
+            if reply.since_jump_ms.is_none_or(|ago_ms| ago_ms >= lead_ms) {
+                poll.kept_times.entry(from).or_insert(theirs);
+            }
+        }
         // A node that restarts in a zone that is cut off can learn the time only from its peers.
         if let Some(agreed_ms) = reply.agreed_ms.filter(|_| !self.is_agreed()) {
             self.knows_past_jumps = true;
@@ -217,19 +273,63 @@ impl AgreedTime {
     }
 
     fn follow_majority(&mut self, now: Instant) {
+        let (is_agreed, offset_ms) = (self.is_agreed(), self.offset_ms);
         let Some(poll) = &mut self.poll else { return };
-        let of_node = |node| poll.wall_clocks.get(node).copied().unwrap_or(Bounds::UNKNOWN);
-        let mut zones =
-            poll.zones.iter().map(|nodes| Bounds::of_majority(nodes.iter().map(of_node)));
         if poll.is_sample {
-            let offset_ms = self.offset_ms;
-            poll.is_disputed =
-                zones.any(|it| it.least > offset_ms + DRIFT_MS || it.most < offset_ms - DRIFT_MS);
+            let is_off = |it: Bounds| it.nearest(offset_ms).abs_diff(offset_ms) > DRIFT_MS;
+            let is_disputed = poll.by_zone(&poll.wall_clocks).any(is_off);
+            poll.is_disputed = is_disputed;
             return;
         }
-        let bounds = Bounds::of_majority(zones);
-        self.move_into(bounds);
+        let [walls, kept] =
+            [&poll.wall_clocks, &poll.kept_times].map(|it| Bounds::of_majority(poll.by_zone(it)));
+        let own_zone = poll.zones.iter().position(|nodes| nodes.contains(&self.me));
+        let own_walls = own_zone.and_then(|at| poll.by_zone(&poll.wall_clocks).nth(at));
+        if let Some((own, accepted_ms)) = own_walls.zip(self.accepted_offset_ms)
+            && !is_agreed
+            && own.is_precise()
+            && own.is_near(accepted_ms)
+        {
+            self.move_into(own);
+        }
+        // So it is for a machine that was frozen, clocks and all.
+        if is_agreed && !walls.is_near(offset_ms) && !kept.is_near(offset_ms) {
+            self.move_into(kept);
+        }
+        let verdict = self.judge(walls, now);
+        match verdict {
+            Verdict::Follow => {
+                self.move_into(walls);
+                self.refused_offset_ms.take_if(|it| !walls.is_near(*it) || walls.is_precise());
+            }
+            Verdict::Wait => {}
+            Verdict::Refuse(offset_ms) => self.refused_offset_ms = Some(offset_ms),
+        }
+        self.poll.iter_mut().for_each(|it| it.is_refused = matches!(verdict, Verdict::Refuse(_)));
         self.look_for_jump(now);
+    }
+
+    /// Applies the rule to what most zones' wall clocks say.
+    fn judge(&self, walls: Bounds, now: Instant) -> Verdict {
+        let (Some(poll), Some(counted_ms)) = (&self.poll, self.counted_offset_ms()) else {
+            return Verdict::Follow;
+        };
+        let (polled, wanted_ms) = (poll.zones.iter().flatten().count(), walls.nearest(counted_ms));
+        let is_accepted = |it: i64| it.abs_diff(wanted_ms) <= LONGEST_TIME_STEP_MS;
+        if walls.is_near(counted_ms)
+            || polled == 1
+            || self.accepted_offset_ms.is_some_and(is_accepted)
+        {
+            return Verdict::Follow;
+        }
+        match self.standing {
+            Standing::Guessed { since } if wanted_ms > counted_ms => {
+                let has_heard_all = poll.wall_clocks.len() == polled && !self.knows_past_jumps;
+                let may_trust = has_heard_all || now - since >= WAIT_FOR_TIMEKEEPERS;
+                if may_trust { Verdict::Follow } else { Verdict::Wait }
+            }
+            _ => Verdict::Refuse(wanted_ms),
+        }
     }
 
     fn look_for_jump(&mut self, now: Instant) {
@@ -248,8 +348,8 @@ impl AgreedTime {
         }
     }
 
-    fn move_into(&mut self, Bounds { least, most }: Bounds) {
-        let is_precise = least.abs_diff(most) <= TOLERANCE_MS;
+    fn move_into(&mut self, bounds: Bounds) {
+        let (Bounds { least, most }, is_precise) = (bounds, bounds.is_precise());
         if is_precise {
             self.standing = Standing::Agreed;
         }
@@ -261,8 +361,29 @@ impl AgreedTime {
     }
 }
 
+impl Poll {
+    /// What each zone says, given what its nodes do.
+    fn by_zone(&self, readings: &BTreeMap<NodeId, Bounds>) -> impl Iterator<Item = Bounds> {
+        let of_node = |node| readings.get(node).copied().unwrap_or(Bounds::UNKNOWN);
+        self.zones.iter().map(move |nodes| Bounds::of_majority(nodes.iter().map(of_node)))
+    }
+}
+
 impl Bounds {
     const UNKNOWN: Self = Self { least: i64::MIN, most: i64::MAX };
+
+    fn is_precise(self) -> bool {
+        self.least.abs_diff(self.most) <= TOLERANCE_MS
+    }
+
+    fn nearest(self, offset_ms: i64) -> i64 {
+        offset_ms.clamp(self.least, self.most)
+    }
+
+    /// Whether one step leads from that offset into them.
+    fn is_near(self, offset_ms: i64) -> bool {
+        self.nearest(offset_ms).abs_diff(offset_ms) <= LONGEST_TIME_STEP_MS
+    }
 
     /// For a clock that read `unix_ms` at some moment between `from` and `to`. Both clocks are
     /// rounded down to milliseconds, which the bounds allow for.
@@ -282,155 +403,4 @@ impl Bounds {
 
 fn offset_ms(unix_ms: u64, at: Instant) -> i64 {
     unix_ms.min(LATEST_MS) as i64 - (at.0 / 1000) as i64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const EPOCH_MS: u64 = 1_800_000_000_000;
-    const WEEK: i64 = 7 * 86_400_000;
-    /// How wrong each clock of a zone is, or `None` for a node that does not answer.
-    type Zone = [Option<i64>; 3];
-    const RIGHT: Zone = [Some(0); 3];
-    const DARK: Zone = [None; 3];
-
-    /// Node 0 and its monotonic clock, which is also the true time.
-    struct Bench(AgreedTime, Instant);
-
-    fn wrong(error_ms: i64) -> Zone {
-        [Some(error_ms); 3]
-    }
-
-    fn read(instant: Instant, error_ms: i64) -> Now {
-        Now { instant, unix_ms: (EPOCH_MS + instant.0 / 1000).saturating_add_signed(error_ms) }
-    }
-
-    impl Bench {
-        fn start(error_ms: i64) -> Self {
-            Self(AgreedTime::new(NodeId(0), read(Instant(0), error_ms)), Instant(0))
-        }
-
-        fn agreed(zones: usize) -> Self {
-            let mut bench = Self::start(0);
-            assert_eq!(bench.poll(&vec![RIGHT; zones]), Some(0));
-            bench
-        }
-
-        /// Begins a poll, and returns the replies of peers that have no agreed time themselves.
-        fn ask(&mut self, zones: &[Zone]) -> Vec<(NodeId, TimeReply)> {
-            self.1 = self.1 + POLL_EVERY;
-            let nodes = |zone: u16| (0..3).map(|at| NodeId(zone * 3 + at)).collect();
-            let now = read(self.1, zones[0][0].expect("this node runs"));
-            let asked = self.0.poll(now, || (0..zones.len() as u16).map(nodes).collect());
-            let reply = |node: NodeId| {
-                let now = read(self.1 + ms(20), zones.as_flattened()[node.index()]?);
-                Some((node, AgreedTime::new(node, now).reply(self.1.0, now)))
-            };
-            asked.into_iter().filter_map(reply).collect()
-        }
-
-        /// Returns the error of the agreed time, if there is one.
-        fn deliver(&mut self, replies: Vec<(NodeId, TimeReply)>, after: Duration) -> Option<i64> {
-            self.1 = self.1 + after;
-            replies.into_iter().for_each(|(from, reply)| self.0.handle_reply(from, reply, self.1));
-            let error_ms = self.0.now_ms(self.1) as i64 - read(self.1, 0).unix_ms as i64;
-            self.0.is_agreed().then_some(error_ms)
-        }
-
-        fn poll(&mut self, zones: &[Zone]) -> Option<i64> {
-            let replies = self.ask(zones);
-            self.deliver(replies, ms(40))
-        }
-    }
-
-    #[test]
-    fn among_many_zones_a_sample_only_calls_for_a_poll_of_all() {
-        let mut bench = Bench::agreed(3);
-        assert_eq!(bench.ask(&[RIGHT; 24]).len(), 2 + 3 * SAMPLED_ZONES);
-        for (wrong_zones, error_ms) in [(11, 0), (13, WEEK)] {
-            let mut zones = [RIGHT; 24];
-            zones[24 - wrong_zones..].fill(wrong(WEEK));
-            let errors = [(); 8].map(|()| bench.poll(&zones));
-            assert_eq!((errors[0], errors.into_iter().max()), (Some(0), Some(Some(error_ms))));
-            (0..2).for_each(|_| _ = bench.poll(&[RIGHT; 24]));
-        }
-    }
-
-    #[test]
-    fn no_minority_of_zones_moves_it_even_if_the_others_are_dark() {
-        for bad in [wrong(WEEK), wrong(-WEEK)] {
-            for zones in [
-                &[bad, RIGHT, RIGHT][..],
-                &[RIGHT, bad, RIGHT],
-                &[bad, RIGHT, DARK],
-                &[RIGHT, bad, DARK],
-                &[bad, DARK, DARK],
-                &[bad, RIGHT],
-                &[bad, bad, RIGHT, RIGHT],
-                &[bad, bad, DARK, DARK, DARK],
-            ] {
-                assert_eq!(Bench::agreed(zones.len()).poll(zones), Some(0), "{zones:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn no_minority_of_a_zone_speaks_for_it() {
-        let one_wrong = [Some(WEEK), Some(0), None];
-        assert_eq!(Bench::agreed(1).poll(&[one_wrong]), Some(0));
-        assert_eq!(Bench::agreed(3).poll(&[one_wrong, wrong(WEEK), one_wrong]), Some(0));
-    }
-
-    #[test]
-    fn it_follows_most_zones_there_and_back() {
-        for error_ms in [WEEK, -WEEK] {
-            let mut bench = Bench::agreed(3);
-            assert_eq!(bench.poll(&[RIGHT, wrong(error_ms), wrong(error_ms)]), Some(error_ms));
-            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, RIGHT]), Some(0));
-        }
-    }
-
-    #[test]
-    fn a_node_that_starts_in_a_wrong_zone_agrees_only_with_most_zones() {
-        for error_ms in [WEEK, -WEEK] {
-            let mut bench = Bench::start(error_ms);
-            assert_eq!(bench.poll(&[wrong(error_ms), DARK, DARK]), None);
-            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, DARK]), None);
-            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, RIGHT]), Some(0));
-        }
-    }
-
-    #[test]
-    fn a_node_that_starts_cut_off_takes_a_peers_agreed_time() {
-        let mut bench = Bench::start(WEEK);
-        bench.ask(&[wrong(WEEK), DARK, DARK]);
-        let reply = Bench::agreed(3).0.reply(bench.1.0, read(bench.1 + ms(20), WEEK));
-        assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(40)), Some(0));
-    }
-
-    #[test]
-    fn an_empty_disk_learns_from_a_peer_what_time_has_come() {
-        let (mut bench, mut peer) = (Bench::start(-WEEK), Bench::start(-WEEK));
-        peer.0.on_reached(Some(EPOCH_MS), Instant(0));
-        bench.ask(&[wrong(-WEEK), DARK, DARK]);
-        let reply = peer.0.reply(bench.1.0, read(bench.1, -WEEK));
-        assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(0)), None);
-        assert_eq!(bench.0.reached_ms(bench.1), Some(read(bench.1, 0).unix_ms));
-    }
-
-    #[test]
-    fn replies_that_waited_for_a_paused_node_do_not_set_it_back() {
-        let mut bench = Bench::agreed(3);
-        let replies = bench.ask(&[RIGHT; 3]);
-        assert_eq!(bench.deliver(replies, ms(60_000)), Some(0));
-    }
-
-    #[test]
-    fn zones_that_were_wrong_one_after_the_other_are_no_majority() {
-        let mut bench = Bench::agreed(3);
-        let late = bench.ask(&[RIGHT, wrong(WEEK), DARK]);
-        bench.ask(&[wrong(WEEK), DARK, DARK]);
-        assert_eq!(bench.deliver(late, ms(40)), Some(0));
-    }
 }
