@@ -117,25 +117,33 @@ async fn a_difference_with_no_majority_is_reported_and_nothing_is_thrown_away() 
     let cluster = TestCluster::running(1, &["--checkpoint-mb", "1"]);
     let client = cluster.client().await;
     client.partition("local", "precious").put("key", MARK).await.unwrap();
-    let mut sound = vec![NodeId(0), VICTIM];
+    let second_byte =
+        |head: &[u8]| head.windows(MARK.len() - 1).position(|it| it == &MARK[1..]).unwrap();
+    // It changes the head, and changes it back.
+    let is_saved = |node: &NodeId| {
+        plant(&cluster, *node, |head| {
+            let at = second_byte(head) - 1;
+            head[at] = MARK[0];
+        })
+    };
     for attempt in 1.. {
         assert!(attempt <= 8, "the value never reached the engines");
         for _ in 0..16 * attempt {
             client.partition("local", "filler").put("key", vec![0; 256 << 10]).await.unwrap();
         }
         cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
-        sound.retain(|node| {
-            !plant(&cluster, *node, |head| {
-                let at = head.windows(MARK.len() - 1).position(|it| it == &MARK[1..]).unwrap();
-                head[at] = b'0' + node.0 as u8;
-                let (fields, checksum) = head.split_last_chunk_mut().unwrap();
-                *checksum = xxh3_64(fields).to_le_bytes();
-            })
-        });
-        if sound.is_empty() {
+        if cluster.nodes().iter().all(is_saved) {
             break;
         }
         cluster.start_and_wait();
+    }
+    // In a run between the two changes, a snapshot could make two replicas agree again.
+    for node in [NodeId(0), VICTIM] {
+        assert!(plant(&cluster, node, |head| {
+            let at = second_byte(head);
+            head[at] = b'0' + node.0 as u8;
+            mend(head);
+        }));
     }
     cluster.nodes().iter().for_each(|node| cluster.start_with(*node, EAGER).unwrap());
     let total = |series: &str| -> f64 {
