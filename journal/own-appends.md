@@ -58,3 +58,9 @@ They save about 40 µs in the guided build. `quiet-zone` is about 0.1 ms slower,
 A nap counted from the end of its turn, or from half a nap after its start. It now counts from the start, under the same feedback as [before](batching-by-need.md), so a quiet node has none.
 **That gained nothing that we could measure,** and is kept as the simpler rule. The probe that saved 15 µs always beat, and set no second timer, which could starve a node whose thread never parks.
 A limit of 750 µs saves 10 to 30 µs in the plain build, but costs up to 0.8 ms at p50, so it stays at 500.
+
+## Quiet spare nodes
+
+The Rust SDK spread requests for distant leaders over its site's nodes, and each forward had a spare node watch that leader closely. They now go through the site's known leader.
+With the slow watch on spare nodes, that saves 45 µs and 0.6 ms at p50. The two were not measured apart. The price may be in `node-loss`: with all three steps its
+`recovery_p99_ms` was 350 and 363, against 326 and 301 with none. For `local` partitions it was 324 and 326, against 326 and 301.
