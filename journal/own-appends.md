@@ -64,3 +64,5 @@ A limit of 750 µs saves 10 to 30 µs in the plain build, but costs up to 0.8 ms
 The Rust SDK spread requests for distant leaders over its site's nodes, and each forward had a spare node watch that leader closely. They now go through the site's known leader.
 With the slow watch on spare nodes, that saves 45 µs and 0.6 ms at p50. The two were not measured apart. The price may be in `node-loss`: with all three steps its
 `recovery_p99_ms` was 350 and 363, against 326 and 301 with none. For `local` partitions it was 324 and 326, against 326 and 301.
+
+**The slow watch is not finished.** With it, `nodes_whose_disks_all_stall_by_turns_stop_stepping_aside` never returns to normal.
