@@ -646,8 +646,12 @@ fn monitor_surroundings(known: &mut Knowledge, now: Instant) {
         (known.view(now).catalog().clone(), known.view(now).me(), known.view(now).zone());
     let nodes = &catalog.topology.zone(zone).nodes;
     nodes.iter().for_each(|node| known.peers_mut().monitor(*node, Pace::Slow, now));
-    // A site's spare nodes need no close watch on each other, and heartbeats are all their work.
-    let is_first = catalog.topology.site(known.view(now).site()).nodes.first() == Some(&me.node);
+    // A site's spare nodes neither keep a close watch nor need one, and heartbeats would be all their work.
+    let is_spare = |node: NodeId, known: &Knowledge| {
+        let site = known.view(now).site_of(node).map(|site| catalog.topology.site(site));
+        site.is_some_and(|site| site.nodes.first() != Some(&node))
+            && known.view(now).load(node).replicas == 0
+    };
     if known.view(now).settings().is_large(&catalog.topology) {
         // Each is the sentry of the node half way round the list, and so on another site, or else of the next.
         let place = nodes.iter().position(|node| *node == me.node).unwrap_or(0);
@@ -658,9 +662,12 @@ fn monitor_surroundings(known: &mut Knowledge, now: Instant) {
                 break;
             }
         }
-    } else if is_first || known.view(now).load(me.node).replicas > 0 {
-        observed_by(me.node, nodes)
-            .for_each(|node| known.peers_mut().monitor(node, Pace::Fast, now));
+    } else if !is_spare(me.node, known) {
+        for node in observed_by(me.node, nodes) {
+            if !is_spare(node, known) || !{ static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_ON").map_or(true, |it| it.contains('S'))); *ON } {
+                known.peers_mut().monitor(node, Pace::Fast, now);
+            }
+        }
     }
     partners(&catalog.topology, me.node)
         .for_each(|node| known.peers_mut().monitor(node, Pace::Slow, now));

@@ -230,7 +230,9 @@ impl Links {
             tier.nodes[start..].iter().chain(&tier.nodes[..start]).copied()
         });
         let mut best = None;
-        for node in leader.filter(is_home).into_iter().chain(nearest_first) {
+        // A distant leader is reached through a node that is awake anyway, so that the site's spare ones may sleep.
+        let first = leader.and_then(|it| Some(it).filter(is_home).or(self.site_leader.filter(|_| { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_ON").map_or(true, |it| it.contains('S'))); *ON })));
+        for node in first.filter(is_home).into_iter().chain(nearest_first) {
             let link = self.link(node);
             let standing = link.standing();
             if standing > Standing::Slow || !link.stream().is_some_and(&accept) {
