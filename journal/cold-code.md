@@ -40,3 +40,7 @@ The load generator woke every 200 µs and its delays every 250, although they we
 
 **The wrong guess** was that the kernel's wake-ups are most of a node's CPU. In the city, switching and waking threads is under 4% of its thread.
 The targets of 220 µs for `peak` and 500 for `quiet-zone` are far off, and cheaper code alone cannot meet them while naps hold each leader's thread at 60%.
+
+## Later
+
+The profile now has trades, and as many moves for each write as rush hour. We did not compare it with the old one. [Own appends](own-appends.md) has the figures of such a build, made with conda-forge's `llvm-tools` 22.1.2.
