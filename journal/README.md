@@ -150,6 +150,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Testing the cluster and the shard alone](scripted-tests.md): scripts and invariants, and which workloads were really repeated.
 - [One scheduler for background work](one-scheduler.md): shares of a measured time, in place of counts that guessed how fast a machine is.
 - [One measure of pressure](pressure.md): a ration for clients that lost partitions in `chaos`, and the pace of expiry.
+- [Ranks of work](ranks-of-work.md): one place reads the pressure on a node, and what that leaves undone.
 - [Code that is kept but not shipped](paths-not-taken.md): where to find six designs in the history.
 
 ## Checking and measuring

@@ -10,6 +10,7 @@
 //! - `failing_disk` says when a damaged disk that still works may be given up;
 //! - `scarcity` says when a node that is short of room steps aside;
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
+//! - `admission` says which ranks of work the node has the CPU to begin;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
 //! - `marks` lists how far the disk has come with nodes of other zones, and so finds out if it has gone back;
@@ -20,6 +21,7 @@
 //!
 //! The other files hold plain data that any of these may use.
 
+mod admission;
 mod agreed_time;
 mod catalog_sync;
 mod cluster;
@@ -48,6 +50,7 @@ pub mod timeouts;
 mod view;
 mod watermarks;
 
+pub use admission::{Rank, Supply, Tactics, admits, lacks_cpu_to_repair, supply, turn_spacing};
 pub use agreed_time::{AgreedTime, LONGEST_TIME_STEP_MS};
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;
@@ -80,6 +83,5 @@ pub use strain::Strain;
 pub use sync_waits::vote_wait;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{
-    RoomFor, View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late,
-    may_lack_catalog, puts_repairs_first, zone_disks,
+    RoomFor, View, facts, is_shut_out, may_find_detours_late, may_lack_catalog, zone_disks,
 };

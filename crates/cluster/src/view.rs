@@ -351,19 +351,6 @@ pub fn facts(boot: u32, view: View) -> Facts {
     }
 }
 
-/// Whether this node puts off all work that no repair needs, because it is short of CPU while lost
-/// disks are being replaced. The next lost disk would be one too many.
-#[inline]
-pub fn puts_repairs_first(view: View) -> bool {
-    view.known.load.puts_repairs_first
-}
-
-/// Whether it does, and seems to share its core with others that do. All its work then takes time from theirs.
-#[inline]
-pub fn is_crowding_repairs(view: View) -> bool {
-    puts_repairs_first(view) && view.peers().own_pauses().is_among_starved()
-}
-
 /// Whether every way round a bad link leads through a node that is short of CPU. A zone that seems dark
 /// may then be reached after all.
 pub fn may_find_detours_late(view: View) -> bool {

@@ -3,7 +3,7 @@
 //! Failures are survived only if each is repaired before the next. So the work that restores a
 //! partition's safety goes first, and nothing can put it off for long.
 
-use edgeward_cluster::{View, is_disk_lost, is_lost, puts_repairs_first};
+use edgeward_cluster::{Tactics, View, is_disk_lost, is_lost};
 use edgeward_paxos::{Configuration, Intents, Member, Reach};
 use edgeward_topology::NodeState;
 
@@ -56,7 +56,7 @@ pub fn is_endangered(intents: &Intents, view: View) -> bool {
 /// Whether a starved node is one of the last disks of an endangered partition, so that nobody can lead without it.
 pub(crate) fn is_indispensable(intents: &Intents, view: View) -> bool {
     let is_other = |member| member != view.me() && !is_disk_lost(member, view);
-    (puts_repairs_first(view) && is_endangered(intents, view))
+    (Tactics::of(view).takes_shortcuts && is_endangered(intents, view))
         && !intents.floor().configuration.is_election_quorum(is_other)
 }
 

@@ -9,7 +9,7 @@
 //!
 //! One that [cannot heal](edgeward_cluster::losses()) would be a lasting failure in each of its groups, so it is replaced.
 
-use edgeward_cluster::{Instant, Phase, View, puts_repairs_first, timeouts};
+use edgeward_cluster::{Instant, Phase, Rank, View, admits, timeouts};
 use edgeward_partition::Input;
 use edgeward_paxos::Standing;
 use edgeward_schema::{Descriptor, Level, SYSTEM_KEYSPACE};
@@ -109,10 +109,8 @@ impl Healing {
     /// Asks the registries about the names that it has only reports of. Until they answer, no run's
     /// seal says that it has caught up.
     fn recall_unrecorded(&mut self, partitions: &mut Partitions, view: View) {
-        if view.now() < self.recall_at
-            || *view.phase() != Phase::Serving
-            || view.standing() != Standing::Old && puts_repairs_first(view)
-        {
+        let rank = if view.standing() == Standing::Old { Rank::Endangered } else { Rank::Routine };
+        if view.now() < self.recall_at || *view.phase() != Phase::Serving || !admits(rank, view) {
             return;
         }
         self.recall_at = view.now() + timeouts::STALL;

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, has_unjudged_loss, puts_repairs_first, timeouts};
+use edgeward_cluster::{Instant, Rank, View, admits, has_unjudged_loss, timeouts};
 use edgeward_paxos::{
     Acceptor, Era, Gaps, Intents, Member, Moment, Neighbours, Sealed, Sighting, Standing, Testimony,
 };
@@ -183,7 +183,7 @@ impl Reports {
             let has_other_disk = progress.reported != Some(view.peers().member(*node));
             let is_due = view.now() >= progress.ask_at;
             let is_stale = stale.contains(node)
-                || for_repairs.contains(node) && (is_due || !puts_repairs_first(view));
+                || for_repairs.contains(node) && (is_due || admits(Rank::Routine, view));
             let may_say_more = |disk| {
                 has_silent && is_held_up && may_do_without()
                     || progress.is_unsound_successor && neighbours.needs_sound_mates()
@@ -445,7 +445,8 @@ impl Progress {
         let is_pressing = self.is_unsound_successor || view.standing() == Standing::Old;
         let longest = if is_pressing && view.is_near(from.node) { SLOWEST } else { SLOWEST_REPEAT };
         // A whole report is much work for a node that is short of CPU.
-        let rest = if puts_repairs_first(view) { view.margin(&[from]) * 4 } else { Duration::ZERO };
+        let rest =
+            if admits(Rank::Routine, view) { Duration::ZERO } else { view.margin(&[from]) * 4 };
         self.ask_at = view.now() + wait.max(rest).clamp(timeouts::STALL / 2, longest);
     }
 

@@ -23,6 +23,27 @@ fn every_source_file_says_what_it_is_for_and_is_short() -> Result<()> {
     Ok(())
 }
 
+/// Other work names its rank, or takes a limit from the scheduler.
+#[test]
+fn only_the_scheduler_and_admission_read_the_pressure() -> Result<()> {
+    const READERS: [&str; 3] =
+        ["shard/src/scheduler/", "cluster/src/admission.rs", "cluster/src/lib.rs"];
+    // The first two work out the header's flag, and the detector counts the peers that set it.
+    const WRITERS: [&str; 3] =
+        ["shard/src/shard.rs", "cluster/src/cluster.rs", "peers/detector.rs"];
+    for name in ["cluster", "partition", "shard", "node", "server"] {
+        for path in files(&format!("crates/{name}/src"), "rs")? {
+            let (text, path) = (fs::read_to_string(&path)?, path.to_string_lossy());
+            let is_among = |files: &[&str]| files.iter().any(|it| path.contains(it));
+            let reads = text.contains("Supply")
+                || text.contains("supply(")
+                || text.contains("puts_repairs_first") && !is_among(&WRITERS);
+            ensure!(!reads || is_among(&READERS), "{path} must ask `admits`, or take an allowance");
+        }
+    }
+    Ok(())
+}
+
 fn files(folder: &str, extension: &str) -> Result<Vec<PathBuf>> {
     let entries = WalkDir::new(Path::new(ROOT).join(folder)).into_iter();
     let entries = entries.filter_entry(|entry| entry.file_name() != "node_modules");

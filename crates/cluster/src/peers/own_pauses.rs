@@ -39,7 +39,7 @@ pub struct OwnPauses {
 
 impl OwnPauses {
     /// Whether the node has lately stood still again and again.
-    pub fn is_starved(&self, now: Instant) -> bool {
+    pub(crate) fn is_starved(&self, now: Instant) -> bool {
         // The margin outlasts the starving by up to a minute, so the last pause must be recent too.
         now < self.judge_from + SLOW_HEARTBEAT && self.has_been_starved(now)
     }
@@ -56,12 +56,12 @@ impl OwnPauses {
 
     /// Whether many of its peers put repairs first, and it or most of them have lately been late. They
     /// then probably share their cores with it, and the time that it has to spare is theirs.
-    pub fn is_among_starved(&self) -> bool {
+    pub(crate) fn is_among_starved(&self) -> bool {
         self.is_among_starved
     }
 
     /// Whether it, or most of its peers, have been short of CPU in the last few seconds.
-    pub fn is_shortage_recent(&self, now: Instant) -> bool {
+    pub(crate) fn is_shortage_recent(&self, now: Instant) -> bool {
         // Margins renew that time for as long as they fade, so the last delay must be recent too.
         now + (SHORTAGE_LASTS - RECENT_SHORTAGE) < self.shortage_until
             && (self.on_time_for(now) < RECENT_SHORTAGE || self.are_most_still_late)

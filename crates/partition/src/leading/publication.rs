@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Event, Instant, ms, puts_repairs_first, registrars};
+use edgeward_cluster::{Event, Instant, Rank, admits, ms, registrars};
 use edgeward_schema::creation::is_birth;
 use edgeward_schema::{Announcement, Descriptor, PeerMessage};
 use edgeward_topology::NodeId;
@@ -92,7 +92,7 @@ impl Publication {
             return;
         }
         self.publish_at = NEVER;
-        if !is_confirmed || puts_repairs_first(env.view()) {
+        if !is_confirmed || !admits(Rank::Routine, env.view()) {
             self.publish_at = env.now() + PUBLISH_AGAIN_AFTER;
         } else if self.urgency == Urgency::Prompt {
             self.publish(env);

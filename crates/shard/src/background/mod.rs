@@ -6,17 +6,12 @@ mod checkpoint_schedule;
 mod evict;
 mod idleness;
 mod lost_disks;
-mod outages;
 mod placements;
-mod routine_limit;
 mod scrub;
 mod tally;
 mod tidying;
 
-use std::time::Duration;
-
-use edgeward_cluster::timeouts::PACED_ELECTIONS;
-use edgeward_cluster::{Instant, PeerChange, Phase, Stats, View, ms, puts_repairs_first};
+use edgeward_cluster::{Instant, PeerChange, Rank, Stats, View, admits, ms};
 use edgeward_paxos::{Member, PartitionId};
 use edgeward_schema::GroupMask;
 use edgeward_schema::{Address, Health, Scrub};
@@ -26,17 +21,13 @@ use census::Census;
 use checkpoint::Checkpointer;
 use evict::Evictor;
 use idleness::Idleness;
-use outages::Outages;
 use placements::Placements;
 use scrub::Scrubber;
 
 use crate::partitions::{Index, Partitions};
 use crate::routing::Router;
-use crate::scheduler::{Class, Left, STEP};
+use crate::scheduler::{Allowance, Class, Left, STEP};
 use crate::traffic::Traffic;
-
-/// A stopping neighbour's clients go on arriving for about this long after it has gone.
-const TAKEOVER_LASTS: Duration = ms(3000);
 
 pub(crate) struct Background {
     census: Census,
@@ -45,13 +36,11 @@ pub(crate) struct Background {
     placements: Placements,
     scrubber: Scrubber,
     evictor: Evictor,
-    outages: Outages,
     second_at: Instant,
     /// A tick has allowed the scrubber one step.
     may_scrub: bool,
-    /// Whether repairs came first at the last tick.
+    /// Whether routine work was refused at the last tick.
     has_put_work_off: bool,
-    taking_over_until: Instant,
 }
 
 impl Background {
@@ -64,11 +53,9 @@ impl Background {
             placements,
             scrubber,
             evictor,
-            outages: Outages::default(),
             second_at: now,
             may_scrub: false,
             has_put_work_off: false,
-            taking_over_until: now,
         }
     }
 
@@ -111,57 +98,39 @@ impl Background {
         self.census.abstains_in()
     }
 
-    /// Whether the elections that no request waits for had better wait for the clients.
-    fn must_give_way(&self) -> bool {
-        self.placements.are_clients_held_back() && !self.census.has_found_lost_disks()
-    }
-
-    /// How far the rest of a class's work must give way to clients.
+    /// The rank of what a class has left to do. The backlog never gives way: it has been sent already, and
+    /// a node that took it slowly would only fall behind.
     pub(crate) fn left_in(
         &self,
         class: Class,
-        is_busy_with_outage: bool,
+        allowance: &Allowance,
         partitions: &Partitions,
         view: View,
     ) -> Left {
-        let is_deferrable = match class {
-            Class::Sweep => self.census.is_deferrable(),
-            Class::Timers | Class::Checkpoint | Class::Snapshots => true,
-            Class::Placement => !partitions.usage().quota().is_for_saturation(),
-            _ => false,
-        };
-        if is_deferrable && is_busy_with_outage && self.must_give_way() {
-            Left::Deferrable
-        } else if self.can_wait(class, is_busy_with_outage, partitions, view) {
-            Left::Unawaited
-        } else {
-            Left::Work
-        }
+        let is_in_time = |since| view.now() < allowance.elections_due_at(since);
+        Left::Work(match class {
+            _ if self.census.has_found_lost_disks() => Rank::Endangered,
+            Class::Sweep if self.census.is_for_failure() => Rank::Awaited,
+            Class::Sweep if !self.census.is_deferrable() => return Left::Due,
+            Class::Elections
+                if partitions.elections().unawaited_since().is_some_and(is_in_time) =>
+            {
+                return Left::Due;
+            }
+            Class::Placement if partitions.usage().quota().is_for_saturation() => Rank::Clients,
+            Class::Backlog | Class::Elections | Class::Eviction => Rank::Awaited,
+            Class::Sweep
+            | Class::Timers
+            | Class::Placement
+            | Class::Snapshots
+            | Class::Checkpoint
+            | Class::Scrub => Rank::Routine,
+        })
     }
 
-    /// Whether the rest of a class's work must give way to clients. These classes are a storm's sources.
-    /// The backlog is not: it has been sent already, and a node that took it slowly would only fall behind.
-    fn can_wait(
-        &self,
-        class: Class,
-        is_busy_with_outage: bool,
-        partitions: &Partitions,
-        view: View,
-    ) -> bool {
-        let gives_way = is_busy_with_outage && !self.census.has_found_lost_disks();
-        match class {
-            Class::Sweep => gives_way && !self.census.is_for_failure(),
-            Class::Timers => gives_way,
-            Class::Elections => {
-                // A zone that returns brings its leaders back, and a storm of its own.
-                let changed_at = self.outages.changed_at().unwrap_or_default();
-                let is_in_time =
-                    |since: Instant| view.now() - since.max(changed_at) < PACED_ELECTIONS;
-                (gives_way || self.must_give_way())
-                    && partitions.elections().unawaited_since().is_some_and(is_in_time)
-            }
-            _ => false,
-        }
+    /// Recent requests a second, as leader.
+    pub(crate) fn rate(&self) -> f32 {
+        self.placements.rate()
     }
 
     pub(crate) fn disks_under_repair(&self, view: View) -> impl Iterator<Item = Member> + use<'_> {
@@ -172,20 +141,8 @@ impl Background {
         self.census.is_after_failure(now)
     }
 
-    /// Whether another zone is dark, or has lately come back.
-    pub(crate) fn is_after_outage(&self, view: View) -> bool {
-        self.outages.is_under_way(view)
-    }
-
-    /// Whether it may be getting the leaders and the clients of a neighbour that stops, or of a zone
-    /// that has gone or come back.
-    pub(crate) fn is_taking_over(&self, now: Instant) -> bool {
-        now < self.taking_over_until || self.outages.shifts_load(now)
-    }
-
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
         self.census.on_peer_changed(change, view);
-        self.outages.on_peer_changed(change, view);
     }
 
     /// Pages have been read for the partition at `index`.
@@ -215,14 +172,13 @@ impl Background {
 
     pub(crate) fn on_tick(
         &mut self,
-        window: u32,
+        allowance: &Allowance,
         router: &mut Router,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         let (now, is_well) = (view.now(), view.health() == Health::Well);
-        let has_time = is_well && !view.is_short_of_cpu(view.me().node);
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
@@ -238,54 +194,49 @@ impl Background {
                 traffic.shrink();
             }
         }
-        self.placements.on_tick(window, view);
-        self.may_scrub = has_time;
-        let is_leaving = |node| view.peers().is_leaving(node) && view.peers().is_node_up(node);
-        if view.topology().zone(view.zone()).nodes.iter().copied().any(is_leaving) {
-            self.taking_over_until = now + TAKEOVER_LASTS;
-        }
-        if self.has_put_work_off && !puts_repairs_first(view) {
+        self.may_scrub = is_well && allowance.may_scrub();
+        let puts_work_off = !admits(Rank::Routine, view);
+        if std::mem::replace(&mut self.has_put_work_off, puts_work_off) && !puts_work_off {
             // The elections that have waited have no timer.
             self.census.hurry();
         }
-        self.has_put_work_off = puts_repairs_first(view);
     }
 
-    /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn to hand off.
     pub(crate) fn place(
         &mut self,
-        is_calm: bool,
+        allowance: &Allowance,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        // What a stopping node does not hand off needs an election, which costs more.
-        let is_calm = is_calm && (!puts_repairs_first(view) || *view.phase() == Phase::Leaving);
         let (is_urgent, has_lost_disks) =
             (self.census.has_urgent_repairs(), self.census.has_found_lost_disks());
         let turns = if has_lost_disks { STEP / 2 } else { 1 };
         let has_placed = (0..turns)
-            .all(|_| self.placements.step((is_calm, is_urgent), partitions, traffic, view))
-            || is_calm && self.placements.relieve(partitions, traffic, view);
-        has_placed | self.placements.spread_news(has_lost_disks, partitions, traffic, view)
+            .all(|_| self.placements.step(is_urgent, allowance, partitions, traffic, view))
+            || self.placements.relieve(allowance, partitions, traffic, view);
+        has_placed
+            | self.placements.spread_news(has_lost_disks, allowance, partitions, traffic, view)
     }
 
     pub(crate) fn sweep(
         &mut self,
+        allowance: &Allowance,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.census.step(self.must_give_way(), partitions, traffic, view)
+        self.census.step(allowance, partitions, traffic, view)
     }
 
     pub(crate) fn checkpoint(
         &mut self,
+        allowance: &Allowance,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.checkpointer.step(partitions, traffic, view)
+        self.checkpointer.step(allowance, partitions, traffic, view)
     }
 
     pub(crate) fn evict(

@@ -1,6 +1,6 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
-use edgeward_cluster::View;
+use edgeward_cluster::{Rank, View, admits};
 use edgeward_partition::{Input, Partition};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Failure, Health, Operation, Request, SnapshotStep};
@@ -8,7 +8,7 @@ use edgeward_schema::{Failure, Health, Operation, Request, SnapshotStep};
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
-use crate::routing::gives_way_to_repairs;
+use crate::routing::rank_of;
 use crate::traffic::Traffic;
 
 /// Whether requests may leave the admission queue. Snapshots give way to them, and never the reverse.
@@ -41,7 +41,8 @@ pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failu
         }
         _ => false,
     };
-    (gives_way_to_repairs(request, view) && !is_let_in()).then_some(Failure::Overloaded)
+    let is_admitted = admits(Rank::Clients, view) || admits(rank_of(request), view);
+    (!is_admitted && !is_let_in()).then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

@@ -23,7 +23,7 @@ mod sealed;
 mod sweeps;
 
 use edgeward_cluster::{
-    Instant, TICK, View, first_successor, may_find_detours_late, puts_repairs_first, successors,
+    Instant, Rank, TICK, View, admits, first_successor, may_find_detours_late, successors,
     timeouts, unavailable,
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
@@ -275,7 +275,7 @@ impl Router {
                         );
                     }
                 }
-            } else if let Some(id) = self.inquiries.poll_turn(puts_repairs_first(view)) {
+            } else if let Some(id) = self.inquiries.poll_turn(!admits(Rank::Routine, view)) {
                 if let Some(index) = partitions.table().find(id) {
                     let (task, inquiries) = (DirectoryTask::Inquire, &mut self.inquiries);
                     directory_tasks::start(task, index, inquiries, partitions, traffic, view);
@@ -337,7 +337,7 @@ impl Router {
         let elsewhere = cached.clone().filter(is_elsewhere);
         let is_behind = Some(pending.heard_of()) > own_ballot && !pending.has_waited();
         if matches!(pending.operation(), Operation::Changes { .. })
-            && gives_way_to_repairs(pending.request(), view)
+            && !admits(rank_of(pending.request()), view)
             && (own.is_some() || cached.is_some())
         {
             return pass_to_known_leader(key, elsewhere.or(own), &mut self.locator, traffic, view);
@@ -509,13 +509,12 @@ impl Router {
     }
 }
 
-/// A node that must put repairs first still serves the directory and the registries, which repairs ask.
+/// Repairs and other requests wait for the directory and the registries.
 #[inline]
-pub(crate) fn gives_way_to_repairs(request: &Request, view: View) -> bool {
+pub(crate) fn rank_of(request: &Request) -> Rank {
     let address = &request.address;
-    puts_repairs_first(view)
-        && **address.keyspace() != *SYSTEM_KEYSPACE
-        && !is_registry(address.name())
+    let is_awaited = **address.keyspace() == *SYSTEM_KEYSPACE || is_registry(address.name());
+    if is_awaited { Rank::Awaited } else { Rank::Clients }
 }
 
 fn generation(partition: &Partition) -> u32 {

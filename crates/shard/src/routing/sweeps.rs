@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View, ms, puts_repairs_first};
+use edgeward_cluster::{Instant, Rank, View, admits, ms};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, is_birth};
 use edgeward_schema::issued::is_registry;
@@ -81,7 +81,7 @@ impl Sweeps {
         if self.is_asking
             || self.registries.is_empty()
             || view.health() != Health::Well
-            || puts_repairs_first(view)
+            || !admits(Rank::Routine, view)
             || !traffic.requests().has_room(view.settings().memory.requests())
         {
             return;

@@ -5,22 +5,22 @@
 //! While work is left over, the quantum is the time that went on everything else since the last turn.
 //! So each class keeps its share of the thread however heavy the load is, or however little CPU the
 //! node gets.
+//!
+//! **Work says what it is, and never asks how the node is.** The [`Gauge`] measures the pressure, the
+//! [`Allowance`] turns it into limits, and each class gives the [`Rank`] of what it has left.
 
-use std::ops::RangeInclusive;
+mod allowance;
+mod outages;
+mod pressure;
+mod routine_limit;
+
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, Rank};
 
-/// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
-const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
-/// The most for the work of repairs, while those come first. A starved node's input alone takes so long
-/// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
-const LONGEST_FOR_REPAIRS: Duration = ms(300);
-/// The most for work that gives way to clients. The messages that it sends cost this node and its peers
-/// several times as much again.
-const LONGEST_FOR_UNAWAITED: Duration = ms(8);
-/// The most for such work while clients are being held back, if nothing is due by any time.
-const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
+pub(crate) use allowance::Allowance;
+use allowance::QUANTUM;
+pub(crate) use pressure::Gauge;
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
 /// clock is read once for all of them.
@@ -46,26 +46,14 @@ pub(crate) enum Class {
     Elections,
 }
 
-impl Class {
-    fn serves_repairs(self) -> bool {
-        !matches!(self, Self::Checkpoint | Self::Eviction | Self::Scrub)
-    }
-
-    /// Whether every repair passes through it, so that the slowest of these sets the pace.
-    fn makes_repairs(self) -> bool {
-        matches!(self, Self::Backlog | Self::Placement | Self::Elections)
-    }
-}
-
 /// What a class may have left to do after a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Left {
     Nothing,
-    /// Only work that must give way to clients, and for which a small share will do.
-    Deferrable,
-    /// Only work that must give way to clients.
-    Unawaited,
-    Work,
+    /// Routine work that is due by some time, so that the smallest share will not do.
+    Due,
+    /// The highest rank of what is left.
+    Work(Rank),
 }
 
 /// The classes in the order in which they run, each with its share. The shard's input has 100.
@@ -80,9 +68,6 @@ const SHARES: [(Class, u32); 9] = [
     (Class::Scrub, 5),
     (Class::Elections, 50),
 ];
-
-/// The share of each class that [makes repairs](Class::makes_repairs), while those come first.
-const FOR_REPAIRS: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -99,7 +84,7 @@ impl Scheduler {
     /// Gives each class its time, and at least one step. `step` does a little of a class's work.
     pub(crate) fn run(
         &mut self,
-        repairs_first: bool,
+        allowance: &Allowance,
         stopwatch: Stopwatch,
         mut step: impl FnMut(Class) -> Left,
     ) {
@@ -107,15 +92,11 @@ impl Scheduler {
         let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
         let mut is_behind = false;
         for (class, share) in SHARES {
-            let (is_pressing, began) = (repairs_first && class.serves_repairs(), now);
-            let share = if repairs_first && class.makes_repairs() { FOR_REPAIRS } else { share };
+            let (share, began) = (allowance.share(class, share), now);
             loop {
                 let longest = match step(class) {
                     Left::Nothing => break,
-                    _ if is_pressing => LONGEST_FOR_REPAIRS,
-                    Left::Deferrable => LONGEST_FOR_DEFERRABLE,
-                    Left::Unawaited => LONGEST_FOR_UNAWAITED,
-                    Left::Work => *QUANTUM.end(),
+                    left => allowance.quantum(class, left),
                 };
                 now = stopwatch();
                 if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
@@ -142,13 +123,13 @@ mod tests {
         let (mut scheduler, clock, mut used) = (Scheduler::default(), Cell::new(0), [0; N]);
         for _ in 0..turns {
             clock.update(|now| now + input_us);
-            scheduler.run(false, &mut || Instant(clock.get()), |class| {
+            scheduler.run(&Allowance::default(), &mut || Instant(clock.get()), |class| {
                 let Some(at) = busy.iter().position(|it| *it == class) else {
                     return Left::Nothing;
                 };
                 clock.update(|now| now + STEP_US);
                 used[at] += STEP_US;
-                Left::Work
+                Left::Work(Rank::Awaited)
             });
             assert_eq!(scheduler.is_behind(), N > 0);
         }

@@ -29,6 +29,7 @@ const REPAIRS_PER_ROUTINE: u32 = 4;
 const LONGEST_NEWS_SPACING: Duration = ms(20);
 
 /// Routine handoffs start while fewer than this many are under way.
+#[derive(Clone, Copy)]
 pub(super) struct RoutineLimit(f32);
 
 impl Default for RoutineLimit {
