@@ -151,6 +151,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One scheduler for background work](one-scheduler.md): shares of a measured time, in place of counts that guessed how fast a machine is.
 - [One measure of pressure](pressure.md): a ration for clients that lost partitions in `chaos`, and the pace of expiry.
 - [Ranks of work](ranks-of-work.md): one place reads the pressure on a node, and what that leaves undone.
+- [Late with its own work](late-with-its-own-work.md): why a dense node refused its clients while it refilled a wiped disk.
 - [Code that is kept but not shipped](paths-not-taken.md): where to find six designs in the history.
 
 ## Checking and measuring

@@ -92,7 +92,7 @@ impl Tactics {
 /// Whether the node lacks the CPU to serve clients while it repairs so many replicas of its own.
 pub fn lacks_cpu_to_repair(replicas: u64, view: View) -> bool {
     let (pauses, now) = (view.peers().own_pauses(), view.now());
-    pauses.is_starved(now)
+    pauses.is_starved(now) && !pauses.were_own_work()
         || pauses.is_among_starved() && (replicas > FEW_REPAIRS || pauses.is_shortage_recent(now))
 }
 
@@ -100,6 +100,6 @@ pub fn lacks_cpu_to_repair(replicas: u64, view: View) -> bool {
 pub(crate) fn lacks_cpu_for_peers(view: View) -> bool {
     let pauses = view.peers().own_pauses();
     let is_behind = |it: PeerStatus| it.is_up && view.load(it.node).is_behind_with_repairs;
-    (pauses.has_been_starved(view.now()) || pauses.is_among_starved())
+    (pauses.has_been_starved(view.now()) && !pauses.were_own_work() || pauses.is_among_starved())
         && view.peers().monitored().any(is_behind)
 }

@@ -45,6 +45,7 @@ mod settings;
 mod slow_disks;
 mod strain;
 mod sync_waits;
+mod thread_use;
 mod time;
 pub mod timeouts;
 mod view;
@@ -81,6 +82,7 @@ pub use settings::{PlacementSettings, Settings};
 pub use slow_disks::SlowDisks;
 pub use strain::Strain;
 pub use sync_waits::vote_wait;
+pub use thread_use::ThreadUse;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{
     RoomFor, View, facts, is_shut_out, may_find_detours_late, may_lack_catalog, zone_disks,

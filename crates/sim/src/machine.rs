@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use edgeward_node::{
     Client, Descriptor, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult,
-    Phase, Request, Room, Ruling, SATURATED_US, Settings, Ticket, Trace,
+    Phase, Request, Room, Ruling, SATURATED_US, Settings, ThreadUse, Ticket, Trace,
 };
 use edgeward_paxos::{PartitionId, Record};
 use edgeward_storage::simulated::Drive;
@@ -411,7 +412,8 @@ impl Cluster {
             let totals = node.status().totals;
             let (then, before) = std::mem::replace(measured, (now, totals.writes + totals.reads));
             let rate = (measured.1 - before) * 1000 * MS / (now - then);
-            node.handle_busy(rate * u64::from(SATURATED_US) / full_rate);
+            let busy = Duration::from_micros(rate * u64::from(SATURATED_US) / full_rate);
+            node.handle_thread_use(ThreadUse::Busy(busy));
         }
     }
 
@@ -433,7 +435,11 @@ impl Cluster {
         };
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.faults.turn_gap(id).map_or(self.plan.step_time, |gap| gap / 100);
+        let toil = self.faults.turn_gap(id).filter(|_| self.faults.has(id, Harm::Toil));
         let node = &mut self.running(id).node;
+        if let Some(elapsed) = toil.map(Duration::from_micros) {
+            node.handle_thread_use(ThreadUse::Ran { running: elapsed, elapsed });
+        }
         node.set_room(free_bytes, |_| room);
         if is_leaving {
             node.leave(now);

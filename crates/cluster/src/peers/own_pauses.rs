@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::response_time::Margin;
+use crate::thread_use::LateTurns;
 use crate::time::{Instant, TICK};
 use crate::timeouts::{HEARTBEAT, SLOW_HEARTBEAT, STALL};
 
@@ -35,6 +36,7 @@ pub struct OwnPauses {
     is_among_starved: bool,
     /// Likewise.
     are_most_still_late: bool,
+    late_turns: LateTurns,
 }
 
 impl OwnPauses {
@@ -47,6 +49,15 @@ impl OwnPauses {
     /// The same, until its margin has faded. A full link does not count.
     pub(crate) fn has_been_starved(&self, now: Instant) -> bool {
         self.margin.shows_cpu_shortage(now)
+    }
+
+    /// Whether it had a core during its late turns, so that nothing but its own work made them late.
+    pub(crate) fn were_own_work(&self) -> bool {
+        self.late_turns.were_own_work()
+    }
+
+    pub(super) fn late_turns_mut(&mut self) -> &mut LateTurns {
+        &mut self.late_turns
     }
 
     /// For how long it has taken all its turns on time.
@@ -101,6 +112,7 @@ impl OwnPauses {
             shortage_until,
             is_among_starved: false,
             are_most_still_late: false,
+            late_turns: LateTurns::default(),
         }
     }
 

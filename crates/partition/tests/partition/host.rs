@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Cluster, Instant, Now, Past, Phase, Quota, Route, Settings, first_floor, ms,
+    Cluster, Instant, Now, Past, Phase, Quota, Route, Settings, ThreadUse, first_floor, ms,
 };
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, RequestKey, ShardView};
 use edgeward_paxos::{Ballot, Configuration, Member, Message, Outbox, Replica};
@@ -207,7 +207,7 @@ impl Host {
             self.cluster.on_frame(&header, &[], Route::Direct);
         }
         self.cluster.header(Load { partitions: 1, ..Load::default() });
-        (0..10).for_each(|_| self.cluster.on_busy(u16::MAX));
+        (0..10).for_each(|_| self.cluster.on_thread_use(ThreadUse::Busy(ms(100))));
         self.requests.1 = Quota::new(1e6, self.cluster.view());
     }
 

@@ -4,6 +4,9 @@
 //! and too much for one that dozens of nodes share.
 
 use std::thread::{self, ThreadId};
+use std::time::Duration;
+
+use edgeward_node::ThreadUse;
 
 /// A thread that runs for more of the time than this has too little slack for a burst.
 const MOST_RUNNING_PERCENT: u64 = 60;
@@ -41,6 +44,13 @@ impl ThreadTimes {
             let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
             elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
         })
+    }
+
+    /// For how long it ran in that time.
+    pub(super) fn ran_since(self, earlier: Self, elapsed_us: u64) -> Option<ThreadUse> {
+        let running = Duration::from_micros(self.running_us.saturating_sub(earlier.running_us));
+        let elapsed = Duration::from_micros(elapsed_us);
+        (self.thread == earlier.thread).then_some(ThreadUse::Ran { running, elapsed })
     }
 
     /// How long an input waited for the thread's work in that time: the chance that it found the

@@ -38,6 +38,8 @@ pub enum Harm {
     /// The process gets a turn only once in this many milliseconds, and each step of its background
     /// work takes a hundredth of that.
     Starve(u64),
+    /// With [`Self::Starve`]: the process has a core, and it is its own work that makes its turns so long.
+    Toil,
     /// Frames between the nodes and these others are lost.
     Cut(Nodes, Way),
     /// Links to all other nodes go down and up, for this many milliseconds each.

@@ -2,6 +2,7 @@
 //! leaves only when the thread has paid for the whole turn.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use edgeward_client::api::ReplyBatch;
 use edgeward_flow::Lateness;
@@ -210,7 +211,8 @@ impl Server {
         let Report { at, turns, work, is_slow, .. } = self.report;
         if now >= at + SECOND {
             // As the server reckons it: the chance of finding the thread at work, times a turn.
-            self.node.handle_busy(work * work / (turns.max(1) * (now - at)));
+            let busy = Duration::from_micros(work * work / (turns.max(1) * (now - at)));
+            self.node.handle_thread_use(node::ThreadUse::Busy(busy));
             let write_backlog_bytes = self.node.status().stats.memory.write_backlog_bytes as usize;
             self.report = Report { at: now, turns: 0, work: 0, is_slow, write_backlog_bytes };
         }

@@ -111,6 +111,27 @@ fn a_node_that_is_short_of_cpu_puts_a_lost_disk_that_has_no_successor_before_its
     cluster.finish()
 }
 
+/// As on a node with a million replicas, whose repairs fill its turns.
+#[test]
+fn a_node_that_is_late_with_its_own_work_serves_its_clients_while_it_repairs()
+-> Result<(), Violation> {
+    for has_core in [false, true] {
+        let (mut cluster, [late, _, wiped]) = one_zone(false)?;
+        lose_disk_beyond_repair(&mut cluster, wiped);
+        cluster.inflict(Harm::Starve(150).on(late));
+        if has_core {
+            cluster.inflict(Harm::Toil.on(late));
+        }
+        cluster.wait(5000)?;
+        assert!(cluster.node(late).expect("it runs").status().stats.at_risk.endangered > 0);
+        let refusal = (!has_core).then_some(Failure::Overloaded);
+        assert_eq!(cluster.try_put(late, 0)?.err(), refusal);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// The other two go on committing, but each declaration of a repair is lost.
 fn lose_disk_beyond_repair(cluster: &mut Cluster, node: NodeId) {
     (0..20_000).for_each(|_| cluster.lay(Ambush { step: Step::Declare, blow: Blow::Lose }));
