@@ -15,15 +15,16 @@ use bytes::Bytes;
 use edgeward_link::Alarm;
 use edgeward_local::Launcher;
 use edgeward_topology::NodeId;
+use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use tokio::task::JoinSet;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::bins::{second, whole_seconds};
+use crate::bins::second;
 use crate::climb::Climb;
 use crate::clock::Clock;
-use crate::load::{even_value, key_bytes, poisson_gap_us};
+use crate::load::{even_value, key_bytes, poisson_gap_us, put_key};
 use crate::machine::{pin_thread, usage};
 use crate::plan::{Plan, SECOND_US};
 use crate::scenario::Steps;
@@ -77,9 +78,9 @@ pub(crate) fn climb(
     let launcher = Launcher::new()?;
     let (members, addresses) = Members::start(&launcher, folder, cores)?;
     let leader = runtime()?.block_on(find_leader(&addresses))?;
-    let offer = |targets: &[String], writes_per_s: f64| {
+    let offer = |targets: &[String], writes_per_s: f64, until_us: u64| {
         let clock = Clock::default().from(Clock::default().now_us() + SECOND_US / 2);
-        let load = Load { plan, clock, threads, writes_per_s };
+        let load = Load { plan, clock, threads, writes_per_s, until_us };
         thread::scope(|scope| {
             let send = |target: &str| {
                 pin_thread(load_cores)?;
@@ -87,15 +88,15 @@ pub(crate) fn climb(
             };
             let targets = targets.iter().cycle().take(threads);
             let senders: Vec<_> = targets.map(|it| scope.spawn(move || send(it))).collect();
-            let cpu = members.sample_cpu(clock, plan.measured.end);
+            let cpu = members.sample_cpu(clock, until_us);
             let mut tallies = senders.into_iter().map(|it| it.join().expect("it does not panic"));
             tallies.try_fold(cpu, |all, tally| anyhow::Ok(all.merge(tally?)))
         })
     };
     let climb = |targets: &[String]| {
         eprintln!("sending to {} of its members", targets.len());
-        let seconds = whole_seconds(&plan.steady);
-        Climb::run(settings, FIRST_WRITES_PER_S, &seconds, |rate| offer(targets, rate))
+        let offer = |rate, until_us| offer(targets, rate, until_us);
+        Climb::run(settings, FIRST_WRITES_PER_S, &plan.steady, offer)
     };
     let (direct, spread) = (climb(&[leader])?.0, climb(&addresses)?.0);
     Ok(std::cmp::max_by(direct, spread, |a, b| a.max_per_s().total_cmp(&b.max_per_s())))
@@ -164,6 +165,7 @@ struct Load<'a> {
     clock: Clock,
     threads: usize,
     writes_per_s: f64,
+    until_us: u64,
 }
 
 impl Load<'_> {
@@ -180,16 +182,17 @@ impl Load<'_> {
                     .time(Measure::Steady(Series::LocalWrite), done_us.map(|at_us| at_us - due_us));
             }
         };
-        let keys = plan.partitions.len() as u32 * plan.scenario.partitions.median_keys;
-        while due_us < plan.measured.end {
+        let choice = WeightedIndex::new(plan.partitions.iter().map(|it| it.writes_per_s))?;
+        while due_us < self.until_us {
             clock.wait(&mut alarm, due_us).await;
             tally.time(Measure::Lateness, Some(clock.now_us() - due_us));
             while let Some(put) = puts.try_join_next() {
                 count(&mut tally, put?);
             }
             if puts.len() < OUTSTANDING_MAX / self.threads {
-                let put =
-                    Put { key: key_bytes(rng.random_range(0..keys)), value: even_value(&mut rng) };
+                let number = choice.sample(&mut rng) as u32;
+                let key = number * plan.partition(number).keys + put_key(plan, number, &mut rng);
+                let put = Put { key: key_bytes(key), value: even_value(&mut rng) };
                 let answer = call::<Put, ()>(channel.clone(), "/etcdserverpb.KV/Put", put);
                 puts.spawn(async move { (due_us, answer.await.ok().map(|()| clock.now_us())) });
             } else {

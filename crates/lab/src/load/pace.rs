@@ -8,15 +8,25 @@ pub(crate) struct Pace {
     factor: f64,
     spike: Range<u64>,
     spike_factor: f64,
+    /// The load ends then, unless the plan has ended it.
+    until_us: u64,
 }
 
 impl Pace {
     pub(crate) fn even(factor: f64) -> Self {
-        Self { factor, spike: 0..0, spike_factor: 1.0 }
+        Self { factor, spike: 0..0, spike_factor: 1.0, until_us: u64::MAX }
     }
 
     pub(crate) fn with_spike(spike: Range<u64>, spike_factor: f64) -> Self {
-        Self { factor: 1.0, spike, spike_factor }
+        Self { factor: 1.0, spike, spike_factor, until_us: u64::MAX }
+    }
+
+    pub(crate) fn until(self, until_us: u64) -> Self {
+        Self { until_us, ..self }
+    }
+
+    pub(crate) fn until_us(&self) -> u64 {
+        self.until_us
     }
 
     pub(super) fn factor(&self) -> f64 {

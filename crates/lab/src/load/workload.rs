@@ -3,6 +3,7 @@
 //! Every partition has the same layout: an inventory, then counters, then the keys that puts,
 //! deletes and most reads choose among.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -38,11 +39,14 @@ const NEW_KEYS: u32 = 256;
 const SCAN_KEYS: u32 = 10;
 const FILL_KEYS_PER_WRITE: usize = 128;
 
+/// The first so many keys are spelled once, and not for each request.
+const SPELLED_KEYS: Key = 1024;
+
 /// Values are slices of this, which costs the lab nothing and cannot be compressed.
-static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
+static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let mut noise = vec![0; 32 * LARGEST_VALUE_BYTES];
     SmallRng::from_os_rng().fill_bytes(&mut noise);
-    noise.into()
+    noise
 });
 
 /// A transaction. Each put has its value beside it.
@@ -76,9 +80,8 @@ impl Draft {
 
 pub(super) fn write(plan: &Plan, number: u32, rng: &mut SmallRng) -> Draft {
     let put_to = |key, value| Draft { conditions: Vec::new(), actions: vec![put(key, value)] };
-    if plan.scenario.load.mix == Mix::Puts {
-        let key = FIRST_KEY + rng.random_range(0..plan.partition(number).keys);
-        return put_to(key, even_value(rng));
+    if plan.scenario.load.mix != Mix::Game {
+        return put_to(put_key(plan, number, rng), even_value(rng));
     }
     if happens(plan.scenario.load.largest_value_share, rng) {
         return put_to(new_key(plan, number, rng), noise(LARGEST_VALUE_BYTES, rng));
@@ -92,6 +95,14 @@ pub(super) fn write(plan: &Plan, number: u32, rng: &mut SmallRng) -> Draft {
         75..85 => Draft::single(count(rng)),
         85..90 => count_and_read(popular_key(plan, number, rng), rng),
         _ => Draft::single(Action::Delete(popular_key(plan, number, rng))),
+    }
+}
+
+/// The key of a put, in a mix that has nothing else.
+pub(crate) fn put_key(plan: &Plan, number: u32, rng: &mut SmallRng) -> Key {
+    match plan.scenario.load.mix {
+        Mix::Puts => FIRST_KEY + rng.random_range(0..plan.partition(number).keys),
+        Mix::UnevenPuts | Mix::Game => popular_key(plan, number, rng),
     }
 }
 
@@ -201,13 +212,23 @@ pub(crate) fn even_value(rng: &mut SmallRng) -> Bytes {
     noise(MEDIAN_VALUE_BYTES, rng)
 }
 
+/// Each thread walks through the noise in order, so that a value is in the cache when it is hashed.
 fn noise(length: usize, rng: &mut SmallRng) -> Bytes {
-    let start = rng.random_range(0..=NOISE.len() - length);
-    NOISE.slice(start..start + length)
+    thread_local!(static NEXT: Cell<usize> = Cell::new(rand::random_range(0..NOISE.len())));
+    let drawn = rng.random_range(0..=NOISE.len() - length);
+    let next = NEXT.get() + drawn % 256;
+    let start = if next + length <= NOISE.len() { next } else { drawn % LARGEST_VALUE_BYTES };
+    NEXT.set(start + length);
+    Bytes::from_static(&NOISE[start..start + length])
 }
 
 pub(crate) fn key_bytes(key: Key) -> Bytes {
-    format!("key-{key:08x}").into()
+    static SPELLED: LazyLock<Vec<String>> =
+        LazyLock::new(|| (0..SPELLED_KEYS).map(spell).collect());
+    fn spell(key: Key) -> String {
+        format!("key-{key:08x}")
+    }
+    SPELLED.get(key as usize).map_or_else(|| spell(key).into(), |it| it.as_bytes().into())
 }
 
 /// A key that the lab never wrote comes out as one that no check expects.

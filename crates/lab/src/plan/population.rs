@@ -110,7 +110,7 @@ fn hot_share(scenario: &Scenario) -> f64 {
 }
 
 fn pull(scenario: &Scenario, sites: usize) -> Vec<f64> {
-    if scenario.load.mix == Mix::Puts || sites == 1 {
+    if scenario.load.mix != Mix::Game || sites == 1 {
         return vec![1.0; sites];
     }
     let busiest = (BUSIEST_SITE_OVER_MEAN / sites as f64).min(0.6);
@@ -128,7 +128,7 @@ fn rates(scenario: &Scenario, rng: &mut StdRng) -> Vec<f64> {
     let mut draws: Vec<f64> = (hot..count).map(|_| rng.sample(StandardNormal)).collect();
     draws.sort_by(|a, b| b.total_cmp(a));
     let weight = |draws: &[f64], sigma: f64| draws.iter().map(|z| (sigma * z).exp()).sum::<f64>();
-    let mut sigma = 0.0..if load.mix == Mix::Game { 2.0 } else { 0.0 };
+    let mut sigma = 0.0..if load.mix == Mix::Puts { 0.0 } else { 2.0 };
     while sigma.end - sigma.start > 0.002 {
         let middle = f64::midpoint(sigma.start, sigma.end);
         let busiest = &draws[..(count / 100).saturating_sub(hot)];

@@ -22,7 +22,7 @@ pub(crate) const MAX_ZONES: usize = 24;
 pub(crate) struct Scenario {
     pub(crate) name: String,
     pub(crate) description: String,
-    /// How long the load is measured, or each step of it.
+    /// How long the load is measured. With steps, how long a rate must be held.
     pub(crate) duration_s: f64,
     /// How long it runs before that.
     pub(crate) warm_up_s: f64,
@@ -148,6 +148,8 @@ pub(crate) enum Mix {
     Game,
     /// Puts of 200 bytes, spread evenly over partitions of one size.
     Puts,
+    /// The same puts, with the game's skew among partitions and among their keys.
+    UnevenPuts,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,6 +171,8 @@ pub(crate) struct Moves {
 pub(crate) struct Steps {
     /// Each step's rate over the one before.
     pub(crate) factor: f64,
+    /// How long each rate is measured during the search for the one to hold.
+    pub(crate) step_s: f64,
     /// A rate is sustained while the writes' p99 is under this.
     pub(crate) p99_ms: f64,
     /// Whether etcd is then given the same, if it is installed.
@@ -245,6 +249,7 @@ impl Scenario {
         self.matches.iter().try_for_each(Matches::validate)?;
         if let Some(steps) = &self.steps {
             ensure!(steps.factor > 1.0 && load.writes_per_s > 0.0, "the steps must rise");
+            ensure!(steps.step_s > 0.0, "steps.step_s must be positive");
             ensure!(self.faults.is_empty(), "a scenario with steps cannot have faults");
         }
         Ok(())
