@@ -43,4 +43,4 @@ The targets of 220 µs for `peak` and 500 for `quiet-zone` are far off, and chea
 
 ## Later
 
-The profile now has trades, and as many moves for each write as rush hour. We did not compare it with the old one. [Own appends](own-appends.md) has the figures of such a build, made with conda-forge's `llvm-tools` 22.1.2.
+The profile now has trades, and as many moves for each write as rush hour. We did not compare it with the old one. conda-forge's `llvm-tools` 22.1.2 has a matching `llvm-profdata`.
