@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use edgeward_schema::Pauses;
+
+use super::habit::Habits;
 use super::response_time::Margin;
 use crate::thread_use::LateTurns;
 use crate::time::{Instant, TICK};
@@ -37,6 +40,7 @@ pub struct OwnPauses {
     /// Likewise.
     are_most_still_late: bool,
     late_turns: LateTurns,
+    habits: Habits,
 }
 
 impl OwnPauses {
@@ -58,6 +62,11 @@ impl OwnPauses {
 
     pub(super) fn late_turns_mut(&mut self) -> &mut LateTurns {
         &mut self.late_turns
+    }
+
+    /// The pauses that it expects to go on having.
+    pub(crate) fn expected(&self, now: Instant) -> Pauses {
+        self.habits.expected(now)
     }
 
     /// For how long it has taken all its turns on time.
@@ -113,6 +122,7 @@ impl OwnPauses {
             is_among_starved: false,
             are_most_still_late: false,
             late_turns: LateTurns::default(),
+            habits: Habits::new(now),
         }
     }
 
@@ -146,6 +156,7 @@ impl OwnPauses {
         }
         let gap = now - std::mem::replace(&mut self.turn_at, now);
         self.congested_until.take_if(|until| *until <= now);
+        self.habits.on_turn(gap, now);
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);
