@@ -176,7 +176,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses requests as overload"
-          description: "Give it --io-threads, or add a node at its site."
+          description: "Give it up to four cores, or add a node at its site."
       - alert: EdgewardBadLink
         expr: edgeward_peers_detoured > 0
         for: 5m

@@ -35,8 +35,8 @@ pub struct Config {
     pub listen_host: Option<IpAddr>,
     /// Where to serve the monitoring routes in plain HTTP, besides the client address.
     pub metrics_address: Option<String>,
-    /// Threads for connections. With none, they share the node's thread.
-    pub io_threads: usize,
+    /// Only tests choose.
+    pub threads: Threads,
     /// The most connections of clients that have shown a token.
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.
@@ -45,6 +45,17 @@ pub struct Config {
     pub vm_clock: PathBuf,
     /// A file of [`edgeward_link::Rules`]. Without one, no fault can be injected.
     pub faults: Option<PathBuf>,
+}
+
+/// When a node's connections, TLS and encoding have a thread of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Threads {
+    /// While the node's is full, if a core is free.
+    ByLoad,
+    /// At any load.
+    Apart,
+    /// They gain it and lose it many times a second.
+    Restless,
 }
 
 /// What the client port offers to clients that do not trust the cluster's authority.

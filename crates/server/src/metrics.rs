@@ -139,6 +139,7 @@ pub(crate) struct Metrics {
     pub(crate) disk_free_bytes: Gauge,
     pub(crate) disk_low: Gauge,
     pub(crate) nap: Gauge,
+    pub(crate) connections_apart: Gauge,
     pub(crate) busy: Gauge,
     pub(crate) certificate_expiry: Gauge,
     pub(crate) authority_expiry: Gauge,
@@ -304,6 +305,7 @@ impl Metrics {
             ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
             ("disk_low", "Whether that is too little", &self.disk_low),
             ("nap_microseconds", "How long a busy node gathers input between turns", &self.nap),
+            ("connections_apart", "Whether they have their own thread", &self.connections_apart),
             ("busy_microseconds", "How long an input waits for the node's other work", &self.busy),
             (
                 "certificate_expiry_seconds",

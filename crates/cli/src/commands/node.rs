@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use edgeward_node::{Level, MemoryBudget, PlacementSettings, Settings};
 use edgeward_server::{
-    AllowedOrigin, Birth, Config, LEAST_MEMORY_MB, PublicAccess, PublicCertificateFiles,
+    AllowedOrigin, Birth, Config, LEAST_MEMORY_MB, PublicAccess, PublicCertificateFiles, Threads,
     default_memory_budget,
 };
 use edgeward_topology::METRICS_PORT;
@@ -64,10 +64,6 @@ struct Public {
 
 #[derive(clap::Args)]
 struct Tuning {
-    /// Threads for connections, TLS and encoding. With none, the node's own thread does that work,
-    /// which costs the least CPU; add some when that thread nears a full core
-    #[arg(long, env = "EDGEWARD_IO_THREADS", value_name = "COUNT", default_value_t = 0)]
-    io_threads: u8,
     /// The node's memory budget [default: its cgroup's limit, or else 4096]
     #[arg(long, env = "EDGEWARD_MEMORY_MB", value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u32).range(i64::from(LEAST_MEMORY_MB)..))]
@@ -120,6 +116,12 @@ struct Testing {
     /// Inject the faults in this JSON file, which is read again on SIGHUP
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Keep the connections on another thread, as under a heavy load
+    #[arg(long)]
+    apart_threads: bool,
+    /// Move the connections to another thread and back many times a second
+    #[arg(long)]
+    restless_threads: bool,
     /// Never collect old intents, to show how elections then creep outward
     #[arg(long)]
     no_collect: bool,
@@ -165,7 +167,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         public: args.public.into(),
         listen_host: args.listen_host,
         metrics_address: args.metrics_address,
-        io_threads: tuning.io_threads.into(),
+        threads: match (testing.restless_threads, testing.apart_threads) {
+            (true, _) => Threads::Restless,
+            (_, true) => Threads::Apart,
+            _ => Threads::ByLoad,
+        },
         max_connections: tuning.max_connections,
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         vm_clock: tuning.vm_clock,

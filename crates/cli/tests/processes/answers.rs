@@ -563,7 +563,7 @@ async fn a_parcel_stops_a_deletion_and_its_receipt_does_not() {
 /// A node of a test build stops if its turn takes a request that is newer than the turn's time.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_write_is_stamped_with_a_time_from_before_it_arrived() {
-    let cluster = TestCluster::running(1, &["--io-threads", "2"]);
+    let cluster = TestCluster::running(1, &["--apart-threads"]);
     let lock_often = async |chest: u32| {
         let chest = cluster.client().await.partition("local", format!("chest-{chest}"));
         for _ in 0..100 {

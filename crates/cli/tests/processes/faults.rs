@@ -43,8 +43,24 @@ async fn killing_every_node_at_once_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn killing_every_node_at_once_loses_nothing_with_io_threads() {
-    check_killing_every_node(&["--io-threads", "2"]).await;
+async fn killing_every_node_at_once_loses_nothing_with_threads_apart() {
+    check_killing_every_node(&["--apart-threads"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_whose_connections_keep_changing_threads_lose_nothing_when_killed_or_stopped() {
+    let (cluster, load) = loaded(&["--restless-threads"]).await;
+    for wanted in [1.0, 0.0] {
+        cluster.until_metric(LEADER, "connections_apart", |apart| apart == wanted);
+    }
+    cluster.until_settled();
+    cluster.kill(LEADER).unwrap();
+    load.advance(20);
+    cluster.start_and_wait();
+    cluster.until_settled();
+    assert!(cluster.terminate(NodeId(1)).unwrap().success());
+    load.advance(20);
+    load.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -25,6 +25,39 @@ pub(super) struct ThreadTimes {
     waiting_us: u64,
 }
 
+/// A stretch of the thread's time.
+#[derive(Default)]
+pub(super) struct Period {
+    start_us: u64,
+    times_at_start: Option<ThreadTimes>,
+    turns: u64,
+}
+
+impl Period {
+    /// Counts a turn, and says how long the period has lasted.
+    pub(super) fn on_turn(&mut self, now_us: u64) -> u64 {
+        self.turns += 1;
+        now_us.saturating_sub(self.start_us)
+    }
+
+    /// Begins the next period, and gives the one that has ended to `judge`.
+    pub(super) fn end<T>(
+        &mut self,
+        now_us: u64,
+        judge: impl FnOnce(ThreadTimes, ThreadTimes, u64, u64) -> Option<T>,
+    ) -> Option<T> {
+        let times = ThreadTimes::of_this_thread();
+        let next = Self { start_us: now_us, times_at_start: times, turns: 0 };
+        let Self { start_us, times_at_start, turns } = std::mem::replace(self, next);
+        judge(times?, times_at_start?, now_us - start_us, turns)
+    }
+
+    /// Begins the next period without asking the kernel, so that neither is judged.
+    pub(super) fn skip(&mut self, now_us: u64) {
+        *self = Self { start_us: now_us, ..Self::default() };
+    }
+}
+
 impl ThreadTimes {
     /// `None` if the kernel keeps no such account.
     pub(super) fn of_this_thread() -> Option<Self> {
@@ -44,6 +77,11 @@ impl ThreadTimes {
             let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
             elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
         })
+    }
+
+    /// For how long it has waited for a core since `earlier`.
+    pub(super) fn waiting_us_since(self, earlier: Self) -> u64 {
+        self.waiting_us.saturating_sub(earlier.waiting_us)
     }
 
     /// For how long it ran in that time.
