@@ -3,6 +3,11 @@
 //! In both cases calls pile up in the client. After a stall the node catches up, so the calls
 //! should wait. Under excess load it never does, so they should fail early. The load is in excess
 //! if the client's demand outruns a node that serves the stream at about its usual rate.
+//!
+//! A hot partition is at its own limit whatever else the node has to do. So no recovery excuses a
+//! stream that is mostly its calls, and a long backlog of them is excess even if it has stopped growing.
+
+use crate::heat::Heat;
 
 /// Rates are compared over periods of this length, or longer if the node does not get to run.
 const PERIOD_US: u64 = 250_000;
@@ -36,6 +41,8 @@ const SLUMP_LASTS_US: u64 = 5_000_000;
 const SPIKE_FACTOR: f32 = 4.0;
 /// Demand must outrun service by this factor, since a few calls are always on their way.
 const BEHIND_FACTOR: f32 = 1.05;
+/// A backlog is long if it has this many calls, and would take longer to serve than a burst lasts.
+const LONG_BACKLOG: f32 = 10_000.0;
 
 /// Compares one stream's demand with what the node takes from it.
 #[derive(Debug, Default)]
@@ -64,6 +71,9 @@ pub(crate) struct Excess {
     behind_since_us: Option<u64>,
     /// Whether the node has been recovering from a failure in this period.
     is_recovering: bool,
+    heat: Heat,
+    /// About how many calls have piled up in the client since it last had to fail any.
+    backlog: f32,
 }
 
 impl Excess {
@@ -75,6 +85,10 @@ impl Excess {
     /// load between streams, so their usual rates say little about it.
     pub(crate) fn note_recovery(&mut self) {
         self.is_recovering = true;
+    }
+
+    pub(crate) fn note_call(&mut self, partition: u64, cost: u32) {
+        self.heat.on_call(partition, cost);
     }
 
     /// Takes the stream's totals, and returns whether the load is in excess.
@@ -143,7 +157,10 @@ impl Excess {
         if stood_still || self.recent_rate < SLOWED_RATE.max(self.usual_rate * BUSY_SHARE) {
             self.slumped_us = now_us;
         }
-        let is_recovering = std::mem::take(&mut self.is_recovering) && is_behind;
+        let is_hot = self.heat.take_is_hot(elapsed_us);
+        let is_recovering = std::mem::take(&mut self.is_recovering) && is_behind && !is_hot;
+        let piled_up = (self.backlog + demand_rate - rate).max(0.0);
+        self.backlog = if self.is_in_excess() { 0.0 } else { piled_up };
         if stood_still || (has_slowed && !is_spike || is_recovering) && !self.is_in_excess() {
             let slowed_us = if stood_still { elapsed_us } else { PERIOD_US };
             self.excused_until_us = (self.excused_until_us + slowed_us).max(now_us) + slowed_us;
@@ -160,6 +177,13 @@ impl Excess {
             now_us <= self.excused_until_us && now_us - self.kept_up_us <= LONGEST_STALL_US;
         let is_outrun = is_behind && !is_excused;
         self.periods_outrun = if is_outrun { self.periods_outrun.saturating_add(1) } else { 0 };
+        // A caller that has too many calls waiting adds one only as another ends.
+        let stands = !is_behind && demand_rate * BEHIND_FACTOR >= rate;
+        if is_hot && stands && self.backlog > LONG_BACKLOG.max(rate * BURST_PERIODS as f32) {
+            (self.periods_outrun, self.behind_since_us) = (BURST_PERIODS, Some(0));
+            self.usual_lead -= self.backlog as i64;
+            self.excused_until_us = self.excused_until_us.min(now_us - 1);
+        }
     }
 }
 
@@ -241,6 +265,32 @@ mod tests {
             excess.update(960 + at * 700, 960 + at * 200, true, (80 + at) * PERIOD_US)
         };
         assert_eq!((1..99).find(is_excess), Some(50));
+    }
+
+    /// Each pair is one period's demand and service, in thousands of calls to so many partitions.
+    fn flood(partitions: u64, is_recovering: bool, periods: &[(u64, u64)]) -> String {
+        let (mut excess, mut totals) = (Excess::new(0), (0, 0));
+        let judge = |(&(demand, taken), period): (&(u64, u64), u64)| {
+            totals = (totals.0 + 1000 * demand, totals.1 + 1000 * taken);
+            (0..1000 * taken).for_each(|call| excess.note_call(call % partitions, 1));
+            is_recovering.then(|| excess.note_recovery());
+            if excess.update(totals.0, totals.1, true, period * PERIOD_US) { 'x' } else { '.' }
+        };
+        periods.iter().zip(1..).map(judge).collect()
+    }
+
+    #[test]
+    fn a_recovery_is_no_excuse_for_a_hot_partition() {
+        assert_eq!(flood(1, true, &[(60, 20); 4]), "..xx");
+        assert_eq!(flood(2, true, &[(60, 20); 4]), "....");
+        assert_eq!(flood(1, true, &[(6, 2); 4]), "....");
+    }
+
+    #[test]
+    fn a_hot_partitions_long_backlog_is_excess_if_it_stands_and_not_if_it_drains() {
+        assert_eq!(flood(1, false, &[(120, 20), (20, 20), (120, 20), (15, 20)]), ".xx.");
+        assert_eq!(flood(1, false, &[(120, 20), (0, 20), (10, 20), (10, 20)]), "....");
+        assert_eq!(flood(1, false, &[(50, 20), (20, 20), (20, 20), (20, 20)]), "....");
     }
 
     #[test]

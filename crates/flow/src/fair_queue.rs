@@ -75,6 +75,12 @@ impl<T> FairQueue<T> {
         item
     }
 
+    /// Takes out all the items of one key.
+    pub(crate) fn take_line(&mut self, key: u64) -> VecDeque<T> {
+        let line = self.lines.remove(&key);
+        line.inspect(|_| self.ring.retain(|other| *other != key)).unwrap_or_default()
+    }
+
     /// Moves items from the front of every line to `expired`, for as long as `is_expired` holds.
     pub fn expire(&mut self, is_expired: impl Fn(&T) -> bool, expired: &mut Vec<T>) {
         self.ring.retain(|key| {

@@ -21,11 +21,18 @@ pub(crate) fn may_start(partitions: &Partitions, view: View) -> bool {
 
 /// Why a request from a client or a peer is refused, if it is.
 #[inline]
-pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Failure> {
+pub(super) fn refusal(
+    request: &Request,
+    disk: &Disk,
+    requests: &mut Requests,
+    view: View,
+) -> Option<Failure> {
     if !view.takes_requests() || disk.is_untrusted() {
         return Some(Failure::NotServing);
     }
-    (!requests.has_room(view.settings().memory.requests())).then_some(Failure::Overloaded)
+    let max_bytes = view.settings().memory.requests();
+    let has_room = requests.has_room(max_bytes) && requests.has_share_for(request, max_bytes);
+    (!has_room).then_some(Failure::Overloaded)
 }
 
 /// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is

@@ -3,6 +3,7 @@
 mod doubts;
 mod gathered;
 mod pending;
+mod shares;
 mod stage_timer;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ pub(crate) use doubts::meant_for_other_run;
 use gathered::Gathered;
 use pending::Sender;
 pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo, TradeAsker};
+use shares::Shares;
 pub(crate) use stage_timer::Vote;
 
 /// More than this is refused as overload.
@@ -28,6 +30,8 @@ pub(crate) struct Requests {
     table: DenseSlotMap<RequestKey, PendingRequest>,
     bytes: usize,
     gathered: Gathered,
+    /// Kept only while the table is fairly full.
+    shares: Option<Shares>,
     /// The number and the size of those that have had to wait for a leader.
     leaderless: (usize, usize),
     /// Those that peers have forwarded, so that a repeat is not taken for another request.
@@ -51,6 +55,20 @@ impl Requests {
 
     pub(crate) fn has_room(&self, max_bytes: usize) -> bool {
         self.table.len() < MAX_REQUESTS && self.bytes < max_bytes
+    }
+
+    /// Whether the request's partition may have more of the table.
+    #[inline]
+    pub(crate) fn has_share_for(&mut self, request: &Request, max_bytes: usize) -> bool {
+        let (count, bytes) = (self.table.len(), self.bytes);
+        let is_under = |parts| count < MAX_REQUESTS / parts && bytes < max_bytes / parts;
+        if is_under(2) {
+            self.shares.take_if(|_| is_under(8));
+            return true;
+        }
+        let count_all = || Shares::of(self.table.values().map(PendingRequest::request));
+        let free = (MAX_REQUESTS.saturating_sub(count), max_bytes.saturating_sub(bytes));
+        self.shares.get_or_insert_with(count_all).admits(request, free)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -83,6 +101,7 @@ impl Requests {
         now: Instant,
     ) -> RequestKey {
         self.bytes += request.size();
+        self.shares.iter_mut().for_each(|shares| shares.add(&request));
         let key = self.table.insert(PendingRequest::new(reply_to, request, now));
         self.forwarded.extend(reply_to.sender().map(|sender| (sender, key)));
         key
@@ -108,6 +127,7 @@ impl Requests {
         let pending = self.table.remove(key)?;
         let size = pending.request().size();
         self.bytes -= size;
+        self.shares.iter_mut().for_each(|shares| shares.remove(pending.request()));
         self.gathered.release(key);
         if pending.was_leaderless() {
             self.leaderless = (self.leaderless.0 - 1, self.leaderless.1 - size);

@@ -3,7 +3,7 @@
 use edgeward_cluster::{TICK, ms};
 use edgeward_paxos::Message;
 use edgeward_schema::{
-    Client, Failure, LogRecord, Operation, Outcome, PeerMessage, Response, Ticket,
+    Address, Client, Failure, LogRecord, Operation, Outcome, PeerMessage, Request, Response, Ticket,
 };
 use edgeward_store::{Action, Body, RequestId, Transaction, Write};
 
@@ -37,6 +37,18 @@ fn a_flood_starts_over_several_turns_and_holds_up_no_other_client_or_peer() {
         other => matches!(other, PeerMessage::Reply(_)),
     };
     assert_eq!((sent.len(), sent.iter().filter(is_modest).count()), (2048, 2));
+}
+
+#[test]
+fn a_flooded_partition_gets_half_of_the_table_and_its_neighbours_find_room() {
+    let mut script = Script::with_hint();
+    let flood = (0..120_000).map(|ticket| (Ticket(ticket), request(read()))).collect();
+    script.shard.on_requests(Client(1 << 16), flood, script.cluster.view());
+    let address = Address::new("local".into(), "bob".into());
+    let neighbour = (Ticket(120_000), Request { address, ..request(read()) });
+    script.shard.on_requests(Client(1 << 16), vec![neighbour], script.cluster.view());
+    let refused = (50_000..120_000).map(|ticket| (ticket, Err(Failure::Overloaded)));
+    assert!(script.answers().into_iter().eq(refused));
 }
 
 #[test]

@@ -97,8 +97,9 @@ impl Stream {
         self.owes_pong |= batch.ping;
         self.credit.on_batch(batch.calls.len(), batch.demand, now);
         let admit = |call: Call| {
-            let (tag, hold) = (call.tag, self.credit.hold(call.encoded_len()));
+            let (tag, size) = (call.tag, call.encoded_len());
             let request = request_of(call, self.origin);
+            let hold = self.credit.hold(request.address.id().0, size);
             last.0 += 1;
             self.unanswered_bytes += request.size();
             let due = arrival + u64::from(request.timeout_ms) * MS;
