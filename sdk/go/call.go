@@ -28,6 +28,8 @@ const (
 	// A node needs longer to say that a call of this size is arriving than a stream does to stall.
 	largeBytes = 4 << 10
 
+	// Most requests fit a buffer of this size.
+	usualBytes = 512
 	// A buffer that has grown beyond this is not used again.
 	maxSpareBytes = 4 << 10
 
@@ -61,6 +63,8 @@ type call struct {
 	operation
 	serial uint64
 	place  place
+	// The call beside it among the dispatcher's arrivals.
+	nextArrival *call
 	// These say where a held or sent call is, and since when a held or parked one has waited.
 	stream *stream
 	queue  *fairQueue
@@ -159,6 +163,7 @@ func (p Partition) run(ctx context.Context, kind kind, id RequestID, timeout tim
 
 func newCall() any {
 	c := &call{timer: time.NewTimer(maxTimeout), done: make(chan result, 1)}
+	c.request = make([]byte, 0, usualBytes)
 	c.timer.Stop()
 	return c
 }

@@ -168,6 +168,34 @@ func TestCallsAreLimitedAndEndWithTheClient(t *testing.T) {
 	})
 }
 
+func TestACrowdOfCallersDoesNotQueueAheadOfTheStreams(t *testing.T) {
+	const crowd = 1000
+	d, started := newDispatcher(nil, 0), make(chan *call, crowd)
+	d.mu.Lock()
+	for range crowd {
+		go func() {
+			c := newCall().(*call)
+			d.start(c)
+			started <- c
+		}()
+	}
+	var calls []*call
+	for patience := time.After(time.Minute); len(calls) < crowd-1; {
+		select {
+		case c := <-started:
+			calls = append(calls, c)
+		case <-patience:
+			t.Fatalf("%d callers wait for the lock", crowd-len(calls))
+		}
+	}
+	d.mu.Unlock()
+	for _, c := range append(calls, <-started) {
+		if result := <-c.done; !errors.Is(result.err, ErrOverloaded) {
+			t.Fatal(result.err)
+		}
+	}
+}
+
 func TestOnlyAnUnansweredPingCountsAgainstANode(t *testing.T) {
 	const ms = time.Millisecond
 	p := keepalive{roundTrip: 2 * ms}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -20,8 +21,16 @@ const slowLinkFor = 2 * time.Second
 // It has no goroutine of its own. Callers, the streams' readers and writers, and their timers enter
 // through start, abandon, close and the methods named handle, which take the lock. All other methods
 // expect it to be held.
+//
+// Only a few goroutines ever wait for that lock, however many calls there are. It is handed on in
+// order, so a stream would otherwise read and write only once for each crowd of callers.
 type dispatcher struct {
-	mu      sync.Mutex
+	mu sync.Mutex
+	// The calls that are yet to be started, the newest first.
+	arrivals atomic.Pointer[call]
+	// A caller whose call has been started takes this before the lock.
+	turnstile sync.Mutex
+
 	routes  *routes
 	leaders *leaders
 	budget  budget
@@ -44,9 +53,36 @@ func newDispatcher(routes *routes, maxCalls int) *dispatcher {
 	}
 }
 
+// start leaves the call to a caller that is waiting for the lock already, if there is one.
 func (d *dispatcher) start(c *call) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	for {
+		before := d.arrivals.Load()
+		if c.nextArrival = before; !d.arrivals.CompareAndSwap(before, c) {
+			continue
+		}
+		if before == nil {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.startArrivals()
+		}
+		return
+	}
+}
+
+func (d *dispatcher) startArrivals() {
+	var oldest *call
+	for c := d.arrivals.Swap(nil); c != nil; {
+		c.nextArrival, oldest, c = oldest, c, c.nextArrival
+	}
+	for now := time.Now(); oldest != nil; {
+		// A call that has failed is its caller's again.
+		c := oldest
+		oldest = c.nextArrival
+		d.begin(now, c)
+	}
+}
+
+func (d *dispatcher) begin(now time.Time, c *call) {
 	d.stats.Calls++
 	c.serial = d.stats.Calls
 	switch {
@@ -55,16 +91,24 @@ func (d *dispatcher) start(c *call) {
 	case len(d.calls) >= d.maxCalls:
 		d.fail(c, newError(ErrOverloaded, ErrRetry, "this client has too many calls under way"))
 	default:
-		d.calls[c.serial], c.since = c, time.Now()
-		if d.route(c.since, c); c.stream != nil {
+		d.calls[c.serial], c.since = c, now
+		if d.route(now, c); c.stream != nil {
 			c.stream.demand++
 		}
 	}
 }
 
+// lockAsCaller takes the lock for a caller that has called start.
+func (d *dispatcher) lockAsCaller() {
+	d.turnstile.Lock()
+	defer d.turnstile.Unlock()
+	d.mu.Lock()
+	d.startArrivals()
+}
+
 // abandon ends a call whose context has ended, unless it has its result already.
 func (d *dispatcher) abandon(c *call, cause error) {
-	d.mu.Lock()
+	d.lockAsCaller()
 	defer d.mu.Unlock()
 	if c.place != ended {
 		d.expire(c, cause)
@@ -83,7 +127,7 @@ func (d *dispatcher) close() {
 }
 
 func (d *dispatcher) handleTimer(c *call) {
-	d.mu.Lock()
+	d.lockAsCaller()
 	defer d.mu.Unlock()
 	now := time.Now()
 	if c.place == ended || now.Before(c.due) {
