@@ -45,6 +45,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A `regional` move in one long round trip](one-round-trip-moves.md): a handoff to a member needs no declaration.
 - [Mending first](mending-first.md): moves wait for a lost disk to be replaced, and elections replace it on their way.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
+- [Moves that pay](moves-that-pay.md): the zone first, a price by size, and leaders that learn from each other.
 - [One placement function](one-placement-function.md): nine rules in one order, in place of six mechanisms.
 - [Hosts](hosts.md): keeping a quorum off one machine, and how a node learns which machine it is on.
 - [Packing leaders](packing-leaders.md): a site is led from as few nodes as its load needs, and how a node measures that.

@@ -1,7 +1,7 @@
 //! Everything that can happen to a partition.
 
 use edgeward_paxos::{Ballot, Configuration, Intents, Member, Message, Report, Snapshot};
-use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
+use edgeward_schema::{Handover, PreVote, SnapshotStep, Stretch};
 use edgeward_store::Version;
 use edgeward_topology::NodeId;
 
@@ -18,8 +18,8 @@ pub enum Input<'a> {
     PreVote(Member, PreVote),
     /// A step in the transfer of a snapshot.
     Snapshot(Member, SnapshotStep),
-    /// The leader is handing off to this node, for this reason.
-    TransferReason(Reason),
+    /// The leader is handing off to this node.
+    Handover(Handover),
     /// The leader wants a checksum of some keys.
     ChecksumWanted(NodeId, Stretch),
     /// A floor and intents that were found outside the protocol, as in the directory.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use edgeward_paxos::{
     Batch, BatchVote, Bulk, Floor, Intents, Member, Message, Moment, PartitionId, Report, Sealed,
 };
+use edgeward_store::Level;
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use super::link::{Loss, Relayed};
 use super::node::{IncarnationRecord, TimeReply};
 use super::restart::{ReportPage, ReportQuestion};
 use super::routing::{Announcement, Forward, Hint, Outcome, Reply};
-use super::state::{Scrub, SnapshotStep, TransferReason};
+use super::state::{Gains, Handover, Scrub, SnapshotStep, TransferReason};
 use crate::Catalog;
 use crate::marks::Keeping;
 
@@ -117,6 +118,8 @@ pub enum PeerMessage {
         peers: Vec<(NodeId, u32)>,
         own: Vec<u32>,
     },
+    /// In place of `TransferReason`, if there are gains to tell. It needs level 4.
+    Handover(PartitionId, Box<Handover>),
 }
 
 /// A point in the snapshots that one node sends to another.
@@ -145,6 +148,15 @@ impl fmt::Display for PeerMessage {
 }
 
 impl PeerMessage {
+    /// As much of `handover` as a cluster at this level can be told.
+    pub fn handover(partition: PartitionId, handover: Handover, level: Level) -> Self {
+        if level >= Level::FOURTH && handover.gains != Gains::default() {
+            Self::Handover(partition, Box::new(handover))
+        } else {
+            Self::TransferReason(partition, Box::new(TransferReason { reason: handover.reason }))
+        }
+    }
+
     /// Whether it concerns the receiving node as a whole, and not one of its partitions.
     #[inline]
     pub fn is_for_node(&self) -> bool {

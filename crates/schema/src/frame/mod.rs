@@ -24,7 +24,7 @@ pub use message::{PeerMessage, StreamMark};
 pub use node::{IncarnationRecord, TimeReply};
 pub use restart::{Bookmark, ReportPage, ReportQuestion};
 pub use routing::{Announcement, Forward, Hint, Outcome, Reply};
-pub use state::{Scrub, SnapshotStep, Stretch, TransferReason};
+pub use state::{Gain, Gains, Handover, Scrub, SnapshotStep, Stretch, TransferReason};
 
 use crate::descriptor::Descriptor;
 

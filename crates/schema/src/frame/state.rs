@@ -28,6 +28,38 @@ pub struct TransferReason {
     pub reason: Reason,
 }
 
+/// What a leader tells the next one, which would like to know it but can do without.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub reason: Reason,
+    pub gains: Gains,
+}
+
+impl From<Reason> for Handover {
+    fn from(reason: Reason) -> Self {
+        Self { reason, gains: Gains::default() }
+    }
+}
+
+/// What following its requests has lately gained a partition: between zones, and between the sites of one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gains {
+    pub zone: Gain,
+    pub site: Gain,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gain {
+    /// How often the evidence for a move has been doubled, because earlier ones did not pay.
+    pub doublings: u8,
+    /// Whether the move before the last one paid.
+    pub paid_before: bool,
+    /// Whether the partition came to this place by following its requests.
+    pub has_followed: bool,
+    /// If so, the requests from here since then, less all others.
+    pub balance: i32,
+}
+
 /// What the members of a partition tell each other to compare their state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Scrub {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use edgeward_node::Operation;
 use edgeward_sim::{Cluster, Harm, Plan, Players, Violation};
-use edgeward_store::Read;
+use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, SiteId, Tolerance, ZoneId};
 
 /// In clusters with three sites to a zone.
@@ -143,6 +143,53 @@ fn a_partition_that_nobody_has_written_for_ten_minutes_follows_its_readers() -> 
 fn a_clear_majority_draws_the_leader_once() -> Result<(), Violation> {
     let mut town = Town::new([2, 3, 1], 5)?;
     assert_eq!(town.play(&[(HOME, 180), (NEXT_ZONE, 420)], 2 * MINUTE)?, [1; 5]);
+    town.cluster.finish()
+}
+
+#[test]
+fn a_majority_at_ten_sites_draws_the_leader_to_its_zone_and_keeps_it() -> Result<(), Violation> {
+    let mut town = Town::new([2, 10, 1], 5)?;
+    let guild: Vec<_> = (10..20).map(|site| (SiteId(site), 78)).chain([(HOME, 420)]).collect();
+    town.play(&guild, MINUTE)?;
+    for _ in 0..12 {
+        assert!(town.leaders().all(|leader| town.cluster.zone_of(leader) == ZoneId(1)));
+        town.play(&guild, 5000)?;
+    }
+    town.cluster.finish()
+}
+
+/// Two players in two zones take turns of 6 s for a minute, and then of 2 s for another. Returns the moves
+/// in each minute.
+fn moves_as_turns_shorten(level: Level) -> Result<[usize; 2], Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.limits.level = level;
+    let (mut town, mut moves) = (Town::from(plan)?, [0; 2]);
+    for (minute, turn_ms) in [(0, 6000), (1, 2000)] {
+        for turn in 0..(MINUTE / turn_ms) as usize {
+            moves[minute] += town.play(&[([NEXT_ZONE, HOME][turn % 2], 1200)], turn_ms)?[0];
+        }
+    }
+    town.cluster.finish().map(|()| moves)
+}
+
+#[test]
+fn a_match_is_followed_only_while_its_turns_are_long_enough() -> Result<(), Violation> {
+    for level in [Level::THIRD, Level::FOURTH] {
+        let [long, short] = moves_as_turns_shorten(level)?;
+        assert!(long == 10 && short <= 2, "{long} and {short} moves at {level:?}");
+    }
+    Ok(())
+}
+
+/// Each move back pays, so the leader at home knows only from the last one that the move before did not.
+#[test]
+fn leaders_learn_from_each_other_not_to_follow_a_visitor() -> Result<(), Violation> {
+    let (mut town, mut moves) = (Town::new([2, 3, 1], 1)?, Vec::new());
+    for _ in 0..6 {
+        moves.push(town.play(&[(NEXT_ZONE, 1200)], 2500)?[0]);
+        town.play(&[(HOME, 1200)], 20_000)?;
+    }
+    assert_eq!(moves, [1, 0, 0, 0, 0, 0]);
     town.cluster.finish()
 }
 
