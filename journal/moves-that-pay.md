@@ -55,3 +55,22 @@ Parts 1 to 4 were not measured one at a time. The first alone decides the guild 
 - A 50 MB partition with one write a second is followed after about a minute. Its owner can ask.
 - The worst patterns are bursts on large partitions, which are followed three or four times before the leaders have learnt, and again as they forget.
 - A move to another zone goes to the site of its last request, and may need a second, near one.
+
+## After a slow spell
+
+**Problem.** One of three nodes had a slow disk for 3 s, and about a fifth of the next 500 follows then took over 15 s. With no fault none did. We blamed the slow start alone, and that was two thirds of it.
+
+| each added to the last; 1,000 partitions on a crowded machine | follows that failed, in each run |
+|---|---|
+| before | 124, 105 |
+| only partitions that the slow node lost wait for its slow start | 32, 36, 36 |
+| a run whose move is refused is kept, and one write from elsewhere ends it | 6 |
+| a leader that is driven from its players is not blamed for their requests | 0, 4 |
+
+The slow start guards against all the lost partitions coming back at once. Others come only as their players do, like asked moves, which never waited. We did not drop it altogether, since a node that is slow only under load would then flap.
+
+A refused run used to be thrown away, but its requests had by then become the place's usual share. So the next run needed up to 24 writes, and stood in the way of any from a third site.
+
+The last few failures were not traced, and the last row is within the noise of the one before. Its test fails without it. The model's tables above are from before these changes, and its tests' limits still hold.
+
+With no fault, on 9 nodes with 1,350 unasked moves a minute, `follow_p99_s` was 7.4, against 6.9 for the last release. That is one run of each.

@@ -26,6 +26,8 @@ enum Given {
     Down(u16, u64),
     /// The node, which is not the leader, has been slow for this many seconds.
     Slow(u16, u64),
+    /// The node was slow until a second ago.
+    Recovered(u16),
     /// The node's last answers were read late.
     Late(u16),
     Wiped(u16),
@@ -208,6 +210,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
                 Given::Slow(it, seconds) if it == node.0 => {
                     (header.load.is_slow, at) = (true, at + (LONG - Duration::from_secs(seconds)));
                 }
+                Given::Recovered(it) if it == node.0 => header.load.is_slow = true,
                 Given::Stopping(it) if it == node.0 => header.health = Health::Leaving,
                 Given::Wiped(it) if it == node.0 => header.from.incarnation = Incarnation(7),
                 _ => {}
@@ -217,6 +220,10 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
         peers.record_incarnations(&[IncarnationRecord { number: 1, member: header.from }]);
         peers.monitor(node, Pace::Fast, at);
         peers.on_header(&header, Route::Direct, at);
+        if givens.iter().any(|it| matches!(it, Given::Recovered(well) if *well == node.0)) {
+            (header.sequence, header.load.is_slow) = (2, false);
+            peers.on_header(&header, Route::Direct, Instant(0) + (LONG - Duration::from_secs(1)));
+        }
         if givens.iter().any(|it| matches!(it, Given::Late(late) if *late == node.0)) {
             header.link.echo_us = Some((Instant(0) + (LONG - Duration::from_millis(200))).0);
             for sequence in 2..5 {
@@ -277,6 +284,9 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Slow(3, 5), Asked(1), Leads(4, 4000)], &[(Move, 5, [0, 5, 6]), (JoinCopyset, 5, [5, 8, 11])]),
         (&[Slow(3, 5), Stopping(0)], &[(Drain, 6, [0, 3, 6])]),
         (&[Slow(0, 5), Members([1, 3, 6])], &[]),
+        // Once it has recovered, only the partitions that had to leave it wait.
+        (&[Recovered(3), Drawn(1)], &[(Follow, 3, [0, 3, 6])]),
+        (&[Recovered(3), Drawn(1), Inherited], &[]),
         // Load.
         (&[Serves(0, 30_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Moved(9)], &[]),

@@ -73,6 +73,8 @@ struct Run<P> {
     /// The length at which it is no longer chance.
     needed: u32,
     since: Instant,
+    /// Then a single request from elsewhere ends it, so that it is in the way of no other.
+    is_named: bool,
 }
 
 impl<P> Default for Contest<P> {
@@ -83,7 +85,9 @@ impl<P> Default for Contest<P> {
 
 impl<P> Contest<P> {
     pub(super) fn after(gain: Gain) -> Self {
-        Self { home: 0.0, unweighed: 0, served: 0, gain, rivals: None }
+        // An earlier leader at this place may have served some of the probation.
+        let served = gain.balance.clamp(0, PROBATION.into()) as u8;
+        Self { home: 0.0, unweighed: 0, served, gain, rivals: None }
     }
 
     pub(super) fn gain(&self) -> Gain {
@@ -148,7 +152,10 @@ impl<P: Copy + Eq> Contest<P> {
             self.record_at_home(counts);
             return None;
         };
-        self.add_to_balance(-i32::from(counts));
+        // The last move is not to blame if the next one is held up.
+        let is_held_up =
+            self.rivals.as_ref().and_then(|it| it.run.as_ref()).is_some_and(|it| it.is_named);
+        self.add_to_balance(-i32::from(counts && !is_held_up));
         let stakes = stakes(self.gain);
         let fewest = if self.is_on_probation() { RUN_ON_PROBATION } else { 0 };
         let new = || Box::new(Rivals { weights: Vec::new(), run: None });
@@ -161,8 +168,12 @@ impl<P: Copy + Eq> Contest<P> {
         let needed = run.needed.max(stakes.requests());
         // A run that is over must not linger.
         run.length = run.length.min(needed + MOST_BY_CHANCE);
-        let is_believed = run.length >= needed && now - run.since >= stakes.wait();
-        rivals.run.take_if(|_| is_believed).map(|_| origin.site)
+        if run.length < needed || now - run.since < stakes.wait() {
+            return None;
+        }
+        // If the move is refused, the run is named again after each wait.
+        (run.since, run.is_named) = (now, true);
+        Some(origin.site)
     }
 
     /// A site of the place that would have served the requests soonest, if it beats `home` by more
@@ -197,7 +208,7 @@ impl<P> Rivals<P> {
         if let Some(run) = &mut self.run {
             run.length = run.length.saturating_sub(by);
         }
-        self.run.take_if(|run| run.length <= run.reads);
+        self.run.take_if(|run| run.is_named || run.length <= run.reads);
     }
 }
 
@@ -210,19 +221,15 @@ impl<P: Copy + Eq> Rivals<P> {
     }
 
     fn extend_run(&mut self, place: P, counts: bool, home: f32, fewest: u32, now: Instant) {
-        if self.run.as_ref().is_some_and(|run| run.place != place) {
-            self.shorten_run(counts.into());
+        let yields = |run: &Run<P>| run.place != place && (counts || run.length == run.reads);
+        if self.run.as_ref().is_some_and(yields) {
+            self.shorten_run(1);
         }
         let run = self.run.get_or_insert_with(|| {
             let total = home + self.weights.iter().map(|(_, weight)| weight).sum::<f32>();
             let own = self.weights.iter().find(|(it, _)| it.place == place).map_or(0.0, |it| it.1);
-            Run {
-                place,
-                length: 0,
-                reads: 0,
-                needed: beyond_chance(own, total).max(fewest),
-                since: now,
-            }
+            let needed = beyond_chance(own, total).max(fewest);
+            Run { place, length: 0, reads: 0, needed, since: now, is_named: false }
         });
         if run.place == place && (counts || run.reads < READS_IN_RUN) {
             (run.length, run.reads) = (run.length + 1, run.reads + u32::from(!counts));

@@ -17,7 +17,7 @@ use edgeward_schema::{Gain, Gains, Reason};
 use edgeward_topology::{SiteId, ZoneId};
 
 use self::contest::Contest;
-use self::stakes::{Stakes, after_following, aged, price};
+use self::stakes::{Stakes, after_following, after_leaving, aged, price};
 use crate::time::{Instant, ms};
 use crate::view::View;
 
@@ -61,7 +61,9 @@ impl Demand {
             Reason::Followed => Gains { zone: followed(gains.zone), ..Gains::default() },
             // Whoever asked knows more than the past does.
             Reason::Asked => Gains::default(),
-            _ => gains,
+            _ if from == view.site() => gains,
+            _ if is_near => Gains { site: after_leaving(gains.site), ..gains },
+            _ => Gains { zone: after_leaving(gains.zone), ..Gains::default() },
         };
         (self.zones, self.sites) = (Contest::after(zone), Contest::after(site));
     }

@@ -60,6 +60,11 @@ pub(super) fn after_following(last: Gain, price: u32) -> Gain {
     Gain { doublings, paid_before: has_paid, has_followed: true, balance: 0 }
 }
 
+/// Closes the account of the last move with no verdict, since something else has made the leader leave.
+pub(super) fn after_leaving(last: Gain) -> Gain {
+    Gain { doublings: last.doublings, ..Gain::default() }
+}
+
 fn doublings(gain: Gain, price: u32) -> u8 {
     gain.doublings.saturating_add(is_unpaid(gain, price).into()).min(MOST_DOUBLINGS)
 }

@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use edgeward_paxos::Member;
-use edgeward_schema::{Catalog, Reason};
+use edgeward_schema::{Catalog, Gain, Gains, Reason};
 use edgeward_topology::{NodeId, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
@@ -304,6 +304,34 @@ fn an_even_split_seldom_moves_a_partition_more_than_twice_in_ten_minutes() {
     };
     let restless = (0..2000).filter(|seed| moves(*seed) > 2).count();
     assert!(restless <= 10, "{restless} of 2,000");
+}
+
+/// A player at site 1 writes every 2 s, and the leader at site 0 cannot go there. Whenever that ends, or
+/// the player moves on to site 2, the leader must not be slower to follow for having waited.
+#[test]
+fn a_move_that_was_refused_delays_no_other() {
+    let known = knowledge(0);
+    for (refused, then) in (3..40).flat_map(|it| [(it, SiteId(1)), (it, SiteId(2))]) {
+        let mut demand = Demand::new(Instant(0));
+        let mut write = |number: u64, site| {
+            demand.record(site, true, || SMALL, known.view(Instant(number * 2_000_000)))
+        };
+        assert!((0..refused).filter_map(|it| write(it, SiteId(1))).count() > 0);
+        let has_followed = (refused..refused + 3).any(|it| write(it, then) == Some(then));
+        assert!(has_followed, "to {then:?}, after {refused} writes");
+    }
+}
+
+/// It followed a player to site 1, whose node then became slow and passed it to site 0.
+#[test]
+fn a_partition_that_was_driven_from_its_players_is_not_blamed_for_that() {
+    let (known, mut demand) = (knowledge(0), Demand::new(Instant(0)));
+    let site = Gain { has_followed: true, balance: 3, ..Gain::default() };
+    let gains = Gains { site, ..Gains::default() };
+    demand.inherit(gains, SiteId(1), Reason::Relieved, SMALL, known.view(Instant(0)));
+    let write =
+        |at_s: u64| demand.record(SiteId(1), true, || SMALL, known.view(Instant(at_s << 20)));
+    assert_eq!([0, 1, 2].map(write), [None, None, Some(SiteId(1))]);
 }
 
 #[test]
