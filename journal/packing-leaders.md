@@ -84,3 +84,11 @@ The write p99 is under 15 ms only while the hypervisor takes under about 1%. The
 
 We expected three nodes a site to do as well as one, which gave 7.7 / 10.4 and 259 µs in the first sitting. But each of the 36 idle nodes ran for 6 to 9% of the time, and the system calls of one were nearly all for heartbeats.
 So the directory now begins on each site's first node, and spare nodes monitor each other only at the slow pace. We did not measure either change by itself, and the CPU in the tables did not fall with them.
+
+## Arrivals go to the first node until it is busy
+
+In `rush-hour`, spare nodes made 2,960 appends a second, against about 200 in `peak`. A move passed over a site's first node once that lacked room, at 525 µs, and such a node claims room again only after minutes.
+That margin is there so that balancing does not send leaders back and forth. A partition that comes to the site must move anyway, so it now goes to the first node until that is busy, at 700 µs.
+
+A probe of this rule made a third fewer spare appends. Together with one other switch it took the write p99 from 37.6 to 30.1 ms, in one run each. The rule as committed has not been measured in the city.
+The probe also filled a node until it was crowded. We kept the margin for that, since a count that overshoots makes the node shed half of its leaders.

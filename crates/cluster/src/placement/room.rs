@@ -1,8 +1,8 @@
 //! Whether a node has room for more leaders.
 //!
 //! A site's leaders are packed onto its first nodes, because each frame and each sync then carries
-//! more writes. A node is given leaders while it has room, and sheds them only once it is busy or
-//! crowded.
+//! more writes. A node takes those that come to its site until it is busy, and its neighbours' while it
+//! has room. It sheds them only once it is busy or crowded.
 
 use edgeward_schema::{Load, Pauses};
 use edgeward_topology::NodeId;
@@ -21,7 +21,13 @@ const MOST_LEADERS: u32 = 2304;
 const FULL_CACHE_PERCENT: u8 = 90;
 
 pub(super) fn has_room(load: Load) -> bool {
-    load.busy_us < ROOMY_US
+    load.busy_us < ROOMY_US && takes_arrivals(load)
+}
+
+/// Whether a partition that must come to the site anyway should go to this node, rather than wake a
+/// later one. Unlike a move for balance, it needs no margin against being sent back.
+pub(super) fn takes_arrivals(load: Load) -> bool {
+    !is_busy(load)
         && is_well_under(load.partitions, MOST_LEADERS)
         && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
 }

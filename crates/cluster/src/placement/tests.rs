@@ -304,7 +304,9 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Leads(0, 5000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
         // A site's first node with room gets its leaders.
         (&[Asked(3)], &[(Move, 9, [0, 3, 9]), (JoinCopyset, 9, [1, 4, 9])]),
-        (&[Asked(3), Serves(9, 16_000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
+        (&[Asked(3), Serves(9, 19_000)], &[(Move, 9, [0, 3, 9]), (JoinCopyset, 9, [1, 4, 9])]),
+        (&[Asked(3), Leads(9, 2000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
+        (&[Asked(3), Serves(9, 21_000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
         (&[Members([2, 3, 6])], &[(Pack, 0, [0, 3, 6])]),
         (&[Members([2, 3, 6]), Leads(0, 4000)], &[(Pack, 1, [1, 3, 6]), (JoinCopyset, 1, [1, 4, 9])]),
         (&[Members([1, 3, 6]), Serves(0, 16_000)], &[]),
