@@ -80,7 +80,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
 - [A checkpoint that waited for evictions](stalled-checkpoints.md): a seed that left pages behind, and a log that was not cut.
 - [Background writes](background-writes.md): saving continuously and pacing the engine, so that the log's syncs do not wait.
-- [Deltas, or a log of pages](deltas-or-a-page-log.md): two ways to save a small write to a cold leaf, measured and not yet built.
+- [Deltas, or a log of pages](deltas-or-a-page-log.md): two ways to save a small write to a cold leaf, and the patches that were built.
 
 ## Speed and cost
 

@@ -107,7 +107,7 @@ fn keys_without_head(core: &Core, start: &[u8], env: &mut Env) -> Export {
     let mut pages = core.snapshots().spare_pages().into_iter().filter(|page| *page >= first);
     let Some(page) = pages.next() else { return Export::default() };
     let key = if page == first { key } else { &[] };
-    let (export, _) = State::of_page(page).export_spared(key, env.disk());
+    let (export, _) = State::of_page(page, env.disk()).export_spared(key, env.disk());
     let place = |page: PageId, key: &[u8]| Bytes::from([&page.0.to_be_bytes()[..], key].concat());
     let next = export.next.as_ref().map(|key| place(page, key));
     Export { next: next.or_else(|| pages.next().map(|page| place(page, &[]))), ..export }

@@ -4,7 +4,7 @@
 //! miss as seldom as it can: a key is found by its hash in one short array, not by a binary search
 //! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
 
-use crate::codec::Cursor;
+use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
 use crate::limits::MAX_KEY_BYTES;
 use crate::paged::{Content, Kind};
@@ -125,11 +125,23 @@ impl<'a> Record<'a> {
 /// Where a record starts, and a hash of its key.
 #[derive(Clone, Copy)]
 struct Pointer {
+    /// The hash, and perhaps [`IN_PATCH`].
     tag: u16,
     offset: u16,
 }
 
+const IN_PATCH: u16 = 1;
+
 impl Pointer {
+    #[inline]
+    fn has(self, tag: u16) -> bool {
+        self.tag & !IN_PATCH == tag
+    }
+
+    fn is_in_patch(self) -> bool {
+        self.tag & IN_PATCH != 0
+    }
+
     #[inline]
     fn record(self, bytes: &[u8]) -> Record<'_> {
         Record::decode(&mut Cursor(&bytes[self.offset.into()..])).expect("it points at a record")
@@ -137,7 +149,7 @@ impl Pointer {
 }
 
 fn tag(key: &[u8]) -> u16 {
-    xxhash_rust::xxh3::xxh3_64(key) as u16
+    xxhash_rust::xxh3::xxh3_64(key) as u16 & !IN_PATCH
 }
 
 /// Some neighbouring keys. Its page is their records, in order.
@@ -150,12 +162,53 @@ pub(crate) struct Leaf {
     garbage: u32,
     /// Whether `pointers` may be out of the keys' order.
     shuffled: bool,
+    /// Whether it notes how it differs from its page: in its pointers, and in the two fields below.
+    is_patching: bool,
+    /// The size of the records that are in the patch.
+    patched: u16,
+    /// The keys that have been removed, each after its length. Some may have been put again.
+    removed: Box<[u8]>,
+}
+
+/// How a leaf differs from its page: one string of the keys to remove, and then the records to put.
+#[derive(Clone, Default)]
+pub(crate) struct Patch(Box<[u8]>);
+
+impl Patch {
+    fn visit(&self, mut change: impl FnMut(&[u8], Option<&Record>)) -> Option<()> {
+        let mut records = Cursor(&self.0);
+        let mut removed = Cursor(records.string()?);
+        while !removed.is_empty() {
+            change(removed.string()?, None);
+        }
+        while !records.is_empty() {
+            let record = Record::decode(&mut records)?;
+            change(record.key, Some(&record));
+        }
+        Some(())
+    }
+}
+
+impl Content for Patch {
+    const KIND: Kind = Kind::Patch;
+
+    fn encode(&mut self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(Self(bytes.into())).filter(|patch| patch.visit(|_, _| ()).is_some())
+    }
+
+    fn memory(&self) -> usize {
+        self.0.len()
+    }
 }
 
 impl Leaf {
     #[inline]
     fn find(&self, key: &[u8], tag: u16) -> Option<(usize, Record<'_>)> {
-        let tagged = self.pointers.iter().enumerate().filter(|(_, pointer)| pointer.tag == tag);
+        let tagged = self.pointers.iter().enumerate().filter(|(_, pointer)| pointer.has(tag));
         tagged
             .map(|(index, pointer)| (index, pointer.record(&self.bytes)))
             .find(|(_, record)| record.key == key)
@@ -169,7 +222,7 @@ impl Leaf {
     #[inline]
     pub(crate) fn prefetch_key(&self, key: &[u8]) {
         let tag = tag(key);
-        if let Some(pointer) = self.pointers.iter().find(|pointer| pointer.tag == tag) {
+        if let Some(pointer) = self.pointers.iter().find(|pointer| pointer.has(tag)) {
             let rest = &self.bytes[pointer.offset.into()..];
             edgeward_prefetch::slice(&rest[..rest.len().min(USUAL_RECORD_BYTES)]);
         }
@@ -186,9 +239,11 @@ impl Leaf {
             let offset = self.append(record);
             self.pointers.push(Pointer { tag, offset });
             self.shuffled = true;
+            self.add_to_patch(self.pointers.len() - 1, 0, size);
             return None;
         };
         let (displaced, old_size) = (old.displaced(), old.encoded_size());
+        self.add_to_patch(index, old_size, size);
         if size <= old_size {
             record.encode(&mut self.bytes[self.pointers[index].offset.into()..]);
             self.discard(old_size - size);
@@ -210,9 +265,58 @@ impl Leaf {
     pub(crate) fn remove(&mut self, key: &[u8]) -> Option<Displaced> {
         let (index, old) = self.find(key, tag(key))?;
         let (displaced, size) = (old.displaced(), old.encoded_size());
+        if self.is_patching {
+            self.add_to_patch(index, size, 0);
+            let mut removed = std::mem::take(&mut self.removed).into_vec();
+            removed.string(key);
+            self.removed = removed.into();
+        }
         self.pointers.remove(index);
         self.discard(size);
         Some(displaced)
+    }
+
+    #[inline]
+    fn add_to_patch(&mut self, index: usize, old_size: usize, size: usize) {
+        if self.is_patching {
+            let pointer = &mut self.pointers[index];
+            let replaced = if pointer.is_in_patch() { old_size } else { 0 };
+            self.patched = self.patched - replaced as u16 + size as u16;
+            pointer.tag |= IN_PATCH;
+        }
+    }
+
+    /// Notes every change from now on, unless it does already.
+    pub(crate) fn start_patch(&mut self) {
+        self.is_patching = true;
+    }
+
+    pub(crate) fn end_patch(&mut self) {
+        (self.is_patching, self.patched, self.removed) = Default::default();
+        self.pointers.iter_mut().for_each(|pointer| pointer.tag &= !IN_PATCH);
+    }
+
+    /// About how large [`Self::patch`] is, if it notes its changes.
+    pub(crate) fn patch_size(&self) -> Option<usize> {
+        self.is_patching.then(|| usize::from(self.patched) + self.removed.len())
+    }
+
+    pub(crate) fn patch(&self) -> Patch {
+        let mut bytes = Vec::with_capacity(2 + self.removed.len() + usize::from(self.patched));
+        bytes.string(&self.removed);
+        for &pointer in self.pointers.iter().filter(|pointer| pointer.is_in_patch()) {
+            bytes.extend_from_slice(self.encoded(pointer));
+        }
+        Patch(bytes.into())
+    }
+
+    pub(crate) fn apply(&mut self, patch: &Patch) {
+        self.start_patch();
+        let visited = patch.visit(|key, record| match record {
+            Some(record) => _ = self.put(record),
+            None => _ = self.remove(key),
+        });
+        visited.expect("a patch is checked when it is decoded");
     }
 
     fn append(&mut self, record: &Record) -> u16 {
@@ -231,7 +335,8 @@ impl Leaf {
     fn discard(&mut self, size: usize) {
         self.garbage += size as u32;
         if self.garbage as usize > self.size() / 2 {
-            *self = self.copy(&self.pointers);
+            let Self { bytes, pointers, .. } = self.copy(&self.pointers);
+            (self.bytes, self.pointers, self.garbage) = (bytes, pointers, 0);
         }
     }
 
@@ -244,7 +349,7 @@ impl Leaf {
             Pointer { offset, ..pointer }
         };
         let pointers = pointers.iter().map(&mut copy).collect();
-        Self { bytes, pointers, garbage: 0, shuffled: self.shuffled }
+        Self { bytes, pointers, shuffled: self.shuffled, ..Self::default() }
     }
 
     fn encoded(&self, pointer: Pointer) -> &[u8] {
@@ -281,7 +386,7 @@ impl Leaf {
         self.pointers.iter().filter_map(|pointer| pointer.record(&self.bytes).due_ms())
     }
 
-    fn size(&self) -> usize {
+    pub(crate) fn size(&self) -> usize {
         self.bytes.len() - self.garbage as usize
     }
 
@@ -300,6 +405,7 @@ impl Leaf {
 
     /// Gives up the upper half, and the shortest key that divides it from the lower.
     pub(crate) fn split(&mut self) -> (Box<[u8]>, Self) {
+        self.end_patch();
         self.sort();
         let mut size = 0;
         let lower = self.pointers.iter().take_while(|&&pointer| {
@@ -339,10 +445,10 @@ impl Content for Leaf {
             let offset = (bytes.len() - cursor.0.len()).try_into().ok()?;
             pointers.push(Pointer { tag: tag(Record::decode(&mut cursor)?.key), offset });
         }
-        Some(Self { bytes: bytes.to_vec(), pointers, garbage: 0, shuffled: false })
+        Some(Self { bytes: bytes.to_vec(), pointers, ..Self::default() })
     }
 
     fn memory(&self) -> usize {
-        self.bytes.capacity() + self.pointers.capacity() * size_of::<Pointer>()
+        self.bytes.capacity() + self.pointers.capacity() * size_of::<Pointer>() + self.removed.len()
     }
 }

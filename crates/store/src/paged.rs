@@ -3,10 +3,10 @@
 use bytes::Bytes;
 
 use crate::codec::{Cursor, Encode};
-use crate::{Damage, PageId, Pages, Sealed};
+use crate::{Damage, Level, PageId, Pages, Sealed};
 
 /// Content this small may stay in the head, which saves a write now and a read later.
-const INLINE_BYTES: usize = 2048;
+pub(crate) const INLINE_BYTES: usize = 2048;
 
 /// A page's first byte, so that pages of different kinds never have the same bytes.
 #[derive(Clone, Copy)]
@@ -15,6 +15,7 @@ pub(crate) enum Kind {
     Large = 2,
     Run = 3,
     Chunk = 4,
+    Patch = 5,
 }
 
 /// What a page holds once it is decoded. The default must own no memory.
@@ -37,14 +38,22 @@ pub(crate) struct Ledger {
     pub(crate) memory: usize,
     /// How many leaves are not.
     pub(crate) stored_leaves: u32,
-    /// The memory of the pages of the last seal that have since been changed.
+    /// The size of the pages of the last seal that have since been changed, or of their patches.
     pub(crate) rewritten: u32,
+}
+
+impl Ledger {
+    pub(crate) fn rewrite(&mut self, bytes: usize) {
+        self.rewritten = self.rewritten.saturating_add(bytes as u32);
+    }
 }
 
 /// What it takes to load or change a page.
 pub(crate) struct Pager<'a> {
     pub(crate) pages: &'a mut dyn Pages,
     pub(crate) ledger: &'a mut Ledger,
+    /// The state's, or an earlier one.
+    pub(crate) level: Level,
 }
 
 impl Pager<'_> {
@@ -112,7 +121,7 @@ impl<T: Content> Paged<T> {
         Self { place: Place::Memory, content, id: PageId::default() }
     }
 
-    /// The page that holds the content as it now is, if one does.
+    /// The page that holds the content, if one does.
     pub(crate) fn id(&self) -> Option<PageId> {
         (self.place != Place::Memory).then_some(self.id)
     }
@@ -138,7 +147,11 @@ impl<T: Content> Paged<T> {
 
     /// Loads it, if that takes no waiting.
     pub(crate) fn preload(&mut self, pager: &mut Pager) -> Result<Option<&mut T>, Damage> {
-        (self.is_loaded() || pager.pages.is_at_hand(self.id)).then(|| self.load(pager)).transpose()
+        self.is_at_hand(pager).then(|| self.load(pager)).transpose()
+    }
+
+    pub(crate) fn is_at_hand(&self, pager: &mut Pager) -> bool {
+        self.is_loaded() || pager.pages.is_at_hand(self.id)
     }
 
     #[cold]
@@ -160,12 +173,11 @@ impl<T: Content> Paged<T> {
     ) -> Result<R, Damage> {
         self.load(pager)?;
         if let Some(id) = self.id() {
-            let ledger = &mut *pager.ledger;
-            ledger.retired.push(id);
-            ledger.rewritten = ledger.rewritten.saturating_add(self.content.memory() as u32);
+            pager.ledger.retired.push(id);
+            pager.ledger.rewrite(self.content.memory());
         }
         self.place = Place::Memory;
-        Ok(self.edit_unsealed(pager.ledger, change).expect("it is in memory"))
+        Ok(self.edit_keeping_page(pager.ledger, change))
     }
 
     /// Changes the content only if that retires no page.
@@ -175,12 +187,20 @@ impl<T: Content> Paged<T> {
         ledger: &mut Ledger,
         change: impl FnOnce(&mut T) -> R,
     ) -> Option<R> {
-        (self.place == Place::Memory).then(|| {
-            ledger.memory -= self.content.memory();
-            let result = change(&mut self.content);
-            ledger.memory += self.content.memory();
-            result
-        })
+        (self.place == Place::Memory).then(|| self.edit_keeping_page(ledger, change))
+    }
+
+    /// Changes content that is loaded. If it has a page, the caller must save how it differs from that.
+    #[inline]
+    pub(crate) fn edit_keeping_page<R>(
+        &mut self,
+        ledger: &mut Ledger,
+        change: impl FnOnce(&mut T) -> R,
+    ) -> R {
+        ledger.memory -= self.content.memory();
+        let result = change(&mut self.content);
+        ledger.memory += self.content.memory();
+        result
     }
 
     /// Drops the content for good, without loading it.

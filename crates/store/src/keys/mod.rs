@@ -13,7 +13,8 @@ use crate::deadline::{Deadline, Due, NEVER};
 use crate::large::LargeValues;
 use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
 use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES};
-use crate::paged::{Ledger, Paged, Pager, Sealer};
+use crate::paged::{Ledger, Pager, Sealer};
+use crate::patched::PatchedLeaf;
 use crate::{Damage, Item, Level, PageId, Version};
 
 /// A leaf less full than this joins a neighbour, if together they are at most [`MERGED_FILL`].
@@ -33,7 +34,7 @@ struct Branch {
     has_provisional: bool,
     /// How many keys the leaf holds, so that a count loads only the leaves at the ends of its range.
     count: u32,
-    leaf: Paged<Leaf>,
+    leaf: PatchedLeaf,
 }
 
 impl Default for Branch {
@@ -286,7 +287,7 @@ impl Keys {
         pager.ledger.memory += start.len();
         let count = upper.len() as u32;
         branch.count -= count;
-        let leaf = Paged::new(upper, pager.ledger);
+        let leaf = PatchedLeaf::new(upper, pager.ledger);
         self.branches.insert(index + 1, Branch { start, count, leaf, ..Branch::default() });
         self.branches[index + 1].index_again(pager)
     }
@@ -325,7 +326,7 @@ impl Keys {
     }
 
     pub(crate) fn page_ids(&self) -> impl Iterator<Item = PageId> {
-        self.branches.iter().filter_map(|branch| branch.leaf.id()).chain(self.large.page_ids())
+        self.branches.iter().flat_map(|branch| branch.leaf.page_ids()).chain(self.large.page_ids())
     }
 
     /// What the lists take; the ledger counts what they lead to.
@@ -371,7 +372,7 @@ impl Keys {
             let (next_final_ms, count) = (head.number()?.wrapping_sub(1), head.number()?);
             let has_provisional = next_final_ms == 0 || count & HAS_PROVISIONAL != 0;
             let count = (count & !HAS_PROVISIONAL).try_into().ok()?;
-            let leaf = Paged::open(head, ledger)?;
+            let leaf = PatchedLeaf::open(head, ledger)?;
             Some(Branch { start, next_final_ms, has_provisional, count, leaf })
         })?;
         let (large, next_expiry_ms) = (LargeValues::open(head)?, earliest_expiry_ms(&branches));

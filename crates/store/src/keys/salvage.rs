@@ -6,7 +6,8 @@ use super::{Branch, Keys};
 use crate::deadline::Deadline;
 use crate::leaf::Value;
 use crate::limits::{MAX_SCAN_BYTES, MAX_SCAN_ITEMS};
-use crate::paged::{Ledger, Paged, Pager};
+use crate::paged::Pager;
+use crate::patched::PatchedLeaf;
 use crate::{Item, PageId};
 
 const LEAVES_AT_ONCE: usize = 32;
@@ -25,9 +26,9 @@ pub(crate) struct Spared {
 
 impl Keys {
     /// A map of this one page, which may not be a leaf at all.
-    pub(crate) fn of_page(id: PageId, ledger: &mut Ledger) -> Self {
+    pub(crate) fn of_page(id: PageId, pager: &mut Pager) -> Self {
         let mut keys = Self::default();
-        keys.branches[0] = Branch { leaf: Paged::stored(id, ledger), ..Branch::default() };
+        keys.branches[0] = Branch { leaf: PatchedLeaf::of_page(id, pager), ..Branch::default() };
         keys
     }
 

@@ -173,7 +173,7 @@ impl State {
     /// Like [`State::export`] of a damaged state: the keys that can be read, and the ranges that cannot.
     /// The result holds only if every page that it asked for was at hand.
     pub fn export_spared(&mut self, start: &[u8], pages: &mut dyn Pages) -> (Export, Vec<Gap>) {
-        let (contents, mut pager) = (&mut self.contents, Pager { pages, ledger: &mut self.ledger });
+        let (contents, mut pager) = self.parts_even_if_torn(pages);
         let spared = contents.keys.scan_spared(start, &mut pager);
         let ttls = (0..).zip(&spared.items).filter_map(|(at, (_, ttl_ms))| Some((at, (*ttl_ms)?)));
         let provisional_ttls_ms = ttls.collect();
@@ -186,9 +186,10 @@ impl State {
     }
 
     /// For [`State::export_spared`] alone: the keys in one page of a state whose head is lost.
-    pub fn of_page(id: PageId) -> Self {
+    pub fn of_page(id: PageId, pages: &mut dyn Pages) -> Self {
         let mut state = Self::new(Version(0), Retention::default());
-        state.contents.keys = Keys::of_page(id, &mut state.ledger);
+        let (contents, mut pager) = state.parts_even_if_torn(pages);
+        contents.keys = Keys::of_page(id, &mut pager);
         state
     }
 }

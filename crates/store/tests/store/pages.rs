@@ -27,7 +27,7 @@ fn a_tiny_partition_is_all_head() {
     assert_eq!(sealed.added, []);
     assert!(sealed.head.len() < 400, "{}", sealed.head.len());
     let memory = State::open(&sealed.head).unwrap().memory();
-    assert!(memory < 850, "{memory}");
+    assert!(memory < 900, "{memory}");
 }
 
 #[test]

@@ -15,14 +15,20 @@ pub(crate) const RETENTION_MS: u64 = 120_000;
 #[derive(Clone, Default)]
 pub(crate) struct CountedPages {
     pub(crate) stored: MemoryPages,
+    /// Of all pages but patches, which are read only together with their leaves.
     pub(crate) reads: usize,
 }
 
 impl Pages for CountedPages {
     fn read(&mut self, id: PageId) -> Result<Bytes, Damage> {
-        self.reads += 1;
-        self.stored.read(id)
+        let page = self.stored.read(id);
+        self.reads += usize::from(!page.as_ref().is_ok_and(is_patch));
+        page
     }
+}
+
+pub(crate) fn is_patch(page: &Bytes) -> bool {
+    page[0] == 5
 }
 
 pub(crate) struct Replica {
