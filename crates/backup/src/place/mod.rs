@@ -13,6 +13,8 @@ use std::{env, fmt, fs};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Error, ListResult, ObjectStore, ObjectStoreExt};
@@ -24,9 +26,14 @@ use self::bucket::Link;
 pub struct Place {
     store: Arc<dyn ObjectStore>,
     /// A folder has none: it is waited for without limit, and asked only once.
-    link: Option<Arc<Link>>,
+    bucket: Option<Arc<Bucket>>,
     path: Path,
     name: String,
+}
+
+struct Bucket {
+    store: AmazonS3,
+    link: Link,
 }
 
 impl Place {
@@ -43,13 +50,14 @@ impl Place {
         }
         let path = Path::from_absolute_path(resolve(&std::path::absolute(location)?))?;
         let store = Arc::new(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true));
-        Ok(Self { store, link: None, path, name })
+        Ok(Self { store, bucket: None, path, name })
     }
 
     fn in_bucket(location: &str, variables: BTreeMap<String, String>, link: Link) -> Result<Self> {
         let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
-        let (store, link) = (Arc::new(bucket::open(name, variables)?), Some(link.into()));
-        Ok(Self { store, link, path: Path::parse(prefix)?, name: format!("s3://{location}") })
+        let store = bucket::open(name, variables)?;
+        let (bucket, store) = (Some(Bucket { store: store.clone(), link }.into()), Arc::new(store));
+        Ok(Self { store, bucket, path: Path::parse(prefix)?, name: format!("s3://{location}") })
     }
 
     /// The places directly inside, in order of name.
@@ -58,9 +66,10 @@ impl Place {
             it.common_prefixes.iter().filter_map(Path::filename).map(str::to_owned).collect()
         };
         let names =
-            if self.link.is_some() { self.list().await.map(prefixes) } else { self.folders() };
+            if self.bucket.is_some() { self.list().await.map(prefixes) } else { self.folders() };
         let mut names = names.with_context(|| format!("cannot list {self}"))?;
         names.sort();
+        names.dedup();
         Ok(names.iter().map(|name| self.child(name)).collect())
     }
 
@@ -74,13 +83,32 @@ impl Place {
         Ok(folders.filter_map(|it| it.file_name().into_string().ok()).collect())
     }
 
+    /// Each page of a bucket's listing is timed and repeated by itself.
     async fn list(&self) -> Result<ListResult> {
-        self.ask(0, async || self.store.list_with_delimiter(Some(&self.path)).await).await
+        let Some(bucket) = &self.bucket else {
+            return Ok(self.store.list_with_delimiter(Some(&self.path)).await?);
+        };
+        let prefix = (!self.path.is_root()).then(|| format!("{}/", self.path));
+        let page = async |page_token: Option<String>| {
+            let delimiter = Some("/".into());
+            let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+            let list =
+                async || bucket.store.list_paginated(prefix.as_deref(), options.clone()).await;
+            self.ask(0, list).await
+        };
+        let mut all = page(None).await?;
+        while let Some(token) = all.page_token.filter(|it| !it.is_empty()) {
+            let next = page(Some(token)).await?;
+            all.result.common_prefixes.extend(next.result.common_prefixes);
+            all.result.objects.extend(next.result.objects);
+            all.page_token = next.page_token;
+        }
+        Ok(all.result)
     }
 
     /// Makes a request that sends so many bytes.
     async fn ask<T>(&self, bytes: usize, request: impl AsyncFn() -> Result<T, Error>) -> Result<T> {
-        let Some(link) = &self.link else { return Ok(request().await?) };
+        let Some(Bucket { link, .. }) = self.bucket.as_deref() else { return Ok(request().await?) };
         link.persist(async || Ok(link.send(bytes, request()).await??)).await
     }
 
@@ -137,8 +165,8 @@ impl Place {
             }
             Ok(Some(bytes.into()))
         };
-        let read = match &self.link {
-            Some(link) => link.persist(async || download(link).await).await,
+        let read = match self.bucket.as_deref() {
+            Some(Bucket { link, .. }) => link.persist(async || download(link).await).await,
             None => found(async { self.store.get(&path).await?.bytes().await }.await)
                 .map_err(Into::into),
         };

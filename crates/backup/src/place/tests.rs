@@ -148,6 +148,20 @@ async fn a_listing_that_is_cut_short_or_is_an_error_is_asked_for_again() -> Resu
 }
 
 #[tokio::test]
+async fn a_page_of_a_listing_that_fails_is_asked_for_alone() -> Result<()> {
+    let page = |name, more| {
+        let entry = format!("<CommonPrefixes><Prefix>a/{name}/</Prefix></CommonPrefixes>");
+        Act::Say(answer(200, &format!("<ListBucketResult>{entry}{more}</ListBucketResult>")))
+    };
+    let more = "<NextContinuationToken>t</NextContinuationToken>";
+    let busy = || error(503, "SlowDown");
+    let acts = vec![page("b", more), busy(), page("c", more), busy(), page("d", "")];
+    let children = store(acts).await?.0.children().await?;
+    assert_eq!(Vec::from_iter(children.iter().map(Place::file_name)), ["b", "c", "d"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn names_that_no_backup_can_have_are_passed_over() -> Result<()> {
     let entry = |name| {
         format!(
