@@ -261,6 +261,6 @@ Models tested `eefc11e5` and later commits from outside. The finds of earlier te
 | A retry is refused for want of room | [Mended](bugs/a-retry-with-no-room.md), [also for trades](bugs/a-trades-retry-with-no-room.md) |
 | Small gets starve in a full zone | [Mended](bugs/a-retry-with-no-room.md) |
 | One seed's death strands the SDKs | [Mended](bugs/a-detour-tied-to-one-seed.md) |
-| A cut-off seed strands them | [Open and listed](bugs/a-detour-tied-to-one-seed.md#what-is-left) |
+| A cut-off seed strands them | [Mended](bugs/a-detour-tied-to-one-seed.md#a-seed-that-is-cut-off) |
 | Two fresh seeds of the simulator stick | [Open and listed](bugs/two-seeds-that-stuck.md) |
 | A zone's removal strands clients behind a balancer | [Mended](bugs/a-detour-tied-to-one-seed.md) |

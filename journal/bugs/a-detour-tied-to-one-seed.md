@@ -15,6 +15,9 @@ Behind a balancer, calls also failed once the clients' zone had been removed.
 
 **The check.** A second model read the changes to `balancer`, and found them stricter. The two older tests keep their faults and limits, and must now serve new clients too. Only the node that takes the removal differs.
 
-## What is left
+## A seed that is cut off
 
-A model that tested the fix from outside found that all four SDKs stay on the first seed if its node is cut off from its peers. By reading, that node still gives its topology, and so wins every search. That is open. The case `cut-seed` shows it with the Rust client.
+A model that tested the fix from outside found that all four SDKs stayed on the first seed if its node was cut off from its peers. That node still gave its topology, and so won every search.
+
+Such a node now gives it 700 ms late, so the next three seeds are asked first. That mends all four SDKs in one place, and their older releases too. Refusing would also lock out an operator who asks that node alone.
+The test is `a_client_changes_to_another_seed_when_the_first_is_cut_off`. A command that is sent to a cut-off node takes that much longer.

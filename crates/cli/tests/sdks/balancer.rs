@@ -28,15 +28,12 @@ const ONE_ZONE: Setup = Setup { shape: [1, 4, 1], keyspace: "local", balancers: 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_leaves_a_node_that_is_cut_off() -> Result<()> {
-    outlive(ONE_ZONE, |cluster| {
-        let cuts = Cut::around_nodes(&[FIRST], cluster.topology()).into_iter().collect();
-        cluster.set_rules(&Rules { cuts, ..Rules::default() })?;
-        while cluster.metric(FIRST, "edgeward_peers_down")? < 3.0 {
-            std::thread::sleep(std::time::Duration::from_millis(50));
-        }
-        Ok(())
-    })
-    .await
+    outlive(ONE_ZONE, cut_off_first).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_changes_to_another_seed_when_the_first_is_cut_off() -> Result<()> {
+    outlive(Setup { balancers: &[(0, 0), (1, 1)], ..ONE_ZONE }, cut_off_first).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -57,6 +54,15 @@ async fn a_client_changes_to_another_seed_when_the_first_leads_nowhere() -> Resu
 async fn a_client_outlives_the_removal_of_its_zone() -> Result<()> {
     let setup = Setup { shape: [4, 3, 1], keyspace: "regional", balancers: &[(3, 3)] };
     outlive(setup, |cluster| remove(cluster, "z0")).await
+}
+
+fn cut_off_first(cluster: &Cluster) -> Result<()> {
+    let cuts = Cut::around_nodes(&[FIRST], cluster.topology()).into_iter().collect();
+    cluster.set_rules(&Rules { cuts, ..Rules::default() })?;
+    while cluster.metric(FIRST, "edgeward_peers_down")? < 3.0 {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    Ok(())
 }
 
 fn remove(cluster: &Cluster, what: &str) -> Result<()> {

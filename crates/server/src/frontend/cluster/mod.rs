@@ -27,6 +27,7 @@ mod unwritten;
 mod vouching;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use edgeward_api::cluster_server::Cluster;
 use edgeward_api::{self as api, Error, Reason};
@@ -51,6 +52,10 @@ use super::other_nodes::OtherNodes;
 use super::revocations;
 use crate::tls::Tls;
 
+/// A client takes the first seed that answers, and asks the next after 200 ms. So one that can serve
+/// nothing lets a few others go first. It still answers in time for a client that has no other.
+const CUT_OFF_HANDICAP: Duration = Duration::from_millis(700);
+
 pub(super) struct Service {
     pub(super) keys: Arc<Keyring>,
     pub(super) others: Arc<OtherNodes>,
@@ -66,6 +71,9 @@ impl Cluster for Service {
         request: Request<api::GetTopologyRequest>,
     ) -> Answer<api::Topology> {
         let handle = &Caller::provisional(&request)?.handle;
+        if handle.status().is_some_and(|it| it.is_cut_off()) {
+            tokio::time::sleep(CUT_OFF_HANDICAP).await;
+        }
         let catalog = handle.catalog();
         // A client takes the node that answers for its neighbour.
         check_not_removed(&catalog, handle.me())?;
