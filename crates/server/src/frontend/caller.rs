@@ -1,10 +1,12 @@
 //! A client whose token has been verified, and the way from its requests to the node's.
 
+use std::cell::OnceCell;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{Access, Error, Reason, Span, TradeRequest, call, reply};
+use edgeward_flow::Lateness;
 use edgeward_link::now_us;
 use edgeward_node::edition::{self, public_name};
 use edgeward_node::{
@@ -198,15 +200,17 @@ impl Caller {
     pub(super) fn admit(
         &self,
         request: call::Request,
-        timeout: Duration,
+        timeout_ms: u32,
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Admitted, Request), Error> {
         let pool =
             if matches!(request, call::Request::Watch(_)) { Pool::Watches } else { Pool::Calls };
         let (asked, request, issues) = match request {
-            call::Request::Trade(trade) => self.check_trade(trade, timeout, keyspaces, catalog)?,
-            request => self.check((request, Piece::First), timeout, keyspaces, catalog)?,
+            call::Request::Trade(trade) => {
+                self.check_trade(trade, timeout_ms, keyspaces, catalog)?
+            }
+            request => self.check((request, Piece::First), timeout_ms, keyspaces, catalog)?,
         };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
@@ -218,7 +222,7 @@ impl Caller {
     fn check_trade(
         &self,
         mut call: TradeRequest,
-        timeout: Duration,
+        timeout_ms: u32,
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Asked, Request, bool), Error> {
@@ -233,7 +237,9 @@ impl Caller {
         }
         let check = |(number, part)| {
             let piece = if number == 0 { Piece::First } else { Piece::Later };
-            Ok(self.check((call::Request::Transact(part), piece), timeout, keyspaces, catalog)?.1)
+            Ok(self
+                .check((call::Request::Transact(part), piece), timeout_ms, keyspaces, catalog)?
+                .1)
         };
         let parts: Vec<Request> =
             call.parts.drain(..).enumerate().map(check).collect::<Result<_, Error>>()?;
@@ -269,7 +275,7 @@ impl Caller {
     fn check(
         &self,
         (request, piece): (call::Request, Piece),
-        timeout: Duration,
+        timeout_ms: u32,
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Asked, Request, bool), Error> {
@@ -292,8 +298,6 @@ impl Caller {
         let operation = requests::operation(request, now_ms)?;
         let asked = Asked::of(&operation);
         check_id(resolved.published_ms, asked, &operation, &self.handle)?;
-        let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
-        let timeout_ms = self.handle.lateness().time_left_ms(timeout_ms);
         let origin = match asked {
             Asked::Question if self.is_observer || is_registry(address.name()) => NodeId::NOBODY,
             _ => self.origin,
@@ -325,19 +329,21 @@ impl Caller {
         answer
     }
 
+    /// Responses that are finished together share one check of the `token`.
     pub(super) fn finish(
         &self,
         admitted: &Admitted,
         response: Response,
+        token: &OnceCell<Result<(), Error>>,
         catalog: &Catalog,
     ) -> reply::Response {
         self.forget(admitted);
         // A request can wait for long, and must not bring news from after a revocation. A change has
         // been made by now, and its caller is told so, unless that would show what keys hold.
         if (!admitted.changes_things() || answers::shows_values(&response))
-            && let Err(error) = self.check_token(catalog)
+            && let Err(error) = token.get_or_init(|| self.check_token(catalog))
         {
-            return reply::Response::Error(answers::withheld(admitted.asked, error));
+            return reply::Response::Error(answers::withheld(admitted.asked, error.clone()));
         }
         let is_hidden = |name: &String| self.check_keyspace(Access::Read, Some(name)).is_err();
         if answers::other_keyspaces(&response).iter().any(is_hidden) {
@@ -420,7 +426,13 @@ impl Caller {
             self.denials.catch_up(timeout).await;
         }
         let admit = move || {
-            self.admit(request.clone(), left(), &mut Keyspaces::default(), &self.handle.catalog())
+            let timeout_ms = time_left_ms(left(), self.handle.lateness());
+            self.admit(
+                request.clone(),
+                timeout_ms,
+                &mut Keyspaces::default(),
+                &self.handle.catalog(),
+            )
         };
         let (admitted, request) = self.denials.judge(timeout, admit).await?;
         // The client may hang up, which drops this future.
@@ -429,8 +441,13 @@ impl Caller {
         self.spans.get_or_init(|| trace.spans(arrived_us, now_us()));
         self.asked.get_or_init(|| guard.asked);
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
-        self.finish(&admitted, response, &self.handle.catalog()).try_into()
+        self.finish(&admitted, response, &OnceCell::new(), &self.handle.catalog()).try_into()
     }
+}
+
+/// What the node is given of a call's timeout.
+pub(super) fn time_left_ms(timeout: Duration, lateness: Lateness) -> u32 {
+    lateness.time_left_ms(timeout.min(MAX_TIMEOUT).as_millis() as u32)
 }
 
 fn may_have_applied(error: Error, id: RequestId) -> Error {

@@ -3,12 +3,12 @@
 //! The node ends a request on time only once it has taken it in, and only while its own turns are
 //! short. So the stream speaks for a node that is behind, and no call is met with silence.
 
-use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::time::Duration;
 
 use edgeward_flow::Hold;
 use edgeward_link::now_us;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::frontend::caller::Admitted;
@@ -16,12 +16,12 @@ use crate::handle::RESPONSE_GRACE;
 
 /// The least time between two searches for calls that are overdue.
 const SEARCH_GAP_US: u64 = 50_000;
+const SPARE_CALLS: usize = 4;
 const NEVER: u64 = u64::MAX;
 
 pub(super) struct Unanswered {
     /// By the node's tag. A call that has timed out stays, since it holds its room in the node.
-    /// It is a tree, which frees the room of a burst while a watch still waits.
-    calls: BTreeMap<u64, Call>,
+    calls: FxHashMap<u64, Call>,
     last_tag: u64,
     alarm: Pin<Box<Sleep>>,
     alarm_us: u64,
@@ -40,7 +40,7 @@ struct Call {
 impl Unanswered {
     pub(super) fn new() -> Self {
         Self {
-            calls: BTreeMap::new(),
+            calls: FxHashMap::default(),
             last_tag: 0,
             alarm: Box::pin(sleep(Duration::ZERO)),
             alarm_us: NEVER,
@@ -73,6 +73,10 @@ impl Unanswered {
     /// and its arrival if it is traced.
     pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, (Admitted, Hold), Option<u64>) {
         let call = self.calls.remove(&tag).expect("the node answers a call once");
+        // Nobody is charged for the room of a burst, so it must not stay while a watch waits.
+        if self.calls.capacity() > 8 * (self.calls.len() + SPARE_CALLS) {
+            self.calls.shrink_to(self.calls.len() + SPARE_CALLS);
+        }
         (call.tag, (call.admitted, call.hold), call.traced_since_us)
     }
 
