@@ -14,7 +14,7 @@ use edgeward_storage::{Error, Lsn, Reader, Save};
 use rand::rngs::SmallRng;
 
 use crate::disk::{Key, Readers};
-use crate::partitions::{Index, Partitions, adopt_forgotten, withhold_forgotten};
+use crate::partitions::{Index, LARGE_ROW_BYTES, Partitions, adopt_forgotten, withhold_forgotten};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
 
@@ -194,7 +194,9 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             self.run(index, view, Partition::evict)?;
         }
         // Half of the share is left for the followers that find holes once the node serves.
+        // Slots that fit a small row are loaded whatever the share, so saving those would only delay the start.
         if self.partitions.usage().unapplied_bytes() > view.settings().memory.unapplied_slots() / 2
+            && self.partitions.table()[index].unapplied_bytes() > LARGE_ROW_BYTES
         {
             self.run(index, view, |partition, env| partition.handle(Input::Offload, env))?;
         }

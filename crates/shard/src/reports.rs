@@ -278,7 +278,9 @@ impl Reports {
             progress.ask(from.node, era, traffic, view);
             return false;
         }
-        for (id, report) in page.reports {
+        let indexes = Vec::from_iter(page.reports.iter().map(|it| partitions.table().guess(it.0)));
+        for (at, (id, report)) in page.reports.into_iter().enumerate() {
+            partitions.table().look_ahead(&indexes, at, |it, _, step| it.replica().prefetch(step));
             take_report(partitions, id, from, report, traffic, view);
         }
         for (group, is_proven) in page.groups {

@@ -1,7 +1,8 @@
 //! Creating and opening a disk, and the checks between its log and its engine.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use crate::at_once::{AtOnce, both, in_turn};
 use crate::error::unless_full;
 use crate::files::Files;
 use crate::label::{self, Salt};
@@ -53,7 +54,7 @@ pub(crate) fn create(
     salt: Salt,
     layout: Layout,
 ) -> Result<(), Error> {
-    Tables::new(engine, salt).create()?;
+    Tables::new(engine, salt, in_turn).create()?;
     log::create(files, salt, layout)?;
     label::FILES.iter().try_for_each(|name| label::write(&**files, name, label, salt))
 }
@@ -80,15 +81,25 @@ impl Verified {
         files: Arc<dyn Files>,
         layout: Layout,
         owner: Option<(u64, u16)>,
-        open_engine: impl FnOnce() -> Result<Arc<dyn Engine>, Error>,
+        at_once: AtOnce,
+        open_engine: impl FnOnce() -> Result<Arc<dyn Engine>, Error> + Send,
     ) -> Result<Self, Error> {
         let label::Found { label, salt, format, bad_file: bad_label } = label::read(&*files)?;
         if let Some((cluster, node)) = owner {
             label.check_owner(cluster, node)?;
         }
-        let scan = Scan::read(&*files, salt, layout.block)?;
-        let mut tables = Tables::new(open_engine()?, salt);
-        let (stamp, large, damage) = tables.verify()?;
+        let log_error = OnceLock::new();
+        let read_log = || {
+            let scan = Scan::read(&*files, salt, layout.block);
+            scan.inspect_err(|error| _ = log_error.set(error.clone()))
+        };
+        let read_engine = || {
+            log_error.get().cloned().map_or(Ok(()), Err)?;
+            let mut tables = Tables::new(open_engine()?, salt, at_once);
+            tables.verify().map(|found| (tables, found))
+        };
+        let (scan, engine) = both(at_once, read_log, read_engine);
+        let (scan, (tables, (stamp, large, damage))) = (scan?, engine?);
         check_agreement(&stamp, &scan)?;
         Ok(Self {
             files,

@@ -11,8 +11,7 @@ use edgeward_paxos::{Floor, Member, Neighbours, PartitionId, Report};
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::creation::{is_birth, is_issued_generation};
 use edgeward_schema::issued::Forgotten;
-use edgeward_schema::{Address, Descriptor, Fence, decode, is_directory_tombstone};
-use edgeward_storage::{self as storage, Error, Reader};
+use edgeward_schema::{Address, Descriptor, Fence, is_directory_tombstone};
 use edgeward_topology::NodeId;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
@@ -20,15 +19,10 @@ use rustc_hash::FxBuildHasher;
 use super::cohorts::Cohorts;
 use super::index::Index;
 use super::queues::Places;
-use crate::disk::Key;
 
 /// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
 /// the allocator's sizes, so that nothing is lost to rounding.
 const CHUNK: usize = (1 << 20) / size_of::<(Partition, Places)>();
-
-/// A larger row holds the values of unapplied slots. Only so many of those are loaded in one go.
-const LARGE_ROW_BYTES: usize = 512;
-const MOST_LARGE_ROW_BYTES: usize = 1 << 20;
 
 /// A keyspace may come to keep its results for less long, so a name that has ended is looked at this often.
 const LOOK_AGAIN_MS: u64 = 10_000;
@@ -62,28 +56,8 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    /// Also returns the partitions that it has left out, since their rows might not all fit in memory.
-    pub(super) fn load(reader: &dyn Reader) -> Result<(Self, Vec<PartitionId>), Error> {
-        let (mut table, mut result) = (Self::default(), Ok(()));
-        let (mut left_out, mut large_bytes) = (Vec::new(), 0);
-        let (meta, key) = Key::Forgotten.encode();
-        if let Some(bytes) = reader.get(meta, &key)? {
-            table.forgotten = decode(&bytes)?;
-        }
-        let mut load = |key: &[u8], bytes: &[u8]| {
-            let key = key.try_into().map_err(|_| Error::Undecodable("the key of a row".into()))?;
-            let (id, is_large) = (PartitionId::from_bytes(key), bytes.len() > LARGE_ROW_BYTES);
-            large_bytes += if is_large { bytes.len() } else { 0 };
-            match is_large && large_bytes > MOST_LARGE_ROW_BYTES {
-                true => left_out.push(id),
-                false => _ = table.insert(Partition::from_row(id, decode(bytes)?)),
-            }
-            Ok(())
-        };
-        reader.scan(storage::Table::Rows, &[], &mut |key, bytes| {
-            result = load(key, &bytes).and(result.clone());
-        })?;
-        result.map(|()| (table, left_out))
+    pub(super) fn new(forgotten: Forgotten) -> Self {
+        Self { forgotten, ..Self::default() }
     }
 
     /// Every index is below this.

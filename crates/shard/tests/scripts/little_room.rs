@@ -33,11 +33,14 @@ impl Reader for Engine {
     fn scan(
         &self,
         table: Table,
-        _: &[u8],
+        prefix: &[u8],
         visit: &mut dyn FnMut(&[u8], Bytes),
     ) -> Result<(), Error> {
         let tables = self.0.lock().expect("no holder panics");
-        tables.iter().filter(|(at, _)| at.0 == table).for_each(|(at, it)| visit(&at.1, it.clone()));
+        tables
+            .iter()
+            .filter(|(at, _)| at.0 == table && at.1.starts_with(prefix))
+            .for_each(|(at, it)| visit(&at.1, it.clone()));
         Ok(())
     }
 

@@ -21,8 +21,16 @@ impl Reader for OneRow {
         if table == Table::Pages { self.1() } else { Ok(None) }
     }
 
-    fn scan(&self, _: Table, _: &[u8], visit: &mut dyn FnMut(&[u8], Bytes)) -> Result<(), Error> {
-        visit(&address().id().to_bytes(), encode(&self.0));
+    fn scan(
+        &self,
+        _: Table,
+        prefix: &[u8],
+        visit: &mut dyn FnMut(&[u8], Bytes),
+    ) -> Result<(), Error> {
+        let key = address().id().to_bytes();
+        if key.starts_with(prefix) {
+            visit(&key, encode(&self.0));
+        }
         Ok(())
     }
 

@@ -29,6 +29,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::at_once::in_turn;
 use crate::disk::{self, Verified};
 use crate::files::{Files, SECTOR, publish};
 use crate::label::{self, Salt};
@@ -295,7 +296,7 @@ impl Drive {
 
     fn verify(&self, owner: Option<(u64, u16)>) -> Result<Verified, Error> {
         let process = Arc::new(self.process());
-        Verified::read(process.clone(), LAYOUT, owner, || Ok(process))
+        Verified::read(process.clone(), LAYOUT, owner, in_turn, || Ok(process))
     }
 
     fn replace(&self, contents: Contents) {

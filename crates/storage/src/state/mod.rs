@@ -11,6 +11,7 @@ pub use saver::{Checkpoint, Save, Saver};
 pub(crate) use tables::{BETWEEN_COPIES, LargeEntries, SEPARATE_FROM_BYTES, Stamp, Tables};
 
 use crate::Error;
+use crate::at_once::{Job, in_turn};
 
 /// A space of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,6 +40,11 @@ pub trait Reader: Send + Sync {
 
     /// The keys that start with `prefix`, in order. Large values are not read.
     fn keys(&self, table: Table, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Error>;
+
+    /// Does jobs that read from it. A large disk's reader starts threads for them, which suits only a start.
+    fn at_once(&self, jobs: Vec<Job<'_>>) {
+        in_turn(jobs);
+    }
 }
 
 /// Receives an engine's keys and values, and ends the scan by failing.

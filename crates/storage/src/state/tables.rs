@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Engine, Reader, Table};
+use crate::at_once::{AtOnce, Job, both};
 use crate::label::Salt;
 use crate::{Error, Lsn};
 
@@ -84,11 +85,12 @@ pub(crate) struct Tables {
     salt: Salt,
     /// The copy that is read.
     side: Side,
+    at_once: AtOnce,
 }
 
 impl Tables {
-    pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt) -> Self {
-        Self { engine, salt, side: Side::First }
+    pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt, at_once: AtOnce) -> Self {
+        Self { engine, salt, side: Side::First, at_once }
     }
 
     /// Stamps an empty engine.
@@ -99,7 +101,8 @@ impl Tables {
     /// Returns the stamp, having checked that the engine holds just what the stamp says. If one copy
     /// cannot be read, it also returns why, and reads the other from then on.
     pub(crate) fn verify(&mut self) -> Result<(Stamp, LargeEntries, Option<String>), Error> {
-        let (tallied, damage) = match (self.tally(Side::First), self.tally(Side::Second)) {
+        let tallies = both(self.at_once, || self.tally(Side::First), || self.tally(Side::Second));
+        let (tallied, damage) = match tallies {
             (Ok(first), Ok(second)) => (first.filter(|it| Some(it) == second.as_ref()), None),
             (Ok(first), Err(Error::Damaged(why))) => (first, Some(why)),
             (Err(Error::Damaged(why)), Ok(second)) => {
@@ -201,5 +204,9 @@ impl Reader for Tables {
             key.remove(0);
         }
         Ok(keys)
+    }
+
+    fn at_once(&self, jobs: Vec<Job<'_>>) {
+        (self.at_once)(jobs);
     }
 }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use edgeward_storage::folder::{self, Options};
-use edgeward_storage::{Disk, Error, FORMAT_VERSION, Label, Lsn, Save, Table};
+use edgeward_storage::{Disk, Error, FORMAT_VERSION, Job, Label, Lsn, Save, Table};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
 use crate::model::{CLUSTER, FRESH, Model, NODE};
@@ -61,6 +63,36 @@ pub(crate) fn mirror(from: &Path, to: &Path) {
     }
     let is_extra = |file: &PathBuf| !from.join(file.strip_prefix(to).unwrap()).exists();
     files(to).into_iter().filter(is_extra).for_each(|file| fs::remove_file(file).unwrap());
+}
+
+#[test]
+fn a_large_disk_is_read_on_several_threads_and_a_lost_log_is_still_damage() {
+    let home = TempDir::new().unwrap();
+    let mut value = vec![0; 1 << 20];
+    SmallRng::seed_from_u64(1).fill_bytes(&mut value);
+    let (value, mut disk) = (Bytes::from(value), open(home.path()).unwrap());
+    let changes = (0..20).map(|key| (Table::Rows, vec![key], Some(value.clone()))).collect();
+    disk.saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
+    drop(disk);
+
+    let reader = open(home.path()).unwrap().recovered.reader;
+    let jobs = std::thread::available_parallelism().unwrap().get().min(2);
+    let begun = AtomicU32::new(0);
+    let job = || {
+        begun.fetch_add(1, Ordering::Relaxed);
+        let give_up = Instant::now() + Duration::from_secs(30);
+        while (begun.load(Ordering::Relaxed) as usize) < jobs {
+            assert!(Instant::now() < give_up, "the jobs ran in turn");
+            std::thread::yield_now();
+        }
+        assert_eq!(reader.get(Table::Rows, &[19]).unwrap(), Some(value.clone()));
+    };
+    reader.at_once((0..jobs).map(|_| Box::new(job) as Job).collect());
+    drop(reader);
+
+    let is_log = |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().starts_with("log-");
+    files(home.path()).into_iter().filter(is_log).for_each(|it| fs::remove_file(it).unwrap());
+    assert!(matches!(open(home.path()), Err(Error::Damaged(_))));
 }
 
 #[test]
