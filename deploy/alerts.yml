@@ -129,9 +129,9 @@ groups:
           summary: "The disk of {{ $labels.instance }} has gone back, and cannot catch up"
           description: "Partitions refuse unless most of their other disks are current. `edgeward status` says what to do."
       - alert: EdgewardAwaitingKeepers
-        expr: edgeward_awaiting_keepers == 1
-        for: 2m
-        labels: { severity: warning }
+        expr: edgeward_awaiting_keepers == 1 and edgeward_checking == 0
+        for: 15s
+        labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot reach the nodes that know whether its disk is current"
           description: "Its log names them. Start them or mend their links, and restart no other node of its zone until then."

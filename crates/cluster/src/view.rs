@@ -354,6 +354,7 @@ pub fn facts(boot: u32, view: View) -> Facts {
         judgement: view.marks().judgement(),
         doubts_solos: view.marks().doubts_solos(),
         runs: view.runs().all(),
+        gone_keepers: view.marks().gone_keepers(),
     }
 }
 

@@ -8,6 +8,7 @@
 //! none against it, unless it is *witnessed*** by a memory that is on no volume: the seal of a run that claimed a mark, or a quorum
 //! of keepers that are for it *firsthand*, having been given one in their present runs. A run claims nothing until it has passed that
 //! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
+//! Keepers that the disk itself has as [gone](gone) need not answer.
 //!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
 //! the rest and at least a third. So no change of keepers lets a disk pass. If a change was only called off, a sealed run may
@@ -21,6 +22,7 @@
 //!
 //! A run that an operator vouches for may vote unseen by a mate. So it lists even with keepers that it cannot hear.
 
+mod gone;
 mod history;
 mod keepers;
 mod offers;
@@ -36,6 +38,7 @@ use edgeward_schema::{
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
+use gone::Gone;
 use history::History;
 pub use keepers::keepers;
 use keepers::{claiming_quorum, listing_quorum};
@@ -102,6 +105,7 @@ struct Run {
     /// Whether the cluster has had at most one other layout between that and the present one.
     is_layout_recent: bool,
     solos: Doubt,
+    gone: Gone,
 }
 
 /// What a keeper's answer says of the disk.
@@ -128,6 +132,8 @@ struct Keeper {
     asked: Option<(Keeping, Instant)>,
     /// The questions since its last answer.
     unanswered: u32,
+    /// When the first of those was put.
+    silent_since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -205,7 +211,7 @@ impl Marks {
         (me, run_id): (Member, u32),
         saved: &[(Member, Mark)],
         judgement: Judgement,
-        doubts_solos: bool,
+        (doubts_solos, gone): (bool, &[NodeId]),
     ) -> Self {
         let (mut history, mut register) = (History::default(), Register::default());
         for (disk, mark) in saved.iter().copied() {
@@ -224,6 +230,7 @@ impl Marks {
                 found_catalog: None,
                 is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
+                gone: Gone::new(gone),
             },
             standing: Standing::Unknown,
             is_vouched_for: false,
@@ -300,6 +307,11 @@ impl Marks {
         self.history.runs().iter().map(|run| (self.me, *run)).chain(self.register.all()).collect()
     }
 
+    /// Likewise.
+    pub(crate) fn gone_keepers(&self) -> Vec<NodeId> {
+        self.run.gone.logged().to_vec()
+    }
+
     /// The keepers that a run of unknown standing is waiting for.
     pub(crate) fn awaited(&self) -> Vec<NodeId> {
         let silent = self.keepers.iter().filter(|it| it.answer.is_none() || it.unanswered > 0);
@@ -326,7 +338,8 @@ impl Marks {
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
         for node in nodes {
             if self.keepers.iter().all(|keeper| keeper.node != node) {
-                self.keepers.push(Keeper { node, answer: None, asked: None, unanswered: 0 });
+                let (answer, asked, unanswered, silent_since) = Default::default();
+                self.keepers.push(Keeper { node, answer, asked, unanswered, silent_since });
             }
         }
     }
@@ -347,6 +360,7 @@ impl Marks {
             return self.register.on_question((header, self.me.node), message, catalog, outputs);
         };
         self.rests_until = Default::default();
+        self.run.gone.on_answer(header.from.node);
         // This needs no quorum, since no later run can have made up for the loss.
         if !self.is_vouched_for
             && mark.is_some_and(|mark| self.history.has_lost_end_of_last_run(mark, self.run.id))
@@ -413,6 +427,10 @@ impl Marks {
             _ => {}
         }
         self.log_judgement(self.present_judgement(peers), outputs);
+        if self.standing == Standing::Current && catalog.level >= Level::FOURTH {
+            let silence = |it: &Keeper| (it.node, (it.unanswered > 1).then_some(it.silent_since));
+            self.run.gone.judge(self.keepers.iter().map(silence), now, outputs);
+        }
         for at in 0..self.keepers.len() {
             self.keepers[at].forget_if_restarted(peers);
             let question = self.question_for(&self.keepers[at], position);
@@ -421,6 +439,8 @@ impl Marks {
                 // Only a monitored peer is reached round a bad link.
                 if keeper.unanswered > 0 {
                     peers.monitor(keeper.node, Pace::Slow, now);
+                } else {
+                    keeper.silent_since = now;
                 }
                 keeper.asked = Some((question, now));
                 keeper.unanswered = keeper.unanswered.saturating_add(1);
@@ -498,9 +518,7 @@ impl Marks {
         let has_witness = self.run.is_sealed
             || self.run.claim != Claim::Unlogged
             || agreeing.count() >= claiming_quorum(self.keepers.len());
-        let has_lapsed =
-            |it: &&Keeper| it.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed);
-        let mut lapsed = self.keepers.iter().filter(has_lapsed);
+        let mut lapsed = self.keepers.iter().filter(|it| it.has_lapsed_mark());
         (!self.run.hears_firsthand || has_witness && self.judgement.era > 0)
             && (self.run.claim != Claim::Unlogged
                 || !lapsed.any(|it| self.word(it) == Some(Word::For)))
@@ -508,7 +526,7 @@ impl Marks {
 
     fn judge(&mut self) {
         let all = self.keepers.len();
-        let needs_all = have_all_answered(&self.keepers) && !self.is_witnessed();
+        let needs_all = have_all_answered(&self.keepers, &self.run.gone) && !self.is_witnessed();
         let too_many = if needs_all { 1 } else { listing_quorum(all) };
         let may_pass = self.is_witnessed() || needs_all && self.saying(Word::Against).count() == 0;
         if may_pass && self.own_marks().count() >= claiming_quorum(all) {
@@ -529,7 +547,9 @@ impl Marks {
         match self.standing {
             Standing::Unknown => {
                 let (all, agreeing) = (self.keepers.len(), self.saying(Word::For).count());
-                (self.is_witnessed() || have_all_answered(&self.keepers) || self.judgement.era == 0)
+                (self.is_witnessed()
+                    || have_all_answered(&self.keepers, &self.run.gone)
+                    || self.judgement.era == 0)
                     && agreeing >= self.witnesses()
                     && agreeing + self.saying(Word::Blank).count() >= claiming_quorum(all)
             }
@@ -575,8 +595,14 @@ impl Marks {
     }
 }
 
-fn have_all_answered(keepers: &[Keeper]) -> bool {
-    keepers.iter().all(|it| it.answer.is_some())
+/// One that is gone is first given time to prove otherwise. A lapsed mark counts only on the word of them all.
+fn have_all_answered(keepers: &[Keeper], gone: &Gone) -> bool {
+    let is_excused = |it: &Keeper| {
+        gone.contains(it.node)
+            && it.unanswered >= NOTABLE_SILENCE
+            && !keepers.iter().any(Keeper::has_lapsed_mark)
+    };
+    keepers.iter().all(|it| it.answer.is_some() || is_excused(it))
 }
 
 fn disks(keepers: &[Keeper], peers: &Detector) -> [Option<Member>; Mark::KEEPERS] {
@@ -584,6 +610,10 @@ fn disks(keepers: &[Keeper], peers: &Detector) -> [Option<Member>; Mark::KEEPERS
 }
 
 impl Keeper {
+    fn has_lapsed_mark(&self) -> bool {
+        self.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed)
+    }
+
     /// It may have come back without the mark.
     fn forget_if_restarted(&mut self, peers: &Detector) {
         let has_ended = |Answer { from: (disk, run_id), .. }: &mut Answer| {

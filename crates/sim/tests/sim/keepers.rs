@@ -493,6 +493,70 @@ fn a_cluster_that_goes_back_on_rebooted_hosts_waits_for_the_one_node_that_knows(
     Ok(())
 }
 
+/// A node of the last zone has been dead for a minute, and the partition is at home.
+fn with_a_keeper_long_dead(shape: [usize; 3]) -> Result<(Cluster, NodeId), Violation> {
+    let mut plan = Plan::calm(shape, &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    let dead = cluster.all().iter().last().expect("there are nodes");
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.wait(60_000)?;
+    Ok((cluster, dead))
+}
+
+#[test]
+fn after_a_power_cut_nobody_waits_for_a_keeper_that_was_long_dead() -> Result<(), Violation> {
+    let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
+    for _ in 0..2 {
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 500);
+        cluster.wait(10_000)?;
+        assert!(cluster.try_put(A, 0)?.is_ok());
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_keeper_that_has_come_back_is_waited_for_again() -> Result<(), Violation> {
+    let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
+    cluster.heal();
+    cluster.wait(5000)?;
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 500);
+    cluster.wait(30_000)?;
+    let home = cluster.zone(HOME);
+    assert_eq!(cluster.awaiting(dead.into()) & home, home);
+    assert!(cluster.try_put(A, 0)?.is_err());
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn disks_that_go_back_to_before_their_keeper_died_still_wait_for_it() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, dead) = (Cluster::start(plan)?, NodeId(8));
+    let (old, home) = (cluster.all() - dead, cluster.zone(HOME));
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    let backups = back_up(old, &mut cluster);
+    cluster.wait(3000)?;
+    cluster.put(0)?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(dead));
+    cluster.wait(60_000)?;
+    cluster.inflict_for(Harm::PowerCut.on(old), 500);
+    backups.into_iter().for_each(|it| cluster.put_back_from(it));
+    cluster.wait(30_000)?;
+    assert!(cluster.try_put(A, 0)?.is_err());
+    cluster.heal();
+    cluster.wait_until(|it| it.old_nodes() & home == home)
+}
+
 #[test]
 fn a_pin_whose_move_cannot_be_listed_holds_up_no_repair() -> Result<(), Violation> {
     let mut plan = Plan::calm([8, 4, 1], &[Tolerance::REGIONAL]);
