@@ -1,7 +1,8 @@
 //! Prints what a put costs the cores of three nodes, frames' encoding included, with no socket or disk.
 //!
-//! `cargo run --release -p edgeward-node --example write_cost -- [PARTITIONS [TURNS [PUTS_A_TURN]]]`
+//! `cargo run --release -p edgeward-node --example write_cost -- [PARTITIONS [TURNS [PUTS_A_TURN [THREADS]]]]`
 //!
+//! With any threads, each turn is a wave, and the time is that which the node's thread takes.
 //! Every run does the same work, so on a busy machine run two builds side by side.
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it times the core")]
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_node::{
-    Address, Client, Frame, Instant, Node, Now, Operation, Request, Settings, Ticket,
+    Address, Client, Crew, Frame, Instant, Job, Node, Now, Operation, Request, Settings, Ticket,
 };
 use edgeward_storage::simulated::Drive;
 use edgeward_storage::{Disk, Lsn, Reader, Save, Saver};
@@ -20,6 +21,7 @@ use edgeward_store::{Action, Body, RequestId, Transaction, Write};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -47,6 +49,18 @@ struct World {
     asked: u64,
     answered: u64,
     frame_bytes: u64,
+}
+
+struct Threads;
+
+impl Crew for Threads {
+    fn least_calls(&self) -> usize {
+        1
+    }
+
+    fn run(&self, jobs: Vec<Job>) {
+        jobs.into_par_iter().with_max_len(1).for_each(|job| job());
+    }
 }
 
 fn now(turn: u64) -> Now {
@@ -140,7 +154,8 @@ impl World {
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|it| it.parse().expect("a number"));
-    let [partitions, turns, count] = [10_000, 4000, 100].map(|it| arguments.next().unwrap_or(it));
+    let [partitions, turns, count, threads] =
+        [10_000, 4000, 100, 0].map(|it| arguments.next().unwrap_or(it));
     let each: usize = partitions / NODES;
     let file = TopologyFile::grid([1, NODES, 1], |_, _| 4, |_| Default::default());
     let topology = Topology::new(file).expect("a grid is valid");
@@ -158,6 +173,11 @@ fn main() {
     (0..3000).for_each(|_| world.step(0, |_, _| (0, 0)));
     (0..each).for_each(|partition| world.step(1, |_, _| (partition, 0)));
     (0..each).for_each(|partition| world.step(KEYS, |_, key| (partition, key)));
+    if threads > 0 {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).use_current_thread();
+        pool.build_global().expect("it is the first");
+        world.machines.iter_mut().for_each(|it| it.node.set_crew(Some(Arc::new(Threads))));
+    }
     (world.spent, world.answered, world.frame_bytes) = (Some(Duration::ZERO), 0, 0);
     let any = |rng: &mut SmallRng, _| (rng.random_range(0..each), rng.random_range(0..KEYS));
     (0..turns).for_each(|_| world.step(count, any));

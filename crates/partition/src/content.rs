@@ -457,3 +457,9 @@ fn check_level(level: Level, env: &Env) -> Result<(), Damage> {
     let is_known = level <= env.limits().level;
     is_known.then_some(()).ok_or_else(|| Damage::Undecodable(format!("{level:?}")))
 }
+
+/// See [`crate::renumber_last_record`].
+#[inline]
+pub(crate) fn renumber(content: &mut Content, by: u64) {
+    content.through.0 += by;
+}

@@ -6,8 +6,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Accept, Ballot, Configuration, Member, Message, PartitionId, Slot};
+use crate::{Accept, Ballot, Configuration, Member, Message, PartitionId, Slot, Values};
 
 /// A batch is full at either of these, which keeps a pass over it within the processor's cache.
 const MOST_ENTRIES: usize = u8::MAX as usize + 1;
@@ -84,19 +85,54 @@ impl Batch {
 
     /// Decodes one entry at a time, up to any that is malformed.
     pub fn entries(&self) -> impl Iterator<Item = (PartitionId, Accept)> {
+        self.read().map(|(partition, fields, _)| (partition, accept(fields)))
+    }
+
+    /// The same, but it leaves the copying of their values to whoever takes each entry.
+    pub fn unread_entries(&self) -> impl Iterator<Item = (PartitionId, UnreadAccept<'_>)> {
+        self.read::<SmallVec<[&[u8]; 4]>>().map(|(partition, _, it)| (partition, UnreadAccept(it)))
+    }
+
+    fn read<'a, V: Deserialize<'a>>(
+        &'a self,
+    ) -> impl Iterator<Item = (PartitionId, Fields<V>, &'a [u8])> {
         let mut rest = &self.accepts[..];
         self.partitions().map_while(move |partition| {
-            let (ballot, first, values, commit, held_by_all);
-            ((ballot, first, values, commit, held_by_all), rest) =
-                postcard::take_from_bytes(rest).ok()?;
-            let introduction = None;
-            Some((partition, Accept { ballot, first, values, commit, held_by_all, introduction }))
+            let (start, fields);
+            (start, (fields, rest)) = (rest, postcard::take_from_bytes(rest).ok()?);
+            Some((partition, fields, &start[..start.len() - rest.len()]))
         })
     }
 
     /// Roughly its encoded size.
     pub fn size(&self) -> usize {
         self.partitions.len() + self.accepts.len()
+    }
+}
+
+/// An entry's ballot, first slot, values, commit point, and what is held by all.
+type Fields<V> = (Ballot, Slot, V, Slot, Slot);
+
+#[inline]
+fn accept((ballot, first, values, commit, held_by_all): Fields<Values>) -> Accept {
+    Accept { ballot, first, values, commit, held_by_all, introduction: None }
+}
+
+/// The bytes of an entry, which are known to be well formed.
+#[derive(Clone, Copy)]
+pub struct UnreadAccept<'a>(&'a [u8]);
+
+impl UnreadAccept<'_> {
+    /// Decodes it.
+    #[inline]
+    pub fn read(self) -> Accept {
+        accept(postcard::from_bytes(self.0).expect("it has been looked over"))
+    }
+
+    /// Asks the processor for its bytes.
+    #[inline]
+    pub fn prefetch(self) {
+        edgeward_prefetch::slice(self.0);
     }
 }
 
@@ -180,6 +216,26 @@ impl Draft {
     #[inline]
     pub(crate) fn takes(&self, configuration: &Configuration, members: u64) -> bool {
         self.manifest.members == members && self.manifest.configuration == *configuration
+    }
+
+    pub(crate) fn is_for_same_members(&self, other: &Self) -> bool {
+        self.takes(&other.manifest.configuration, other.manifest.members)
+    }
+
+    /// Adds the entries of one for the same members, or gives it back if they do not fit.
+    pub(crate) fn append(&mut self, other: Self, written: WriteId) -> Option<Self> {
+        if self.manifest.spans.len() + other.manifest.spans.len() > MOST_ENTRIES {
+            return Some(other);
+        }
+        self.manifest.spans.extend(other.manifest.spans);
+        self.accepts.extend(other.accepts);
+        self.manifest.written = written;
+        None
+    }
+
+    pub(crate) fn written_by(mut self, written: WriteId) -> Self {
+        self.manifest.written = written;
+        self
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -32,6 +32,10 @@ pub enum Mistake {
     VotingBeforeSync,
     /// The vote for a batch leaves out nothing, not even what was refused or dropped.
     VotingForWholeBatch,
+    /// The votes of a wave wait for the records before it, and not for its own.
+    VotingBeforeWaveSync,
+    /// A vote that has waited for a wave is not admitted again. The `shard` crate makes this one.
+    CountingQueuedVotes,
     /// A read joins a round of confirmation that was sent before the read arrived.
     JoiningSentRound,
     /// An acceptor answers a cohort in bulk, although it knows an intent that the candidate may not.

@@ -112,6 +112,12 @@ impl Tallies {
         self.hurry_below(self.next);
     }
 
+    /// For how many entries the votes stand that must be counted now.
+    pub(crate) fn due_votes(&self) -> usize {
+        let votes = self.due.iter().flat_map(|number| &self.open[number].votes);
+        votes.map(|(_, vote)| vote.count()).sum()
+    }
+
     /// The oldest whose votes must be counted now. It is then to be [put back](Self::put_back).
     #[inline]
     pub(crate) fn take_due(&mut self) -> Option<Tally> {

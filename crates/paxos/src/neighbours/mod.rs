@@ -605,6 +605,13 @@ impl Neighbours {
         self.ignored.extend((from != self.me).then_some(from.node));
     }
 
+    /// Takes what replicas have added to a copy of it.
+    pub(crate) fn absorb(&mut self, copy: &Self) {
+        copy.asked.keys().for_each(|node| self.ask(*node));
+        self.asked_again.extend(&copy.asked_again);
+        self.ignored.extend(&copy.ignored);
+    }
+
     pub(crate) fn run_of(&self, member: Member) -> u32 {
         if member == self.me { self.run } else { self.runs.get(&member.node).map_or(0, |it| *it) }
     }

@@ -57,6 +57,27 @@ impl Follower {
         self.outbox.neighbours_mut().release(id);
     }
 
+    /// Takes each partition's entries with a fork of its own, as a wave's stripes do. Returns the records.
+    fn take_apart(&mut self, batch: &Batch, fates: &[Fate]) -> Vec<(PartitionId, Record)> {
+        let mut voting = Voting::new(LEADER, batch.id(), &self.outbox);
+        let (mut are_taken, mut records) = (vec![false; fates.len()], Vec::new());
+        let mut forks = Vec::from_iter((0..PARTITIONS).map(|_| self.outbox.fork()));
+        for (at, (id, accept)) in batch.unread_entries().enumerate() {
+            let (fork, span) = (&mut forks[id.0 as usize], Span::of(id, &accept.read()));
+            let is_in_step = fork.held() == 0;
+            std::mem::swap(&mut self.outbox, fork);
+            self.take(id, accept.read(), fates[at]);
+            std::mem::swap(&mut self.outbox, fork);
+            are_taken[at] = is_in_step && fork.take_back_vote(LEADER, &span);
+            records.extend(from_fn(|| fork.poll_record()));
+            from_fn(|| fork.poll_notice()).for_each(drop);
+        }
+        forks.into_iter().for_each(|fork| self.outbox.absorb(fork));
+        are_taken.into_iter().for_each(|it| _ = voting.note_taken(it, &self.outbox));
+        voting.finish(&mut self.outbox);
+        records
+    }
+
     fn sync(&mut self) -> Vec<(PartitionId, Record)> {
         let records = Vec::from_iter(from_fn(|| self.outbox.poll_record()));
         self.outbox.handle_synced(self.outbox.polled());
@@ -110,7 +131,7 @@ fn batch_of(entries: &[(PartitionId, Accept)], cut: usize) -> Batch {
 }
 
 /// Returns how many answers were in the votes and how many there were, unless the two followers' differ.
-fn compare(seed: u64, mistake: Option<Mistake>) -> Option<[usize; 2]> {
+fn compare(seed: u64, has_forks: bool, mistake: Option<Mistake>) -> Option<[usize; 2]> {
     let (mut alone, mut batched, mut counts) = (Follower::new(), Follower::new(), [0; 2]);
     let rng = &mut SmallRng::seed_from_u64(seed);
     mistake.inspect(|it| batched.outbox.plant(*it));
@@ -126,15 +147,22 @@ fn compare(seed: u64, mistake: Option<Mistake>) -> Option<[usize; 2]> {
         }
         let batch = batch_of(&entries, 0);
         let spans = Vec::from_iter(entries.iter().map(|(id, accept)| Span::of(*id, accept)));
-        let mut voting = Voting::new(LEADER, batch.id(), &batched.outbox);
-        for (at, (id, accept)) in batch.entries().enumerate() {
-            batched.take(id, accept, fates[at]);
-            voting.note(&spans[at], &mut batched.outbox);
+        let mut written = Vec::new();
+        if has_forks {
+            written = batched.take_apart(&batch, &fates);
+        } else {
+            let mut voting = Voting::new(LEADER, batch.id(), &batched.outbox);
+            for (at, (id, accept)) in batch.entries().enumerate() {
+                batched.take(id, accept, fates[at]);
+                voting.note(&spans[at], &mut batched.outbox);
+            }
+            voting.finish(&mut batched.outbox);
         }
-        voting.finish(&mut batched.outbox);
         let records = alone.sync();
         assert!(records.is_empty() || batched.outbox.poll_outgoing().is_none(), "an early vote");
-        assert_eq!((batched.sync(), &batched.replicas), (records, &alone.replicas));
+        written.extend(batched.sync());
+        assert_eq!((written, &batched.replicas), (records, &alone.replicas));
+        assert!(mistake.is_some() || batched.outbox.neighbours() == alone.outbox.neighbours());
         let ((expected, _), (answers, covered)) = (alone.answers(&[]), batched.answers(&spans));
         counts = [counts[0] + covered, counts[1] + answers.values().flatten().count()];
         (answers == expected).then_some(())?;
@@ -144,14 +172,20 @@ fn compare(seed: u64, mistake: Option<Mistake>) -> Option<[usize; 2]> {
 
 #[test]
 fn a_vote_and_the_answers_beside_it_are_those_of_each_accept_in_their_order() {
-    let counts = Vec::from_iter((0..500).map(|seed| compare(seed, None).ok_or(seed).unwrap()));
-    let [covered, all] = [0, 1].map(|at| counts.iter().map(|it| it[at]).sum::<usize>());
-    assert!((all / 2..all * 9 / 10).contains(&covered), "{covered} of {all} were in votes");
+    for has_forks in [false, true] {
+        let counts = Vec::from_iter(
+            (0..500).map(|seed| compare(seed, has_forks, None).ok_or(seed).unwrap()),
+        );
+        let [covered, all] = [0, 1].map(|at| counts.iter().map(|it| it[at]).sum::<usize>());
+        assert!((all / 2..all * 9 / 10).contains(&covered), "{covered} of {all} were in votes");
+    }
 }
 
 #[test]
 fn a_vote_that_leaves_nothing_out_is_caught() {
-    assert!((0..20).all(|seed| compare(seed, Some(Mistake::VotingForWholeBatch)).is_none()));
+    let is_caught =
+        |seed, has_forks| compare(seed, has_forks, Some(Mistake::VotingForWholeBatch)).is_none();
+    assert!((0..20).all(|seed| is_caught(seed, false) && is_caught(seed, true)));
 }
 
 #[test]

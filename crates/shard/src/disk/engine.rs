@@ -116,7 +116,7 @@ impl Engine {
                 found.unwrap_or_else(|| panic!("{key:?} was not asked for")).clone()?
             }
         };
-        value.ok_or_else(|| Error::Damaged(format!("{key:?} is missing from the state engine")))
+        value.ok_or_else(|| Error::Damaged(missing(key)))
     }
 
     /// Puts, or deletes with `None`. Changes between two calls of `close` or `split` are saved atomically.
@@ -224,6 +224,10 @@ impl Engine {
     }
 }
 
-fn size(value: &Option<Bytes>) -> usize {
+pub(super) fn size(value: &Option<Bytes>) -> usize {
     100 + value.as_ref().map_or(0, Bytes::len)
+}
+
+pub(super) fn missing(key: Key) -> String {
+    format!("{key:?} is missing from the state engine")
 }

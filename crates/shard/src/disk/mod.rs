@@ -6,6 +6,7 @@
 
 mod engine;
 mod key;
+mod overlay;
 mod page_reads;
 mod read_queue;
 mod wal_buffer;
@@ -17,15 +18,17 @@ use bytes::Bytes;
 use edgeward_cluster::Instant;
 use edgeward_partition::{self as partition, Flush, Item, StoredRecord};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::{LogRecord, Position};
+use edgeward_schema::{LogRecord, Position, Row, decode, encode};
 use edgeward_storage::{Error, Lsn, Save};
 use edgeward_store::{Damage, PageId, Pages};
 
 use engine::Engine;
 pub(crate) use key::Key;
+use overlay::Step;
+pub(crate) use overlay::{Changes, Overlay};
 pub use page_reads::{PageRead, PageReadResult};
 pub(crate) use read_queue::Readers;
-use wal_buffer::WalBuffer;
+use wal_buffer::{WalBuffer, log_record};
 
 /// A save takes about a quarter of the free room at most, but want of room makes none smaller than this.
 const LEAST_SAVE_BYTES: usize = 1 << 20;
@@ -213,6 +216,37 @@ impl Disk {
         PartitionDisk { disk: self, id }
     }
 
+    /// What one stripe of a wave uses in its place.
+    pub(crate) fn overlay(&self, expected_log_bytes: usize) -> Overlay<'_> {
+        let (wal, is_untrusted) = (self.wal.fork(expected_log_bytes), self.is_untrusted());
+        Overlay::new(&self.engine, wal, self.largest_save(), is_untrusted)
+    }
+
+    /// Does what a stripe has noted. Returns by how much the numbers of its records have grown.
+    pub(crate) fn absorb(&mut self, changes: Changes) -> u64 {
+        let (wal, steps) = changes.into_parts();
+        let shift = self.wal.absorb(&wal);
+        for (id, step) in steps {
+            let disk: &mut dyn partition::Disk = &mut self.of(id);
+            match step {
+                Step::Ask(item) => _ = disk.ask(item),
+                Step::Set(item, value) => disk.set(item, value),
+                Step::SetRowAfterRecord(row) => {
+                    let row: Row = decode(&row).expect("it has just been encoded");
+                    let through = Lsn(row.through.0 + shift);
+                    disk.set(Item::Row, Some(encode(&Row { through, ..row })));
+                }
+                Step::EndSave => disk.end_save(),
+                Step::AwaitSave => disk.await_save(),
+                Step::EndTurn => disk.end_turn(),
+                Step::Condemn(why) => disk.condemn(why),
+                Step::StopAtUndecodable(what) => disk.stop_at_undecodable(what),
+                Step::Wake => self.engine.page_reads_mut().wake_later(id),
+            }
+        }
+        shift
+    }
+
     /// Damage is the partition's own affair. Any other failure stops the shard.
     fn get(&mut self, key: Key) -> Result<Bytes, Damage> {
         self.engine.get(key).map_err(|error| match error {
@@ -234,12 +268,7 @@ impl Disk {
 
 impl partition::Disk for PartitionDisk<'_> {
     fn append(&mut self, record: StoredRecord) -> Lsn {
-        self.disk.append(&match record {
-            StoredRecord::Paxos(record) => LogRecord::Paxos(self.id, record),
-            StoredRecord::Page(page) => LogRecord::Page(self.id, page),
-            StoredRecord::PageNames(pages) => LogRecord::PageNames(self.id, pages),
-            StoredRecord::Following(leader) => LogRecord::Following(self.id, leader),
-        })
+        self.disk.append(&log_record(self.id, record))
     }
 
     fn ask(&mut self, item: Item) -> bool {

@@ -87,6 +87,17 @@ impl Places {
         stands
     }
 
+    /// Whether `effect` asks for a place that the partition has already. It knows only the frequent ones.
+    #[inline]
+    pub(super) fn has(&self, effect: &Effect) -> bool {
+        match effect {
+            Effect::Wake(at) => *at >= self.due,
+            Effect::Unsaved => self.in_unsaved,
+            Effect::AwaitsAnswers => self.in_awaiting,
+            _ => false,
+        }
+    }
+
     pub(super) fn is_vacant(&self) -> bool {
         self.is_vacant
     }

@@ -68,17 +68,24 @@ impl WriteBacklog {
 
     #[inline]
     pub(super) fn has_room_for(self, work: Work, budget: MemoryBudget) -> bool {
-        let (all, quarter) = (self.bytes(), budget.write_backlog() / 4);
-        match work {
+        self.room_for(work, budget).is_some()
+    }
+
+    /// By how much the backlog may surely grow before this work is put off. `None` if it is already.
+    #[inline]
+    pub(super) fn room_for(self, work: Work, budget: MemoryBudget) -> Option<usize> {
+        let quarter = budget.write_backlog() / 4;
+        let under = |quarters: usize, bytes| (quarters * quarter).checked_sub(bytes);
+        let room = match work {
             // A save only moves bytes from the cache to the queue, and it is what makes room.
-            Work::Save => self.queued <= quarter,
-            // A batch is one buffer, which for a moment takes three times its size as it grows.
-            _ if self.next_batch > quarter / 2 => false,
-            Work::Reload => all <= quarter,
-            Work::Load => all <= 2 * quarter,
-            Work::Snapshot => self.queued <= 2 * quarter && all <= 4 * quarter,
-            Work::Request => all <= 3 * quarter,
-            Work::Accept => all <= 4 * quarter,
-        }
+            Work::Save => return under(1, self.queued),
+            Work::Reload => under(1, self.bytes()),
+            Work::Load => under(2, self.bytes()),
+            Work::Snapshot => under(2, self.queued).min(under(4, self.bytes())),
+            Work::Request => under(3, self.bytes()),
+            Work::Accept => under(4, self.bytes()),
+        };
+        // A batch is one buffer, which for a moment takes three times its size as it grows.
+        room.min((quarter / 2).checked_sub(self.next_batch))
     }
 }

@@ -294,6 +294,25 @@ impl Table {
         self.issued -= 1;
     }
 
+    /// Each of the entries at `indexes`, which must rise. It reads none of them.
+    pub(super) fn lend(
+        &mut self,
+        indexes: impl Iterator<Item = Index>,
+    ) -> Vec<&mut (Partition, Places)> {
+        let (mut chunks, mut rest) = (self.chunks.iter_mut(), [].iter_mut());
+        let (mut next_chunk, mut next) = (0, 0);
+        let lend = |Index(at): Index| {
+            let (chunk, place) = (at as usize / CHUNK, at as usize % CHUNK);
+            if chunk >= next_chunk {
+                rest = chunks.nth(chunk - next_chunk).expect("it is in the table").iter_mut();
+                (next_chunk, next) = (chunk + 1, 0);
+            }
+            let skipped = place - std::mem::replace(&mut next, place + 1);
+            rest.nth(skipped).expect("it is in the table")
+        };
+        indexes.map(lend).collect()
+    }
+
     #[inline]
     pub(super) fn entry_mut(&mut self, Index(at): Index) -> &mut (Partition, Places) {
         &mut self.chunks[at as usize / CHUNK][at as usize % CHUNK]

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use edgeward_cluster::Instant;
 use edgeward_partition::RequestKey;
+use edgeward_prefetch::Step;
 use edgeward_schema::{Operation, Request};
 use rustc_hash::FxHashMap;
 use slotmap::DenseSlotMap;
@@ -144,6 +145,16 @@ impl Requests {
     #[inline]
     pub(crate) fn get_mut(&mut self, key: RequestKey) -> Option<&mut PendingRequest> {
         self.table.get_mut(key)
+    }
+
+    /// Asks the processor for a request, and then for its body.
+    #[inline]
+    pub(crate) fn prefetch(&self, key: RequestKey, step: Step) {
+        match (self.table.get(key), step) {
+            (Some(pending), Step::Parts) => edgeward_prefetch::value(pending.request()),
+            (Some(pending), _) => pending.request().prefetch(step),
+            (None, _) => {}
+        }
     }
 
     /// Changes a request, unless it has been answered.

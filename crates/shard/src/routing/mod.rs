@@ -517,6 +517,23 @@ pub(crate) fn rank_of(request: &Request) -> Rank {
     if is_awaited { Rank::Awaited } else { Rank::Clients }
 }
 
+/// Does the router's part for a request that needs nothing more of it if this node leads its partition, and
+/// says whether it is one. Either way it may still be [routed](Router::route).
+#[inline]
+pub(crate) fn clear_for_leader(pending: &mut PendingRequest, view: View) -> bool {
+    let (request, operation) = (pending.request(), pending.operation());
+    let is_plain = matches!(operation, Operation::Read(_) | Operation::Write { .. })
+        && (**request.address.keyspace() != *SYSTEM_KEYSPACE
+            && !is_registry(request.address.name()))
+        && !(drops::is_step(request) || recheck::lacks_level(operation, view.catalog()));
+    if is_plain {
+        pending.set_place(Place::Held);
+        pending.stage_timer().on_routed(view.now());
+        pending.stage_timer().enter(Stage::Replication, view.now());
+    }
+    is_plain
+}
+
 fn generation(partition: &Partition) -> u32 {
     partition.replica().acceptor().intents().floor().ballot.generation
 }
