@@ -15,6 +15,7 @@ use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
 use crate::checks::{Unsynced, heads_touched_by};
+use crate::crew::Shuffler;
 use crate::dice::Dice;
 use crate::stopwatch::stopwatch;
 use crate::transcript::say;
@@ -383,6 +384,7 @@ impl Cluster {
         if let Some(mistake) = self.plan.mistake {
             process.node.plant(mistake);
         }
+        process.node.set_crew(self.plan.waves.map(|it| Arc::new(Shuffler::new(it)) as _));
         process.flush_at = started;
         self.flush_if_due(id)
     }

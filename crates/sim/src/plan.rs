@@ -8,6 +8,7 @@ use edgeward_store::Level;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
 use crate::agenda::{MS, Micros};
+use crate::crew::Waves;
 use crate::dice::Dice;
 use crate::stopwatch::USUAL_STEP;
 
@@ -41,6 +42,8 @@ pub struct Plan {
     pub result_ttl_ms: u64,
     /// The requests a second, as leader, at which a node reports that its thread is saturated.
     pub full_rate: u64,
+    /// `None` if the nodes have no helpers.
+    pub waves: Option<Waves>,
     /// What each lane of each link carries, if that is limited.
     pub(crate) link_bytes_per_second: Option<u64>,
     /// Whether the load also issues names, and plays in those partitions.
@@ -127,6 +130,7 @@ impl Plan {
             mistake: None,
             result_ttl_ms: Keyspace::new(Tolerance::LOCAL).result_ttl_ms,
             full_rate: USUAL_FULL_RATE,
+            waves: None,
             link_bytes_per_second: None,
             has_matches: false,
             has_trades: false,
@@ -181,6 +185,7 @@ impl Plan {
             flush_window: dice.pick(&[0, 0, 300, 3 * MS]),
             skew_ms: dice.pick(&[0, 5, 500]),
             step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
+            waves: draw_waves(seed),
             ..Self::calm(shape, &[])
         };
         let plan = if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan };
@@ -333,6 +338,12 @@ fn draw_shape(dice: &mut Dice) -> ([usize; 3], Vec<Tolerance>) {
         tolerances.extend(dice.pick_from(fitting));
     }
     ([zones, nodes / per_site, per_site], tolerances)
+}
+
+/// With dice of their own, so that the other seeds are as they would be without them.
+fn draw_waves(seed: u64) -> Option<Waves> {
+    let dice = &mut Dice::new(seed.rotate_left(32) ^ 1);
+    dice.percent(35).then(|| Waves { least_calls: dice.pick(&[1, 1, 1, 2, 4]), order: dice.any() })
 }
 
 /// Makes each limit small in half of the runs.
