@@ -95,9 +95,18 @@ fn smoke_passes_and_leaves_only_its_report() {
 
 #[test]
 fn a_short_chaos_breaks_no_promise() {
+    check_chaos("--duration 25s");
+}
+
+#[test]
+fn a_short_chaos_breaks_no_promise_with_every_turn_a_wave() {
+    check_chaos("--duration 15s --set cluster.node_args=['--apart-threads']");
+}
+
+fn check_chaos(flags: &str) {
     let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
-    let folder = tempfile::tempdir().unwrap();
-    let flags = format!("{SMALL} --duration 25s --seed 1 --out .");
+    let folder = tempfile::tempdir().expect("there is room for a folder");
+    let flags = format!("{SMALL} {flags} --seed 1 --out .");
     expect_success(start(folder.path(), "run", "chaos", &flags));
     assert_eq!(passed_figures(folder.path(), 150)["unavailable_after_heal"], 0);
 }

@@ -116,7 +116,7 @@ struct Testing {
     /// Inject the faults in this JSON file, which is read again on SIGHUP
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
-    /// Keep the connections on another thread, as under a heavy load
+    /// Keep the connections on another thread, as under a heavy load, and make every turn a wave
     #[arg(long)]
     apart_threads: bool,
     /// Move the connections to another thread and back many times a second
