@@ -12,6 +12,7 @@ pub(crate) use tables::{BETWEEN_COPIES, LargeEntries, SEPARATE_FROM_BYTES, Stamp
 
 use crate::Error;
 use crate::at_once::{Job, in_turn};
+use crate::pace::Pace;
 
 /// A space of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,4 +68,7 @@ pub(crate) trait Engine: Send + Sync {
 
     /// How much it has written to its files since it was opened, compactions included.
     fn written_bytes(&self) -> u64;
+
+    /// The pace that it keeps to, which the log is to set.
+    fn pace(&self) -> Pace;
 }

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Engine, Reader, Table};
 use crate::at_once::{AtOnce, Job, both};
 use crate::label::Salt;
+use crate::pace::Pace;
 use crate::{Error, Lsn};
 
 /// The one key that is in no table.
@@ -91,6 +92,10 @@ pub(crate) struct Tables {
 impl Tables {
     pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt, at_once: AtOnce) -> Self {
         Self { engine, salt, side: Side::First, at_once }
+    }
+
+    pub(crate) fn pace(&self) -> Pace {
+        self.engine.pace()
     }
 
     /// Stamps an empty engine.
