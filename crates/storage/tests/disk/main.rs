@@ -11,3 +11,4 @@ mod room;
 mod runs;
 mod seals;
 mod simulated;
+mod stock;
