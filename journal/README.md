@@ -82,6 +82,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
 - [A checkpoint that waited for evictions](stalled-checkpoints.md): a seed that left pages behind, and a log that was not cut.
 - [Background writes](background-writes.md): saving continuously and pacing the engine, so that the log's syncs do not wait.
+- [The disk's slow spells](slow-spells.md): who writes in each second at peak, one pace for background writes, and a stock of blank segments.
 - [Deltas, or a log of pages](deltas-or-a-page-log.md): two ways to save a small write to a cold leaf, and the patches that were built.
 
 ## Speed and cost

@@ -1,0 +1,82 @@
+# The disk's slow spells, and one pace for background writes
+
+## The problem
+
+Runs of `peak` of 12 s had a write p99 of 14 to 16 ms, and runs of 60 s anything up to 146. Bursts lasted 5 to 10 s, and nobody had traced them.
+
+All figures are from the full city with a plain build and seed 1, on a virtual machine of 32 cores that ran nothing else. Its one disk has ext4 with no journal, mounted with `discard`.
+`x/trace.py` in `e641e0a2` reads each thread's written bytes and the device's counters every second. `seconds` in `report.json` now has each second's write p99 beside what was saved and written.
+
+## Who writes
+
+| MB a second, all nodes | seconds 5 to 20 | from 30 on |
+|---|--:|--:|
+| the log, both copies | 190 | 195 |
+| blanking new segments | 30 to 100 | 110 to 190 |
+| the engine's flushes | 35 | 35 |
+| its compactions and collections | 2 | 10 |
+| the rest, which we take for the inode that each sync writes | 20 | 20 |
+| the device | 270 to 370 | 350 to 480 |
+| discarded, which is not writing | 5 | 5, and from second 40 up to 190 |
+
+**A burst is the disk's host, and our bytes make it hurt.** Alone, four writers of 1 MiB with syncs got 2,000 MB a second for 4 s, 470 for 4, 2,000 for 5, and then 500 for 13.
+In the one strong spell that we caught in the city, a write waited 0.8 ms in the device where it usually waits 0.2, and the longest sync was 33 ms where it usually is 10. The nodes went on writing 357 MB a second,
+no more than before it. Two fifths of that was blanking. That run's p99 was 17.9 ms.
+
+**Two things build up.** The log first reuses the segments of the set-up, and then has to grow, since its window grows with what is saved. So nearly every block is written blank and then filled, for the whole run.
+And once partitions are saved a second time, collections delete files. On a quick disk, seconds with over 100 MB of discards mostly had a p99 of 14 to 16 ms, and those with few of 11 to 13.
+
+The nodes were not in step: 2 to 10 of the 18 busy ones flushed in any second.
+
+**We found no regression at the disk.** `559070fa` gave 14.7 and 14.2 ms, in turn with 17.9 and 20.4 for `f20d0e95`. Both wrote the same for the first 24 s. A spell hit each run of the later one and neither of the earlier.
+The later one also wrote up to a tenth more log from about second 28. In later runs that was 1,300 extra handoffs, which we did not trace. We did not run `871cc16f` itself.
+
+## What we built
+
+**One pace** (`storage/pace`). A disk compares its last 32 appends with its last 16,384. Background writers may go at 16 MiB/s while the two are alike, and at 1 MiB/s once the recent ones take half as long again.
+Each writer overrides that only to be in time. The engine used to write at 32 MiB/s or more, on nodes that save 2.
+
+**A stock of blank segments** (`storage/log/stock`). A pace is of no use to a writer with a deadline, and blanking had under a second of slack. A log now keeps a third of its length in hand, up to 16 segments, which is 5 to 12 s at peak.
+
+**Dead files shrink by 1 MiB at a time** (`storage/folder/deletion`). A lone writer with syncs ran while 64 MiB were freed in 0.6 s. These are medians of twelve rounds in random order, on a disk that builds shared:
+
+| freed | nothing | four files at once | a file every 125 ms | 4 MiB at a time | 1 MiB at a time |
+|---|--:|--:|--:|--:|--:|
+| ms spent in writes that were 3 ms late | 3.3 | 10.4 | 15.9 | 13.8 | 3.7 |
+| the longest write | 3.3 | 5.0 | 6.2 | 5.8 | 3.7 |
+
+Two cruder trials before it showed no gain from the steps, and the steps take three times as long in all.
+
+## Results
+
+These runs alternated. They have the pace and the stock, and not yet the steps of deletion.
+
+| | write p99, ms | CPU, µs | MB/s: blanking | flushes | compactions | the device |
+|---|---|---|--:|--:|--:|--:|
+| the old rates, no stock | 13.8, 13.1 | 345, 344 | 124 | 32 | 6 | 395 |
+| **the pace and the stock** | 13.2, 12.2, 13.3 | 323, 320, 323 | 133 | 31 | 6 | 385 |
+| those, and a window held near 128 MiB | 13.4, 13.6 | 325, 328 | 37 | 66 | 27 | 350 |
+
+**No slow spell hit any of the seven, so the gain in a spell is not measured.** By the counts, the city would ask for about 250 MB a second in one, where it asked for 360.
+The stock made all but 2 MB a second of the blanks, so they can wait. We did not time the pace and the stock apart.
+The CPU differs because both old runs had those extra handoffs and no new one did. We do not know why, so we do not count it as a gain.
+
+In the new runs the set-up's saves ran two seconds into the warm-up, since the first flush after a pause took the saves for slow. It now measures them from their first write too.
+
+## What lost
+
+- **A window that grows slowly** (`8df02395`, and the last row). Blanking falls by three quarters, but a busy partition is rewritten once in every window, and each rewrite is garbage to collect and discard.
+  The device is spared a tenth, and the tail is no better. Starting from 32 MiB, in half the city, saved no bytes at all.
+- **A rest of eight appends after each piece** needs no past to compare with. On paper it slows blanking below what a growing log needs on a quick disk, and does not stop it on a slow one.
+
+Not built:
+
+- **No blanking,** with `fallocate`. A zeroed sector would then pass for [one that was never written](torn-or-damaged.md).
+- **Parity in place of the second copy of a full segment.** It would halve the blanking, and needs a new format.
+
+**So a put costs as many bytes as it did** while the log grows. A third of them end when it has reached its window.
+
+## Wrong guesses
+
+- That the bursts were the engine's flushes, or nodes in step. Flushes are a tenth of the bytes, and no more in a burst.
+- That a shorter log would be cheaper than blanking a longer one. We had left out the collections.
