@@ -30,6 +30,7 @@ From level 4 a leaf is its page and a *patch*: the keys that were removed since 
 
 - A loaded leaf marks its changed records with one bit of their hash, so a write to a warm leaf costs no extra miss. Versions could not serve as the mark: a confirmed deadline keeps its version.
 - The patch ends at 2 KiB, or at a third of the leaf. A leaf of L bytes with records of r costs P/2 + L·r/P a write, which is least at P = √(2·L·r), and flat around that.
+- It also ends once the leaf is 3% smaller than its page. The first form counted only a deleted key's name, so deleting half of a partition freed no room, which the test of a full disk caught.
 - A lone leaf has its patch in the head. Others have a page each, which is read together with the leaf. The first plan kept all in the head, which would then take 16 MB in a partition of 120 MB.
 - A changed leaf can be shed with no save, since its patch stays in memory. So only patches count toward the save that a partition owes.
 - It costs a cached partition 32 bytes, and its patch if that is in the head.

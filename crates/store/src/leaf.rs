@@ -4,6 +4,8 @@
 //! miss as seldom as it can: a key is found by its hash in one short array, not by a binary search
 //! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
 
+use std::num::NonZeroU16;
+
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
 use crate::limits::MAX_KEY_BYTES;
@@ -159,11 +161,11 @@ pub(crate) struct Leaf {
     bytes: Vec<u8>,
     pointers: Vec<Pointer>,
     /// How many of `bytes` are dead.
-    garbage: u32,
+    garbage: u16,
     /// Whether `pointers` may be out of the keys' order.
     shuffled: bool,
-    /// Whether it notes how it differs from its page: in its pointers, and in the two fields below.
-    is_patching: bool,
+    /// The size of its page, while it notes how it differs from that: in its pointers, and in the two fields below.
+    page_size: Option<NonZeroU16>,
     /// The size of the records that are in the patch.
     patched: u16,
     /// The keys that have been removed, each after its length. Some may have been put again.
@@ -265,7 +267,7 @@ impl Leaf {
     pub(crate) fn remove(&mut self, key: &[u8]) -> Option<Displaced> {
         let (index, old) = self.find(key, tag(key))?;
         let (displaced, size) = (old.displaced(), old.encoded_size());
-        if self.is_patching {
+        if self.page_size.is_some() {
             self.add_to_patch(index, size, 0);
             let mut removed = std::mem::take(&mut self.removed).into_vec();
             removed.string(key);
@@ -278,7 +280,7 @@ impl Leaf {
 
     #[inline]
     fn add_to_patch(&mut self, index: usize, old_size: usize, size: usize) {
-        if self.is_patching {
+        if self.page_size.is_some() {
             let pointer = &mut self.pointers[index];
             let replaced = if pointer.is_in_patch() { old_size } else { 0 };
             self.patched = self.patched - replaced as u16 + size as u16;
@@ -288,17 +290,22 @@ impl Leaf {
 
     /// Notes every change from now on, unless it does already.
     pub(crate) fn start_patch(&mut self) {
-        self.is_patching = true;
+        self.page_size = self.page_size.or(NonZeroU16::new(self.size() as u16));
     }
 
     pub(crate) fn end_patch(&mut self) {
-        (self.is_patching, self.patched, self.removed) = Default::default();
+        (self.page_size, self.patched, self.removed) = Default::default();
         self.pointers.iter_mut().for_each(|pointer| pointer.tag &= !IN_PATCH);
     }
 
     /// About how large [`Self::patch`] is, if it notes its changes.
     pub(crate) fn patch_size(&self) -> Option<usize> {
-        self.is_patching.then(|| usize::from(self.patched) + self.removed.len())
+        self.page_size.map(|_| usize::from(self.patched) + self.removed.len())
+    }
+
+    /// By how much it is smaller than its page, if it notes its changes.
+    pub(crate) fn shrinkage(&self) -> usize {
+        self.page_size.map_or(0, |it| usize::from(it.get()).saturating_sub(self.size()))
     }
 
     pub(crate) fn patch(&self) -> Patch {
@@ -333,7 +340,7 @@ impl Leaf {
     /// Counts dead bytes, and squeezes them out once they are half as many as the live ones.
     #[inline]
     fn discard(&mut self, size: usize) {
-        self.garbage += size as u32;
+        self.garbage += size as u16;
         if self.garbage as usize > self.size() / 2 {
             let Self { bytes, pointers, .. } = self.copy(&self.pointers);
             (self.bytes, self.pointers, self.garbage) = (bytes, pointers, 0);

@@ -20,8 +20,10 @@ pub(crate) struct PatchedLeaf {
 }
 
 /// Each save writes the patch again, and its end costs a whole leaf. Their sum is least near this.
+/// Deletes must free room, and only the end of the patch does that.
 fn useful_patch_size(leaf: &Leaf) -> Option<usize> {
-    leaf.patch_size().filter(|size| *size < INLINE_BYTES.min(leaf.size() / 3))
+    let size = leaf.patch_size().filter(|size| *size < INLINE_BYTES.min(leaf.size() / 3));
+    size.filter(|_| leaf.shrinkage() <= leaf.size() / 32)
 }
 
 impl PatchedLeaf {

@@ -73,6 +73,21 @@ fn scattered_writes_owe_only_their_patches_and_pin_no_leaf() {
 }
 
 #[test]
+fn deletes_and_shorter_values_free_room() {
+    for change in [delete, |key: &str| put(key, "")] {
+        let mut replica = filled(Level::FOURTH, 5000);
+        let stored = |it: &Replica| it.pages.stored.0.values().map(|it| it.len()).sum::<usize>();
+        let before = stored(&replica);
+        for number in (0..5000).step_by(10) {
+            replica.act([change(&key(number))]);
+            replica.tick(2 * RETENTION_MS);
+            replica.reopen();
+        }
+        assert!(stored(&replica) < before * 19 / 20, "{} of {before}", stored(&replica));
+    }
+}
+
+#[test]
 fn below_level_4_nothing_is_patched() {
     let mut replica = filled(Level::THIRD, 1000);
     replica.act([put(&key(7), "new")]);
