@@ -11,7 +11,7 @@ use super::pressure::{Gauge, Pressure, Storm};
 use super::{Class, Left};
 
 /// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
-pub(super) const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
+const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
 /// The most for the work of repairs, while those come first. A starved node's input alone takes so long
 /// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
 const LONGEST_FOR_REPAIRS: Duration = ms(300);
@@ -20,6 +20,10 @@ const LONGEST_FOR_REPAIRS: Duration = ms(300);
 const LONGEST_FOR_UNAWAITED: Duration = ms(8);
 /// The most for such work while clients are being held back, if nothing is due by any time.
 const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
+/// A lost disk is work for many seconds, and most of the time between two quanta then goes on what the first
+/// has set off. A quantum of all that time would feed itself, and clients would wait for turns of 100 ms.
+const REFILL_DIVISOR: u32 = 8;
+const LEAST_FOR_REFILL: Duration = Duration::from_micros(250);
 /// The share of each class that every repair passes through, while those come first.
 const FOR_REPAIRS: u32 = 100;
 
@@ -146,8 +150,19 @@ impl Allowance {
         if makes_repairs && self.is_scarce() { FOR_REPAIRS } else { usual }
     }
 
-    /// The longest quantum for a class that has this `left` to do. It is never zero.
-    pub(super) fn quantum(&self, class: Class, left: Left) -> Duration {
+    /// The quantum for a class that has this `left` to do, after so long `elsewhere`. It is never zero.
+    pub(super) fn quantum(&self, class: Class, left: Left, elsewhere: Duration) -> Duration {
+        let is_on_time = self.pressure.lateness.is_none() && !self.is_scarce();
+        let frees_room = matches!(class, Class::Checkpoint | Class::Eviction);
+        match left {
+            Left::Work(Rank::Endangered) if is_on_time && !frees_room => {
+                (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end())
+            }
+            _ => elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left)),
+        }
+    }
+
+    fn longest_quantum(&self, class: Class, left: Left) -> Duration {
         let Pressure { storm, is_outage, routine_limit, .. } = self.pressure;
         let (is_stormy, are_clients_held) =
             (is_outage && storm > Storm::None, routine_limit.is_low());

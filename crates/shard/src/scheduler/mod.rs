@@ -19,7 +19,6 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, Rank};
 
 pub(crate) use allowance::Allowance;
-use allowance::QUANTUM;
 pub(crate) use pressure::Gauge;
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
@@ -94,12 +93,12 @@ impl Scheduler {
         for (class, share) in SHARES {
             let (share, began) = (allowance.share(class, share), now);
             loop {
-                let longest = match step(class) {
+                let quantum = match step(class) {
                     Left::Nothing => break,
-                    left => allowance.quantum(class, left),
+                    left => allowance.quantum(class, left, elsewhere),
                 };
                 now = stopwatch();
-                if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
+                if now >= began + quantum * share / 100 {
                     is_behind = true;
                     break;
                 }
@@ -150,6 +149,24 @@ mod tests {
     fn no_load_starves_a_class() {
         let used = run([Class::Backlog, Class::Checkpoint], 20_000, 101);
         assert_eq!(used.map(|it| it / 20_000), [50, 25]);
+    }
+
+    #[test]
+    fn the_repair_of_a_lost_disk_does_not_lengthen_its_own_turns() {
+        let (mut scheduler, clock, mut steps) = (Scheduler::default(), Cell::new(0), 0);
+        for _ in 0..100 {
+            // Each step sets off twice its own time of input.
+            clock.update(|now| now + 100 + 2 * STEP_US * std::mem::take(&mut steps));
+            scheduler.run(&Allowance::default(), &mut || Instant(clock.get()), |class| {
+                if matches!(class, Class::Checkpoint | Class::Eviction) {
+                    return Left::Nothing;
+                }
+                clock.update(|now| now + STEP_US);
+                steps += 1;
+                Left::Work(Rank::Endangered)
+            });
+        }
+        assert!(steps * STEP_US < 1000, "{steps} steps in a turn");
     }
 
     #[test]
