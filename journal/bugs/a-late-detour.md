@@ -14,4 +14,5 @@
 
 ## What is left
 
-Through such relays a write takes 9 to 18 s, so one that has 2 s still times out: `bad_links::known_issues`. Its two passes through the relay alone can take that long.
+A write took 9 to 18 s through such relays, and over 20 after an unrelated change. The path was given up before each next frame, until the peer had earned a margin of its own.
+A peer now takes on the margin of the node that it is heard through, and the same ten writes take 6 to 7 s. So one that has 2 s still times out: `bad_links::known_issues`. Its two passes through the relay alone can take that long.

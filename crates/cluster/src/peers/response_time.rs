@@ -54,6 +54,10 @@ impl ResponseTime {
         self.margin
     }
 
+    pub(super) fn raise_margin(&mut self, least: Margin) {
+        self.margin = self.margin.max(least);
+    }
+
     pub(super) fn delayed_at(&self) -> Instant {
         self.delayed_at
     }
