@@ -409,7 +409,11 @@ fn a_damaged_row_loses_no_write_that_only_its_node_still_has() -> Result<(), Vio
 #[test]
 fn a_fetch_is_not_passed_on_to_members_that_were_never_filled() -> Result<(), Violation> {
     let mut passed_on = 0;
-    for seed in 0..24 {
+    // Only about one seed in fifty has a fetch to pass on.
+    for seed in 0..400 {
+        if seed >= 24 && passed_on > 0 {
+            break;
+        }
         let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
         (plan.seed, plan.settings.cache_bytes, plan.settings.placement.follow) = (seed, 0, false);
         let mut cluster = Cluster::start(plan)?;
