@@ -8,7 +8,7 @@ The SDKs retry those without a word, so a watch got no change, no progress mark 
 **Fix.** Such a node lets steps in. It serves those that it leads, and passes the others to the leader that it knows of, if that is up. It searches only for a partition of which it knows nothing.
 It refuses the rest as before, so that no watch starts an election or has a search repeated.
 
-**Tests.** In the simulator's `starvation`, `a_watch_gets_its_marks_while_repairs_come_first`, and `a_watch_starts_no_election_while_repairs_come_first`, which fails if steps are routed as usual.
+**Tests.** In the simulator's `rations`, `a_watch_gets_its_marks_while_repairs_come_first`, and `a_watch_starts_no_election_while_repairs_come_first`, which fails if steps are routed as usual.
 
 **Cost.** Each watched partition commits one small command a minute to keep its changes, and a watcher that is behind is sent them. Both now also happen during repairs.
 
