@@ -445,7 +445,8 @@ fn a_node_that_puts_repairs_first_still_serves_a_watch() {
     std::fs::remove_dir_all(cluster.data_folder(wiped)).unwrap();
     cluster.start(wiped).unwrap();
 
-    let is_refused = || call("get?key=gold&").contains("overloaded");
+    // A get could be within the clients' ration.
+    let is_refused = || call("locate?").contains("overloaded");
     std::thread::scope(|scope| {
         let watcher = scope.spawn(|| {
             until("a mark between two refusals", || {
