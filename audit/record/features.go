@@ -120,3 +120,16 @@ type SocketEnd struct {
 	Batches []*pb.ReplyBatch
 	Code    int
 }
+
+// Feed is what a group of consumers was given of one partition, in the order in which it came.
+type Feed struct {
+	// Since is when the group had been added.
+	Since     time.Duration
+	Stretches []Stretch
+}
+
+// Stretch is one partition's records in one batch.
+type Stretch struct {
+	Records      []*pb.FeedRecord
+	Acknowledged bool
+}

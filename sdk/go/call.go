@@ -283,6 +283,8 @@ func leaderIn(reply *pb.Reply) *uint32 {
 		return response.Outcome.Leader
 	case *pb.Reply_Watch:
 		return response.Watch.Leader
+	case *pb.Reply_Feed:
+		return response.Feed.Leader
 	case *pb.Reply_Issued:
 		return cmp.Or(response.Issued.Write, new(pb.WriteResponse)).Leader
 	case *pb.Reply_Location:

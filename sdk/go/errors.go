@@ -66,6 +66,7 @@ const (
 	ErrNoSuchKeyspace      = Reason(pb.Reason_REASON_NO_SUCH_KEYSPACE)
 	ErrNoSuchPartition     = Reason(pb.Reason_REASON_NO_SUCH_PARTITION)
 	ErrNoSuchSite          = Reason(pb.Reason_REASON_NO_SUCH_SITE)
+	ErrNoSuchGroup         = Reason(pb.Reason_REASON_NO_SUCH_GROUP)
 	ErrCannotPlace         = Reason(pb.Reason_REASON_CANNOT_PLACE)
 	ErrOvertaken           = Reason(pb.Reason_REASON_OVERTAKEN)
 	ErrPinned              = Reason(pb.Reason_REASON_PINNED)

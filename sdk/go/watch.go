@@ -112,11 +112,15 @@ func (p Partition) changes(ctx context.Context, timeout time.Duration, prefix st
 	for _, change := range reply.GetWatch().GetChanges() {
 		edits := make([]Edit, len(change.Edits))
 		for i, edit := range change.Edits {
-			edits[i] = Edit{EditKind(edit.Kind), string(edit.Key), edit.Value, expiry(edit.ExpiresAtMs), edit.Expired}
+			edits[i] = editFrom(edit)
 		}
 		update.Changes = append(update.Changes, Change{change.Version, edits})
 	}
 	return update, nil
+}
+
+func editFrom(edit *pb.Edit) Edit {
+	return Edit{EditKind(edit.Kind), string(edit.Key), edit.Value, expiry(edit.ExpiresAtMs), edit.Expired}
 }
 
 // Snapshot reads all the keys with a prefix as of one version, however many pages that takes and

@@ -41,9 +41,11 @@ impl Reason {
             Self::TimedOut => Code::DeadlineExceeded,
             Self::BadToken | Self::TokenExpired | Self::TokenRevoked => Code::Unauthenticated,
             Self::Forbidden => Code::PermissionDenied,
-            Self::NoSuchKeyspace | Self::NoSuchPartition | Self::NoSuchSite | Self::Finished => {
-                Code::NotFound
-            }
+            Self::NoSuchKeyspace
+            | Self::NoSuchPartition
+            | Self::NoSuchSite
+            | Self::NoSuchGroup
+            | Self::Finished => Code::NotFound,
             Self::KeyspaceExists | Self::RequestIdReused => Code::AlreadyExists,
             Self::CannotPlace
             | Self::Pinned

@@ -13,6 +13,7 @@ impl call::Request {
             Self::Trade(request) => {
                 request.parts.first().map_or(("", &NOWHERE), |it| (&it.keyspace, &it.partition))
             }
+            Self::Feed(request) => (&request.keyspace, &NOWHERE),
             Self::Get(request) => (&request.keyspace, &request.partition),
             Self::Put(request) => (&request.keyspace, &request.partition),
             Self::Delete(request) => (&request.keyspace, &request.partition),
@@ -35,6 +36,7 @@ impl call::Request {
     pub fn partition_hash(&self) -> u64 {
         match self {
             Self::IssuePartition(request) => hash(&request.keyspace, &request.request_id),
+            Self::Feed(request) => hash("", &request.node.to_be_bytes()),
             _ => hash(self.address().0, self.address().1),
         }
     }
@@ -72,6 +74,7 @@ impl call::Request {
             | Self::Count(_)
             | Self::Outcome(_)
             | Self::Watch(_)
+            | Self::Feed(_)
             | Self::Locate(_) => Access::Read,
             Self::Put(_) | Self::Delete(_) | Self::Transact(_) | Self::Trade(_) => Access::Edit,
             Self::CreatePartition(_)
@@ -95,6 +98,7 @@ impl reply::Response {
             Self::Count(response) => response.leader,
             Self::Outcome(response) => response.leader,
             Self::Watch(response) => response.leader,
+            Self::Feed(response) => response.leader,
             Self::Location(response) => Some(response.leader),
             Self::Issued(response) => response.write.as_ref()?.leader,
         }
@@ -128,7 +132,7 @@ macro_rules! response {
 response!(
     Get => GetResponse, Write => WriteResponse, Scan => ScanResponse, Outcome => OutcomeResponse,
     Watch => WatchResponse, Location => Location, Count => CountResponse,
-    Issued => IssuePartitionResponse
+    Issued => IssuePartitionResponse, Feed => FeedResponse
 );
 
 impl From<Box<crate::IssuePartitionResponse>> for crate::IssuePartitionResponse {

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::{
-    Access, Error, Fate, GetNodeReportRequest, GetOverviewRequest, GetStatusRequest, Keyspace,
-    ListKeyspacesRequest, NodeReport, NodeStatus, Overview, Reason, Topology, call, reply,
+    Access, AlterKeyspaceRequest, Error, Fate, GetNodeReportRequest, GetOverviewRequest,
+    GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeReport, NodeStatus, Overview, Reason,
+    Topology, call, reply,
 };
 
 use crate::dispatch::{Observer, Pending, Tracer};
@@ -285,6 +286,12 @@ impl Client {
     /// Adds a keyspace. Repeating it with the same settings is harmless.
     pub async fn create_keyspace(&self, keyspace: Keyspace) -> Result<Keyspace, Error> {
         self.change(self.ask(keyspace, async |mut node, it| node.create_keyspace(it).await)).await
+    }
+
+    /// Changes a keyspace's feed, and waits for the nodes to hear of that. Repeating it is harmless.
+    pub async fn alter_keyspace(&self, change: AlterKeyspaceRequest) -> Result<Keyspace, Error> {
+        self.change(self.ask_at_length(change, async |mut node, it| node.alter_keyspace(it).await))
+            .await
     }
 
     /// Counts a call to [`Self::cluster`] that changes something in this client's footprint, if any.

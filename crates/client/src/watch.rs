@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::{Partition, Pending};
 
 /// Longer than a node holds a step that has no changes.
-const STEP_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_millis(200);
 const PAGE_KEYS: u32 = 1000;
 
@@ -95,10 +95,7 @@ impl Watch {
                     return Ok(response);
                 }
                 Err(error) if error.fate() == Fate::Refused => return Err(error),
-                Err(_) => {
-                    let pause = rand::rng().random_range(PAUSE / 2..=PAUSE);
-                    tokio::time::sleep(pause).await;
-                }
+                Err(_) => pause().await,
             }
         }
     }
@@ -110,6 +107,12 @@ impl Watch {
         (self.through, self.step) = (Some(snapshot.version), None);
         Ok(snapshot)
     }
+}
+
+/// After a step that has failed.
+pub(crate) async fn pause() {
+    let pause = rand::rng().random_range(PAUSE / 2..=PAUSE);
+    tokio::time::sleep(pause).await;
 }
 
 impl Snapshot {

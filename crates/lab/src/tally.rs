@@ -39,6 +39,8 @@ pub(crate) enum Measure {
     Sync,
     Turn,
     Watch,
+    /// From the call of a write until a feed's consumer has it.
+    FeedLag,
     /// By the outage's place in the plan.
     Recovery(u8),
     /// Partitions that may or may not have been stopped, since they were not located in time.
@@ -151,6 +153,9 @@ pub(crate) enum Count {
     /// How many more swaps each partition began than it joined, and the reverse. Also under second 0.
     SwapsBegun,
     SwapsJoined,
+    /// Writes that no consumer got, and records that came again. Also under second 0.
+    FeedMisses,
+    FeedRepeats,
     /// This and the rest are levels, summed over the nodes.
     RssBytes,
     DiskBytes,

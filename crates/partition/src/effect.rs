@@ -6,6 +6,7 @@ use edgeward_cluster::{Event, Instant, Rule, Trace};
 use edgeward_paxos::{Configuration, Member};
 use edgeward_schema::trade::Leftover;
 use edgeward_schema::{Answer, Catalog, Failure, Lane, Pace, PeerMessage, PreVote};
+use edgeward_store::feed::Backlog;
 use edgeward_topology::NodeId;
 
 use crate::priority::Priority;
@@ -56,6 +57,8 @@ pub enum Effect {
     Directory(DirectoryTask),
     /// End what an attempt at a trade has left.
     Settle(Box<Leftover>),
+    /// What it keeps for its keyspace's feed, if it leads and any group has yet to acknowledge something.
+    Backlog(Option<Backlog>),
 
     /// Give the partition [`crate::Input::Timer`] by this time.
     Wake(Instant),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::edition::{
     Binding, Legacy, Refusal, Restore, Stage, full_name, number, public_name, stored_name,
 };
+use crate::feed::{Feed, Reach};
 use crate::stored::catalog::StoredCatalog;
 use crate::stored::{decode, encode};
 
@@ -60,7 +61,7 @@ const DROPPED: &str = "dropped/";
 pub struct Catalog {
     /// Counts changes, so that nodes can tell whose copy is newer.
     pub version: u64,
-    /// The last version that may have changed where partitions belong. Changing the extras or the level
+    /// The last version that may have changed where partitions belong. Changing the extras, the feeds or the level
     /// does not, and nor does adding a keyspace: a node places no partition of it before it knows all
     /// earlier versions.
     pub layout_version: u64,
@@ -78,6 +79,8 @@ pub struct Catalog {
     /// The first floors of system partitions that were lost and begun again. No directory could hold
     /// these, so every node learns them from here.
     pub refounded: Vec<Floor>,
+    /// By their keyspaces' public names. They need level 4.
+    pub feeds: BTreeMap<String, Feed>,
 }
 
 /// Tells a zone that comes back after all that its partitions of a keyspace may have been replaced.
@@ -139,6 +142,7 @@ impl Catalog {
             extras: BTreeMap::new(),
             fences: Vec::new(),
             refounded: Vec::new(),
+            feeds: BTreeMap::new(),
         }
     }
 
@@ -148,7 +152,14 @@ impl Catalog {
         let (extras, keyspaces) = (self.extras.clone(), self.keyspaces.clone());
         let is_laid_out_alike = old.version > 0
             && old.keyspaces.iter().all(|(name, it)| keyspaces.get(name) == Some(it))
-            && *self == Self { extras, keyspaces, level: self.level, ..old.clone() };
+            && *self
+                == Self {
+                    extras,
+                    keyspaces,
+                    level: self.level,
+                    feeds: self.feeds.clone(),
+                    ..old.clone()
+                };
         self.version = old.version + step;
         self.layout_version = if is_laid_out_alike { old.layout_version } else { self.version };
     }
@@ -401,8 +412,17 @@ impl Catalog {
 
     /// The value for [`CATALOG_KEY`].
     pub fn encode(&self) -> Bytes {
-        let Self { version, layout_version, level, topology, keyspaces, extras, fences, refounded } =
-            self.clone();
+        let Self {
+            version,
+            layout_version,
+            level,
+            topology,
+            keyspaces,
+            extras,
+            fences,
+            refounded,
+            feeds,
+        } = self.clone();
         let keyspace = |(name, Keyspace { tolerance, result_ttl_ms, zones })| {
             (name, (tolerance, result_ttl_ms, zones))
         };
@@ -419,6 +439,7 @@ impl Catalog {
             fences: fences.into_iter().map(fence).collect(),
             refounded,
             level,
+            feeds,
         })
     }
 
@@ -445,6 +466,7 @@ impl Catalog {
             extras: stored.extras,
             fences: stored.fences.into_iter().map(fence).collect(),
             refounded: stored.refounded,
+            feeds: stored.feeds,
         })
     }
 }
@@ -476,6 +498,20 @@ impl Catalog {
         !self.keyspaces.contains_key(edition)
             && number(edition) <= self.version
             && self.legacy(public_name(edition)).is_some()
+    }
+
+    /// The feed for which an edition's partitions keep their changes, and whether consumers are given those yet.
+    #[inline]
+    pub fn feed(&self, edition: &str) -> Option<(&Feed, Reach)> {
+        if self.feeds.is_empty() {
+            return None;
+        }
+        let feed = self.feeds.get(public_name(edition))?;
+        match (number(edition) > 0).then(|| self.restore_of(edition)).flatten().map(|it| it.stage) {
+            None | Some(Stage::Published) => Some((feed, Reach::Consumers)),
+            Some(Stage::Loading | Stage::Sealing) => Some((feed, Reach::Withheld)),
+            Some(Stage::Abandoned) => None,
+        }
     }
 
     /// The edition refuses the request IDs from before this time, since an earlier one may have applied them.

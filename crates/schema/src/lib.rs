@@ -13,6 +13,7 @@ mod catalog;
 pub mod creation;
 mod descriptor;
 pub mod edition;
+pub mod feed;
 mod frame;
 pub mod issued;
 pub mod marker;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Digest, Floor, Member, PartitionId, Slot};
 use edgeward_prefetch::Step;
+use edgeward_store::feed::Author;
 use edgeward_store::{
     Body, Changes, Export, Found, Gap, Read, Rejection, RequestId, Sender, TradeRecord, Version,
     Written,
@@ -13,6 +14,7 @@ use edgeward_store::{
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::feed::{Batch, Poll};
 use crate::player::{Player, Shortage};
 use crate::{Catalog, SYSTEM_KEYSPACE};
 
@@ -147,6 +149,8 @@ pub enum Operation {
     /// The node that is asked coordinates it. The request's address is that of any part.
     /// Its answer is that of one transaction with all the parts' conditions and actions, at version zero.
     Trade(Box<Trade>),
+    /// Asks one node for the changes of all that it leads in the keyspace. The address names no partition.
+    Feed(Box<Poll>),
 }
 
 /// One transaction across partitions.
@@ -198,6 +202,12 @@ impl Operation {
     /// changes after that version are being kept.
     pub const FROM_NOW: Version = Version(u64::MAX);
 
+    /// Whether it waits for news by design, and so is no sign of load.
+    #[inline]
+    pub fn is_long_poll(&self) -> bool {
+        matches!(self, Self::Changes { .. } | Self::Feed(_))
+    }
+
     /// Whether it creates, moves or pins a partition.
     pub fn is_placement(&self) -> bool {
         matches!(self, Self::Create { .. } | Self::Move { .. } | Self::Pin { .. })
@@ -239,6 +249,8 @@ pub enum Answer {
     Records(Vec<Bytes>, Option<u32>),
     /// To `ExportChanges`.
     ExportedChanges(Box<ExportedChanges>),
+    /// To `Feed`.
+    Fed(Box<Batch>),
 }
 
 /// A stretch of changes for a backup.
@@ -525,6 +537,23 @@ impl Failure {
 }
 
 impl Request {
+    /// Names the author of a write or a trade, if a feed will tell of it. It must still have its client's ID.
+    #[inline]
+    pub fn name_author(&mut self, subject: &str, catalog: &Catalog) {
+        let has_feed = |address: &Address| catalog.feed(address.keyspace()).is_some();
+        let author = |id| Some(Arc::new(Author { id, subject: subject.into() }));
+        match &mut self.operation {
+            Operation::Write { id, body } if has_feed(&self.address) => {
+                body.set_author(author(*id));
+            }
+            Operation::Trade(trade) => {
+                let fed = trade.parts.iter_mut().filter(|it| has_feed(&it.address));
+                fed.for_each(|it| it.body.set_author(author(trade.id)));
+            }
+            _ => {}
+        }
+    }
+
     /// It was made on another thread, and so is in another core's cache.
     pub fn prefetch(&self, step: Step) {
         if let (Step::Lists, Operation::Write { body, .. }) = (step, &self.operation) {
@@ -537,6 +566,7 @@ impl Request {
         200 + match &self.operation {
             Operation::Write { body, .. } => body.size(),
             Operation::Trade(trade) => trade.size() + 200 * trade.parts.len(),
+            Operation::Feed(poll) => poll.receipt.size(),
             _ => 0,
         }
     }

@@ -58,7 +58,8 @@ pub fn check(trade: &Trade, level: Level) -> Result<(), Rejection> {
 
 /// What tells it from another trade under the same request ID.
 pub fn fingerprint(trade: &Trade) -> u64 {
-    let parts = Vec::from_iter(trade.parts.iter().map(|it| (it.address.id(), &it.body)));
+    let mut parts = Vec::from_iter(trade.parts.iter().map(|it| (it.address.id(), it.body.clone())));
+    parts.iter_mut().for_each(|(_, body)| body.set_author(None));
     let hash = blake3::hash(&encode(&parts));
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }

@@ -483,6 +483,7 @@ pub(crate) fn payload(request: &Request) -> usize {
         Operation::Trade(trade) => {
             trade.parts.iter().map(|it| it.address.name().len() + it.body.size()).sum()
         }
+        Operation::Feed(poll) => poll.receipt.size(),
         Operation::Read(Read::Get { key }) | Operation::Changes { prefix: key, .. } => key.len(),
         Operation::Read(
             Read::Scan { start, end, .. }

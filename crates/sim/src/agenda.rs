@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use edgeward_node::{Frame, Member};
+use edgeward_node::{Frame, Member, Ticket};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -29,6 +29,9 @@ pub(crate) enum Event {
     FaultEnds(u32),
     NextCall,
     Attempt(usize),
+    /// A consumer asks a node for more.
+    Poll(usize),
+    GiveUpPoll(Ticket),
 }
 
 /// A frame on its way.

@@ -5,7 +5,7 @@ use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use crate::agenda::{Agenda, Event, MS, Micros};
 use crate::checks::Checks;
-use crate::clients::Clients;
+use crate::clients::{Clients, Consumers};
 use crate::dice::Dice;
 use crate::faults::{Faults, Nemesis};
 use crate::machine::{EPOCH_MS, Machine};
@@ -29,6 +29,7 @@ pub struct Cluster {
     pub(crate) faults: Faults,
     pub(crate) nemesis: Nemesis,
     pub(crate) clients: Clients,
+    pub(crate) consumers: Consumers,
     pub(crate) checks: Checks,
     pub(crate) tally: Tally,
     /// Apart from the rest, so that what players do stays the same when the nodes change.
@@ -51,6 +52,7 @@ impl Cluster {
         Self {
             nemesis: Nemesis::new(&mut dice),
             clients: Clients::new(&plan, &topology, &mut dice),
+            consumers: Consumers::default(),
             checks: Checks::new(&plan, &topology),
             catalog: Catalog {
                 level: plan.settings.limits.level,
@@ -176,6 +178,8 @@ impl Cluster {
                 Ok(())
             }
             Event::Attempt(call) => self.attempt(call),
+            Event::Poll(lane) => self.poll(lane),
+            Event::GiveUpPoll(ticket) => self.give_up_poll(ticket),
         }
     }
 }

@@ -478,7 +478,10 @@ impl Cluster {
         let descriptor = Descriptor::of(replica.acceptor().intents().floor());
         let (state, ends_ms) =
             (descriptor.first_state(), descriptor.issued_name().map(|it| it.ends_ms()));
+        let fed =
+            self.plan.has_feeds.then(|| (descriptor.keyspace.to_owned(), descriptor.first_state()));
         self.checks.trades.begin(id, state, ends_ms);
+        fed.into_iter().for_each(|(keyspace, state)| self.checks.feeds.begin(id, &keyspace, state));
     }
 
     fn drain_reports(&mut self, id: NodeId) -> Result<(), Violation> {

@@ -100,7 +100,7 @@ impl Cluster {
         }
     }
 
-    fn replace_catalog(&mut self, catalog: Catalog) -> Result<(), Violation> {
+    pub(crate) fn replace_catalog(&mut self, catalog: Catalog) -> Result<(), Violation> {
         let catalog = Catalog { version: self.catalog.version + 1, ..catalog };
         let write = writes::replace_catalog(&self.catalog, &catalog);
         self.insist(None, |it| it.identify(&write))?;

@@ -58,6 +58,8 @@ pub struct Plan {
     pub(crate) has_thaws: bool,
     /// Whether the run ends with a whole restore, amid more load and faults.
     pub(crate) publishes_editions: bool,
+    /// Whether its keyspaces get feeds, with consumers.
+    pub(crate) has_feeds: bool,
     /// How many partitions the directory has.
     pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
@@ -113,6 +115,9 @@ impl Plan {
     /// From this seed on, some writes and trades that differ have one request ID.
     pub const FIRST_SEED_WITH_REUSED_IDS: u64 = 400_000_000;
 
+    /// From this seed on, most have feeds.
+    pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
+
     /// The share of the seeds that make limits smaller.
     pub(crate) const SHRUNK_PERCENT: u64 = 67;
 
@@ -138,6 +143,7 @@ impl Plan {
             raises_level: false,
             has_thaws: false,
             publishes_editions: false,
+            has_feeds: false,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -206,6 +212,7 @@ impl Plan {
         let (has_thaws, publishes_editions) = (dice.percent(20), dice.percent(25));
         Self {
             has_trades: true,
+            has_feeds: self.seed >= Self::FIRST_SEED_WITH_FEEDS && dice.percent(75),
             drops_keyspace,
             raises_level,
             has_thaws,

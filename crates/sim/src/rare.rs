@@ -84,6 +84,9 @@ rare! {
     KeyspaceClosed: "the drop of a keyspace began amid faults",
     Published: "a restore that met faults published its editions after them",
     PublishedAmidFaults: "a restore sealed and published amid faults",
+    Fed: "a consumer was given a change",
+    FedTrade: "a consumer was given a part of a trade",
+    FeedHadGap: "a group fell behind its budget, and was told so",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",
 }

@@ -57,6 +57,10 @@ impl Cluster {
         if self.plan.raises_level {
             self.upgrade_nodes()?;
         }
+        // Otherwise they begin after some of the faults, in partitions that have a past.
+        if self.plan.has_feeds && self.dice.percent(80) {
+            self.begin_feeds()?;
+        }
         if self.dice.percent(12) {
             self.disturb_a_creation()?;
         } else {
@@ -74,6 +78,7 @@ impl Cluster {
             self.run_with_faults()?;
             self.recover_from_losses()?;
             self.nemesis.lost = Nodes::default();
+            self.begin_feeds()?;
         }
         let changes = self.begin_changes();
         self.run_with_faults()?;
@@ -102,12 +107,15 @@ impl Cluster {
         }
         self.await_trades_and_expiry()?;
         self.read_back()?;
+        self.await_feeds()?;
         self.await_forgetting()?;
         if self.dice.percent(5) {
             self.check_remains()?;
         }
         if self.plan.publishes_editions && self.well() == self.all() {
+            self.begin_feeds()?;
             self.publish_amid_faults()?;
+            self.await_feeds()?;
         }
         self.judge(true)
     }
@@ -131,6 +139,7 @@ impl Cluster {
         if self.dice.percent(50) {
             self.pause_sender_of(Step::Forward);
         }
+        self.consumers.are_all_awake = false;
         self.start_load();
         self.wait(calm)?;
         // Later, other faults often leave no quorum that could replace a paused leader.
@@ -149,6 +158,7 @@ impl Cluster {
     pub(crate) fn calm_down(&mut self) {
         say!(self, "HEALING");
         self.heal();
+        self.consumers.are_all_awake = true;
         let weather = self.plan.weather;
         self.plan.weather =
             Weather { lost: weather.lost.min(5), late: weather.late.min(5), ..weather };

@@ -30,6 +30,8 @@ struct Scenario {
     /// One ID in ten comes from a client whose clock is this far behind.
     lag_ms: u64,
     watched: bool,
+    /// Nobody acknowledges, which costs most.
+    fed: bool,
     write: fn(Bytes, Bytes) -> Transaction,
 }
 
@@ -40,14 +42,16 @@ const USUAL: Scenario = Scenario {
     writes_per_ms: 400,
     lag_ms: 0,
     watched: false,
+    fed: false,
     write: put,
 };
 const HOT: Scenario = Scenario { name: "hot", partitions: 1, writes_per_ms: 50, ..USUAL };
-const SCENARIOS: [Scenario; 9] = [
+const SCENARIOS: [Scenario; 10] = [
     Scenario { name: "100", partitions: 100, ..USUAL },
     USUAL,
     Scenario { name: "100k", partitions: 100_000, ..USUAL },
     Scenario { name: "10k-watched", watched: true, ..USUAL },
+    Scenario { name: "10k-fed", fed: true, ..USUAL },
     Scenario { name: "10k-transfer", write: transfer, ..USUAL },
     Scenario { name: "10k-lag", lag_ms: 30_000, ..USUAL },
     HOT,
@@ -84,6 +88,11 @@ impl Bench {
             }
             if scenario.watched {
                 state.apply(&Command::KeepChanges { until_ms: u64::MAX }.encode(), &mut pages)?;
+            }
+            if scenario.fed {
+                let terms = feed::Terms { revision: 1, groups: vec![1], has_old_values: false };
+                let update = feed::Update { terms, ..feed::Update::default() };
+                state.apply(&Command::Feed(update).encode(), &mut pages)?;
             }
             pages.save(&state.seal());
             bench.partitions.push((state, pages));

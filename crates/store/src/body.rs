@@ -1,8 +1,11 @@
 //! A write as bytes, and a view of those bytes that borrows its keys and values.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::feed_terms::Author;
 use crate::key_range::KeyRange;
 use crate::limits::{
     MAX_RANGE_DELETES, MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_range, check_value,
@@ -16,16 +19,46 @@ use crate::{
 /// A [`Write`], encoded once and then passed around as it is, and who sent it if a client did.
 ///
 /// One that was deserialised may be over the limits, so replicas check it again as they apply it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(Bytes, Option<Sender>)")]
-pub struct Body(pub(crate) Bytes, pub(crate) Option<Sender>);
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "(Bytes, Source<Author>)")]
+pub struct Body(pub(crate) Bytes, pub(crate) Option<Sender>, pub(crate) Option<Arc<Author>>);
+
+/// How a body's sender and author are sent. Without an author it is encoded like an `Option`.
+#[derive(Serialize, Deserialize)]
+enum Source<A> {
+    Cluster,
+    Client(Sender),
+    Named(Option<Sender>, A),
+}
+
+impl Serialize for Body {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.author() {
+            Some(author) => (&self.0, Source::Named(self.1, author)).serialize(serializer),
+            None => (&self.0, self.1).serialize(serializer),
+        }
+    }
+}
 
 /// A peer's bytes that are no write must not reach a log, where they would stop every replica.
-impl TryFrom<(Bytes, Option<Sender>)> for Body {
+impl TryFrom<Bytes> for Body {
     type Error = Rejection;
 
-    fn try_from((bytes, sender): (Bytes, Option<Sender>)) -> Result<Self, Rejection> {
-        is_write(&bytes).then_some(Self(bytes, sender)).ok_or(Rejection::Malformed)
+    fn try_from(bytes: Bytes) -> Result<Self, Rejection> {
+        is_write(&bytes).then_some(Self(bytes, None, None)).ok_or(Rejection::Malformed)
+    }
+}
+
+impl TryFrom<(Bytes, Source<Author>)> for Body {
+    type Error = Rejection;
+
+    fn try_from((bytes, source): (Bytes, Source<Author>)) -> Result<Self, Rejection> {
+        let (sender, author) = match source {
+            Source::Cluster => (None, None),
+            Source::Client(sender) => (Some(sender), None),
+            Source::Named(sender, author) => (sender, Some(Arc::new(author))),
+        };
+        Ok(Self(Self::try_from(bytes)?.0, sender, author))
     }
 }
 
@@ -35,16 +68,20 @@ impl Body {
         let size = postcard::experimental::serialized_size(write).expect("a write has a size");
         let mut bytes = vec![0; size];
         postcard::to_slice(write, &mut bytes).expect("a write fits its own size");
-        let body = Self(bytes.into(), None);
+        let body = Self(bytes.into(), None, None);
         body.check()?;
         Ok(body)
     }
 
     /// A step of a trade, with this partition's `part` if it needs that.
     pub fn of_trade(part: Option<&Self>, step: TradeStep) -> Self {
-        let part = part.map(|it| it.0.clone()).unwrap_or_default();
+        let (part, author) = part.map(|it| (it.0.clone(), it.2.clone())).unwrap_or_default();
         let write = Write::Trade { part, step: Box::new(step) };
-        Self(postcard::to_stdvec(&write).expect("writing to memory cannot fail").into(), None)
+        Self(
+            postcard::to_stdvec(&write).expect("writing to memory cannot fail").into(),
+            None,
+            author,
+        )
     }
 
     /// Whether it holds a [`Write::Trade`], which needs [`crate::Level::TRADES`].
@@ -124,6 +161,16 @@ impl Body {
     /// Says who sent it. That is no part of what makes two writes the same.
     pub fn set_sender(&mut self, sender: Option<Sender>) {
         self.1 = sender;
+    }
+
+    /// Names its author, for a feed. That is no part of what makes two writes the same either.
+    pub fn set_author(&mut self, author: Option<Arc<Author>>) {
+        self.2 = author;
+    }
+
+    /// `None` unless a feed was to tell of it.
+    pub fn author(&self) -> Option<&Author> {
+        self.2.as_deref()
     }
 
     /// `None` for the cluster's own writes.

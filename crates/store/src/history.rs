@@ -1,7 +1,7 @@
 //! A watched partition's recent changes, one for each version.
 //!
 //! They are replicated state, so a watch can resume at any later leader. A partition that nobody
-//! watches has no history at all, and pays nothing for it.
+//! watches has no history at all, and pays nothing for it. A feed's journal keeps its records in another of these.
 
 use std::collections::VecDeque;
 
@@ -71,7 +71,7 @@ impl Edits {
 }
 
 /// Those of a change's edits that concern keys starting with `prefix`.
-fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
+pub(crate) fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
     let (mut cursor, mut edits) = (Cursor(bytes), Vec::new());
     let copy = Bytes::copy_from_slice;
     while !cursor.is_empty() {
@@ -183,9 +183,11 @@ impl History {
         Ok(())
     }
 
+    /// A journal has a `head` before the edits.
     pub(crate) fn record(
         &mut self,
         version: Version,
+        head: &[u8],
         edits: &Edits,
         now_ms: u64,
         pager: &mut Pager,
@@ -196,7 +198,9 @@ impl History {
         let stretch = self.stretches.back_mut().expect("one was just made sure of");
         let size = stretch.chunk.edit(pager, |Chunk(bytes)| {
             bytes.number(version.0);
-            bytes.string(&edits.0);
+            bytes.number((head.len() + edits.0.len()) as u64);
+            bytes.extend_from_slice(head);
+            bytes.extend_from_slice(&edits.0);
             bytes.len() as u64
         })?;
         self.size += size - stretch.size;
@@ -205,11 +209,20 @@ impl History {
             self.size > MAX_HISTORY_BYTES
                 || self.may_age && now_ms.saturating_sub(old.last_at_ms) > MAX_HISTORY_AGE_MS
         }) {
-            self.oldest = old.last;
+            self.oldest = self.oldest.max(old.last);
             self.size -= old.size;
             old.chunk.discard(pager.ledger);
         }
         Ok(())
+    }
+
+    /// Loads no page.
+    pub(crate) fn forget_through(&mut self, version: Version, ledger: &mut Ledger) {
+        self.oldest = self.oldest.max(version);
+        while let Some(old) = self.stretches.pop_front_if(|old| old.last <= self.oldest) {
+            self.size -= old.size;
+            old.chunk.discard(ledger);
+        }
     }
 
     /// The caller has checked that `after` is not before [`History::oldest`].
@@ -219,8 +232,24 @@ impl History {
         prefix: &[u8],
         pager: &mut Pager,
     ) -> Result<Changes, Damage> {
-        let damage = || Damage::Undecodable("a change".into());
         let mut answer = Changes { changes: Vec::new(), through: after };
+        self.visit_after(after, pager, |version, edits| {
+            let edits = decode_edits(edits, prefix)?;
+            answer.changes.extend((!edits.is_empty()).then_some(Change { version, edits }));
+            answer.through = version;
+            Some(())
+        })?;
+        Ok(answer)
+    }
+
+    /// Shows `visit` as many changes as one answer looks at. It gives `None` for one that is malformed.
+    pub(crate) fn visit_after(
+        &mut self,
+        after: Version,
+        pager: &mut Pager,
+        mut visit: impl FnMut(Version, &[u8]) -> Option<()>,
+    ) -> Result<(), Damage> {
+        let damage = || Damage::Undecodable("a change".into());
         // What the prefix leaves out counts too, so that the work is bounded as well as the answer.
         let mut examined = 0;
         let first = self.stretches.partition_point(|stretch| stretch.last <= after);
@@ -232,16 +261,15 @@ impl History {
                 if version <= after {
                     continue;
                 }
+                let is_first = examined == 0;
                 examined += edits.len() + size_of::<Change>();
-                if examined > MAX_CHANGES_BYTES && answer.through > after {
-                    return Ok(answer);
+                if examined > MAX_CHANGES_BYTES && !is_first {
+                    return Ok(());
                 }
-                let edits = decode_edits(edits, prefix).ok_or_else(damage)?;
-                answer.changes.extend((!edits.is_empty()).then_some(Change { version, edits }));
-                answer.through = version;
+                visit(version, edits).ok_or_else(damage)?;
             }
         }
-        Ok(answer)
+        Ok(())
     }
 
     pub(crate) fn discard(self, ledger: &mut Ledger) {

@@ -61,10 +61,12 @@ pub const MAX_ID_LEAD_MS: u64 = 60_000;
 pub const MAX_EXPIRED_PER_STEP: usize = MAX_STEPS;
 /// One answer to a watcher looks at this much history, or at one change if that is larger.
 pub const MAX_CHANGES_BYTES: usize = 1 << 20;
-/// The most history that a watched partition keeps.
+/// The most history that a partition keeps for its watchers, and the most that it keeps for its feed.
 pub const MAX_HISTORY_BYTES: u64 = 64 << 20;
 /// How long a watched partition keeps a change, if [`MAX_HISTORY_BYTES`] allows.
 pub const MAX_HISTORY_AGE_MS: u64 = 300_000;
+/// A change in a feed has no further old values once they take this much.
+pub const MAX_OLD_VALUES_BYTES: usize = 1 << 20;
 
 pub(crate) fn check_key(key: &[u8]) -> Result<(), Rejection> {
     match key.len() {

@@ -159,6 +159,15 @@ mod tests {
     }
 
     #[test]
+    fn a_token_has_no_field_that_it_does_not_use_so_earlier_releases_take_it() {
+        provider::install();
+        let token = Signer::generate().admin_token();
+        let claims = BASE64.decode(token.split('.').nth(1).unwrap()).unwrap();
+        let claims = String::from_utf8(claims).unwrap();
+        assert!(!claims.contains("feed_groups") && !claims.contains("shares_request_ids"));
+    }
+
+    #[test]
     fn foreign_claims_are_ignored_but_a_flaw_in_ours_is_named() {
         verify_claims(&json!({ "iss": "login", "email": "a@b", "aud": ["chat", "prod"] })).unwrap();
         let admin = json!({ "access": "admin", "keyspaces": ["*"], "key_prefixes": [""] });

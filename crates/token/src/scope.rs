@@ -101,6 +101,9 @@ impl Scope {
 
     /// Checks a player token's request: its partition, and every key that it names.
     pub fn check_request(&self, request: &Request) -> Result<Role, Error> {
+        if let Request::Feed(_) = request {
+            return Err(Error::new(Reason::Forbidden, "a feed tells of a whole keyspace"));
+        }
         if let Request::Trade(_) = request {
             return Err(Error::new(Reason::Forbidden, "a trade is checked part by part"));
         }
@@ -164,6 +167,7 @@ impl Scope {
             | Request::ExpirePartition(_)
             | Request::Move(_)
             | Request::Pin(_)
+            | Request::Feed(_)
             | Request::Trade(_) => {
                 unreachable!("these were dealt with above")
             }
@@ -213,6 +217,7 @@ pub fn check_no_transfer_record(request: &Request) -> Result<(), Error> {
         | Request::Scan(_)
         | Request::Count(_)
         | Request::Watch(_)
+        | Request::Feed(_)
         | Request::Outcome(_)
         | Request::Locate(_)
         | Request::CreatePartition(_)

@@ -79,7 +79,9 @@ impl Signer {
         let expiry = expires_at.duration_since(UNIX_EPOCH).unwrap_or_default();
         // A node refuses a field that it does not know, so one that says nothing is left out.
         let mut grant = json::to_json(grant);
-        grant.as_object_mut().expect("it is a message").retain(|_, it| *it != false);
+        grant.as_object_mut().expect("it is a message").retain(|name, it| {
+            *it != false && (name != "feed_groups" || *it != serde_json::json!([]))
+        });
         let claims = serde_json::json!({
             "sub": subject,
             "exp": expiry.as_secs() + u64::from(expiry.subsec_nanos() > 0),

@@ -128,5 +128,8 @@ namespace Edgeward
 
         /// <summary>The partition has an issued name, and was deleted or has outlived its lifetime.</summary>
         Finished = 55,
+
+        /// <summary>The keyspace's feed has no group of that name.</summary>
+        NoSuchGroup = 56,
     }
 }

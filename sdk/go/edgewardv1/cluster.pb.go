@@ -207,7 +207,7 @@ func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Phase.Descriptor instead.
 func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Whose it is.
@@ -262,7 +262,7 @@ func (x NodeStatus_Certificate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Certificate_Kind.Descriptor instead.
 func (NodeStatus_Certificate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 1, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 1, 0}
 }
 
 // A node goes through these in order, except that a drain can be called off.
@@ -315,7 +315,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // What may be read of a node's own copy.
@@ -368,7 +368,7 @@ func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
 func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // How far it has come.
@@ -422,7 +422,7 @@ func (x Editions_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Editions_Stage.Descriptor instead.
 func (Editions_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // In their order.
@@ -482,7 +482,7 @@ func (x AdvanceEditionsRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdvanceEditionsRequest_Step.Descriptor instead.
 func (AdvanceEditionsRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -535,7 +535,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // What else keeps the restore out. The partition checks that in its own log, with the first part.
@@ -592,7 +592,7 @@ func (x RestorePartitionRequest_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Guard.Descriptor instead.
 func (RestorePartitionRequest_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60, 1}
 }
 
 // One of these.
@@ -657,7 +657,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -710,7 +710,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // Asks for the topology.
@@ -952,7 +952,9 @@ type Keyspace struct {
 	// The backup that a whole restore has filled it from, as `BeginEditions` was told. At most 256 bytes.
 	Source string `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	// If it is replaced: the number of the restore that did that. Editions with the same one last served together.
-	ReplacedBy    uint64 `protobuf:"varint,9,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	ReplacedBy uint64 `protobuf:"varint,9,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// Absent unless it has a group of consumers.
+	Feed          *Keyspace_Feed `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,93 @@ func (x *Keyspace) GetReplacedBy() uint64 {
 	return 0
 }
 
+func (x *Keyspace) GetFeed() *Keyspace_Feed {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+// Changes a keyspace's feed. What is left out stays as it is.
+type AlterKeyspaceRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// Named like keyspaces. A feed has at most 16. Each gets the changes that are made once this has succeeded.
+	AddFeedGroups []string `protobuf:"bytes,2,rep,name=add_feed_groups,json=addFeedGroups,proto3" json:"add_feed_groups,omitempty"`
+	// What they have yet to acknowledge is dropped.
+	RemoveFeedGroups []string `protobuf:"bytes,3,rep,name=remove_feed_groups,json=removeFeedGroups,proto3" json:"remove_feed_groups,omitempty"`
+	OldValues        *bool    `protobuf:"varint,4,opt,name=old_values,json=oldValues,proto3,oneof" json:"old_values,omitempty"`
+	// At least 1 MiB.
+	FeedBudgetBytes *uint64 `protobuf:"varint,5,opt,name=feed_budget_bytes,json=feedBudgetBytes,proto3,oneof" json:"feed_budget_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AlterKeyspaceRequest) Reset() {
+	*x = AlterKeyspaceRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterKeyspaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterKeyspaceRequest) ProtoMessage() {}
+
+func (x *AlterKeyspaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterKeyspaceRequest.ProtoReflect.Descriptor instead.
+func (*AlterKeyspaceRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AlterKeyspaceRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *AlterKeyspaceRequest) GetAddFeedGroups() []string {
+	if x != nil {
+		return x.AddFeedGroups
+	}
+	return nil
+}
+
+func (x *AlterKeyspaceRequest) GetRemoveFeedGroups() []string {
+	if x != nil {
+		return x.RemoveFeedGroups
+	}
+	return nil
+}
+
+func (x *AlterKeyspaceRequest) GetOldValues() bool {
+	if x != nil && x.OldValues != nil {
+		return *x.OldValues
+	}
+	return false
+}
+
+func (x *AlterKeyspaceRequest) GetFeedBudgetBytes() uint64 {
+	if x != nil && x.FeedBudgetBytes != nil {
+		return *x.FeedBudgetBytes
+	}
+	return 0
+}
+
 // The steps of a drop, in their order. A step that is out of turn is refused.
 type DropKeyspaceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1161,7 @@ type DropKeyspaceRequest struct {
 
 func (x *DropKeyspaceRequest) Reset() {
 	*x = DropKeyspaceRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1173,7 @@ func (x *DropKeyspaceRequest) String() string {
 func (*DropKeyspaceRequest) ProtoMessage() {}
 
 func (x *DropKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1186,7 @@ func (x *DropKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*DropKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropKeyspaceRequest) GetKeyspace() string {
@@ -1155,7 +1244,7 @@ type DropKeyspaceResponse struct {
 
 func (x *DropKeyspaceResponse) Reset() {
 	*x = DropKeyspaceResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1256,7 @@ func (x *DropKeyspaceResponse) String() string {
 func (*DropKeyspaceResponse) ProtoMessage() {}
 
 func (x *DropKeyspaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1269,7 @@ func (x *DropKeyspaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropKeyspaceResponse.ProtoReflect.Descriptor instead.
 func (*DropKeyspaceResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropKeyspaceResponse) GetCatalogVersion() uint64 {
@@ -1215,7 +1304,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1316,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1329,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rule) GetAccess() Access {
@@ -1290,13 +1379,15 @@ type Grant struct {
 	AddsKey string `protobuf:"bytes,3,opt,name=adds_key,json=addsKey,proto3" json:"adds_key,omitempty"`
 	// For a server whose token has narrow rules or a rate: it goes on sharing its request IDs with other servers.
 	SharesRequestIds bool `protobuf:"varint,4,opt,name=shares_request_ids,json=sharesRequestIds,proto3" json:"shares_request_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The feed groups in which it may consume, in the keyspaces that it may read as a whole.
+	FeedGroups    []string `protobuf:"bytes,5,rep,name=feed_groups,json=feedGroups,proto3" json:"feed_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1399,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1412,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetRules() []*Rule {
@@ -1352,6 +1443,13 @@ func (x *Grant) GetSharesRequestIds() bool {
 	return false
 }
 
+func (x *Grant) GetFeedGroups() []string {
+	if x != nil {
+		return x.FeedGroups
+	}
+	return nil
+}
+
 // A public key that tokens are checked against, and the limits on what they may say.
 type SigningKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1377,7 +1475,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1487,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1500,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SigningKey) GetId() string {
@@ -1470,7 +1568,7 @@ type ListSigningKeysRequest struct {
 
 func (x *ListSigningKeysRequest) Reset() {
 	*x = ListSigningKeysRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1580,7 @@ func (x *ListSigningKeysRequest) String() string {
 func (*ListSigningKeysRequest) ProtoMessage() {}
 
 func (x *ListSigningKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1593,7 @@ func (x *ListSigningKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSigningKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListSigningKeysRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 // The signing keys.
@@ -1508,7 +1606,7 @@ type ListSigningKeysResponse struct {
 
 func (x *ListSigningKeysResponse) Reset() {
 	*x = ListSigningKeysResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1618,7 @@ func (x *ListSigningKeysResponse) String() string {
 func (*ListSigningKeysResponse) ProtoMessage() {}
 
 func (x *ListSigningKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1631,7 @@ func (x *ListSigningKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSigningKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListSigningKeysResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListSigningKeysResponse) GetKeys() []*SigningKey {
@@ -1555,7 +1653,7 @@ type RetireSigningKeyRequest struct {
 
 func (x *RetireSigningKeyRequest) Reset() {
 	*x = RetireSigningKeyRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1665,7 @@ func (x *RetireSigningKeyRequest) String() string {
 func (*RetireSigningKeyRequest) ProtoMessage() {}
 
 func (x *RetireSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1678,7 @@ func (x *RetireSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RetireSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireSigningKeyRequest) GetId() string {
@@ -1607,7 +1705,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1717,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1730,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1651,7 +1749,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1761,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1774,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 // An operator's word for a node's disk.
@@ -1692,7 +1790,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1802,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1815,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VouchRequest) GetNode() uint32 {
@@ -1743,7 +1841,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1853,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1866,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 // An operator's word for the time.
@@ -1782,7 +1880,7 @@ type AcceptTimeRequest struct {
 
 func (x *AcceptTimeRequest) Reset() {
 	*x = AcceptTimeRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1892,7 @@ func (x *AcceptTimeRequest) String() string {
 func (*AcceptTimeRequest) ProtoMessage() {}
 
 func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1905,7 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptTimeRequest) GetUnixMs() uint64 {
@@ -1826,7 +1924,7 @@ type AcceptTimeResponse struct {
 
 func (x *AcceptTimeResponse) Reset() {
 	*x = AcceptTimeResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1936,7 @@ func (x *AcceptTimeResponse) String() string {
 func (*AcceptTimeResponse) ProtoMessage() {}
 
 func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1949,7 @@ func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
 func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 // Carries no private key.
@@ -1866,7 +1964,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1976,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1989,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InstallCertificateRequest) GetPem() string {
@@ -1910,7 +2008,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2020,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2033,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 // Names one of the sealed certificates that a node was issued.
@@ -1949,7 +2047,7 @@ type OpenSuccessorRequest struct {
 
 func (x *OpenSuccessorRequest) Reset() {
 	*x = OpenSuccessorRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2059,7 @@ func (x *OpenSuccessorRequest) String() string {
 func (*OpenSuccessorRequest) ProtoMessage() {}
 
 func (x *OpenSuccessorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2072,7 @@ func (x *OpenSuccessorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSuccessorRequest.ProtoReflect.Descriptor instead.
 func (*OpenSuccessorRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSuccessorRequest) GetNode() uint32 {
@@ -2001,7 +2099,7 @@ type OpenSuccessorResponse struct {
 
 func (x *OpenSuccessorResponse) Reset() {
 	*x = OpenSuccessorResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2111,7 @@ func (x *OpenSuccessorResponse) String() string {
 func (*OpenSuccessorResponse) ProtoMessage() {}
 
 func (x *OpenSuccessorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2124,7 @@ func (x *OpenSuccessorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSuccessorResponse.ProtoReflect.Descriptor instead.
 func (*OpenSuccessorResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenSuccessorResponse) GetKey() []byte {
@@ -2045,7 +2143,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2155,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2168,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 // A node's view of itself and its surroundings.
@@ -2120,7 +2218,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2230,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2243,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -2361,7 +2459,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2471,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2484,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stats) GetLeading() uint64 {
@@ -2548,7 +2646,7 @@ type Stranded struct {
 
 func (x *Stranded) Reset() {
 	*x = Stranded{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2658,7 @@ func (x *Stranded) String() string {
 func (*Stranded) ProtoMessage() {}
 
 func (x *Stranded) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2671,7 @@ func (x *Stranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
 func (*Stranded) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stranded) GetNode() uint32 {
@@ -2624,7 +2722,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2734,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2747,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Totals) GetWrites() uint64 {
@@ -2740,7 +2838,7 @@ type EventCounts struct {
 
 func (x *EventCounts) Reset() {
 	*x = EventCounts{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2850,7 @@ func (x *EventCounts) String() string {
 func (*EventCounts) ProtoMessage() {}
 
 func (x *EventCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2863,7 @@ func (x *EventCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounts.ProtoReflect.Descriptor instead.
 func (*EventCounts) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EventCounts) GetElections() uint64 {
@@ -2833,7 +2931,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2943,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2956,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 // A topology as an operator writes it.
@@ -2874,7 +2972,7 @@ type TopologyFile struct {
 
 func (x *TopologyFile) Reset() {
 	*x = TopologyFile{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2984,7 @@ func (x *TopologyFile) String() string {
 func (*TopologyFile) ProtoMessage() {}
 
 func (x *TopologyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2997,7 @@ func (x *TopologyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFile.ProtoReflect.Descriptor instead.
 func (*TopologyFile) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TopologyFile) GetToml() string {
@@ -2927,7 +3025,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3037,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3050,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetNodeStateRequest) GetNodes() []uint32 {
@@ -2981,7 +3079,7 @@ type GetRelianceRequest struct {
 
 func (x *GetRelianceRequest) Reset() {
 	*x = GetRelianceRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3091,7 @@ func (x *GetRelianceRequest) String() string {
 func (*GetRelianceRequest) ProtoMessage() {}
 
 func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3104,7 @@ func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelianceRequest.ProtoReflect.Descriptor instead.
 func (*GetRelianceRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRelianceRequest) GetNodes() []uint32 {
@@ -3038,7 +3136,7 @@ type Reliance struct {
 
 func (x *Reliance) Reset() {
 	*x = Reliance{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3148,7 @@ func (x *Reliance) String() string {
 func (*Reliance) ProtoMessage() {}
 
 func (x *Reliance) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3161,7 @@ func (x *Reliance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reliance.ProtoReflect.Descriptor instead.
 func (*Reliance) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reliance) GetLeading() uint64 {
@@ -3098,7 +3196,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3208,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3221,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FinalizeRequest) GetForce() bool {
@@ -3146,7 +3244,7 @@ type FinalizeResponse struct {
 
 func (x *FinalizeResponse) Reset() {
 	*x = FinalizeResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3256,7 @@ func (x *FinalizeResponse) String() string {
 func (*FinalizeResponse) ProtoMessage() {}
 
 func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3269,7 @@ func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FinalizeResponse) GetPreviousLevel() uint32 {
@@ -3222,7 +3320,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3332,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3345,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPartitionsRequest) GetKeyspace() string {
@@ -3339,7 +3437,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3449,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3462,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
@@ -3449,7 +3547,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3559,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3572,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -3509,7 +3607,7 @@ type IdentifyClusterRequest struct {
 
 func (x *IdentifyClusterRequest) Reset() {
 	*x = IdentifyClusterRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3619,7 @@ func (x *IdentifyClusterRequest) String() string {
 func (*IdentifyClusterRequest) ProtoMessage() {}
 
 func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3632,7 @@ func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IdentifyClusterRequest) GetKeyspace() string {
@@ -3555,7 +3653,7 @@ type IdentifyClusterResponse struct {
 
 func (x *IdentifyClusterResponse) Reset() {
 	*x = IdentifyClusterResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3665,7 @@ func (x *IdentifyClusterResponse) String() string {
 func (*IdentifyClusterResponse) ProtoMessage() {}
 
 func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3678,7 @@ func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *IdentifyClusterResponse) GetId() string {
@@ -3609,7 +3707,7 @@ type PartitionSummary struct {
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3719,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3732,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -3687,7 +3785,7 @@ type TradeRecord struct {
 
 func (x *TradeRecord) Reset() {
 	*x = TradeRecord{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3797,7 @@ func (x *TradeRecord) String() string {
 func (*TradeRecord) ProtoMessage() {}
 
 func (x *TradeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3810,7 @@ func (x *TradeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeRecord.ProtoReflect.Descriptor instead.
 func (*TradeRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TradeRecord) GetSum() uint64 {
@@ -3747,7 +3845,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3857,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3870,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -3807,7 +3905,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3917,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3930,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -3911,7 +4009,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4021,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4034,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -4082,7 +4180,7 @@ type ExportChangesRequest struct {
 
 func (x *ExportChangesRequest) Reset() {
 	*x = ExportChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4192,7 @@ func (x *ExportChangesRequest) String() string {
 func (*ExportChangesRequest) ProtoMessage() {}
 
 func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4205,7 @@ func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesRequest.ProtoReflect.Descriptor instead.
 func (*ExportChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportChangesRequest) GetKeyspace() string {
@@ -4172,7 +4270,7 @@ type ExportChangesResponse struct {
 
 func (x *ExportChangesResponse) Reset() {
 	*x = ExportChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4282,7 @@ func (x *ExportChangesResponse) String() string {
 func (*ExportChangesResponse) ProtoMessage() {}
 
 func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4295,7 @@ func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportChangesResponse) GetAfter() uint64 {
@@ -4282,7 +4380,7 @@ type KeepChangesRequest struct {
 
 func (x *KeepChangesRequest) Reset() {
 	*x = KeepChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4392,7 @@ func (x *KeepChangesRequest) String() string {
 func (*KeepChangesRequest) ProtoMessage() {}
 
 func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4405,7 @@ func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesRequest.ProtoReflect.Descriptor instead.
 func (*KeepChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeepChangesRequest) GetKeyspace() string {
@@ -4333,7 +4431,7 @@ type KeepChangesResponse struct {
 
 func (x *KeepChangesResponse) Reset() {
 	*x = KeepChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4443,7 @@ func (x *KeepChangesResponse) String() string {
 func (*KeepChangesResponse) ProtoMessage() {}
 
 func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4456,7 @@ func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesResponse.ProtoReflect.Descriptor instead.
 func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 // A directory tombstone or an epitaph.
@@ -4378,7 +4476,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4488,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4501,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *End) GetKeyspace() string {
@@ -4454,7 +4552,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4564,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4577,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -4510,7 +4608,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4620,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4633,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4568,7 +4666,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4678,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4691,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 // Begins a whole restore. It abandons any other that is under way in one of these keyspaces.
@@ -4613,7 +4711,7 @@ type BeginEditionsRequest struct {
 
 func (x *BeginEditionsRequest) Reset() {
 	*x = BeginEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4723,7 @@ func (x *BeginEditionsRequest) String() string {
 func (*BeginEditionsRequest) ProtoMessage() {}
 
 func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4736,7 @@ func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEditionsRequest.ProtoReflect.Descriptor instead.
 func (*BeginEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BeginEditionsRequest) GetMark() uint64 {
@@ -4685,7 +4783,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4795,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4808,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Editions) GetNumber() uint64 {
@@ -4754,7 +4852,7 @@ type AdvanceEditionsRequest struct {
 
 func (x *AdvanceEditionsRequest) Reset() {
 	*x = AdvanceEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4766,7 +4864,7 @@ func (x *AdvanceEditionsRequest) String() string {
 func (*AdvanceEditionsRequest) ProtoMessage() {}
 
 func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4779,7 +4877,7 @@ func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEditionsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AdvanceEditionsRequest) GetNumber() uint64 {
@@ -4816,7 +4914,7 @@ type SealPartitionsRequest struct {
 
 func (x *SealPartitionsRequest) Reset() {
 	*x = SealPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4926,7 @@ func (x *SealPartitionsRequest) String() string {
 func (*SealPartitionsRequest) ProtoMessage() {}
 
 func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4939,7 @@ func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*SealPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SealPartitionsRequest) GetKeyspace() string {
@@ -4875,7 +4973,7 @@ type SealPartitionsResponse struct {
 
 func (x *SealPartitionsResponse) Reset() {
 	*x = SealPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4985,7 @@ func (x *SealPartitionsResponse) String() string {
 func (*SealPartitionsResponse) ProtoMessage() {}
 
 func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +4998,7 @@ func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*SealPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SealPartitionsResponse) GetHighestVersion() uint64 {
@@ -4940,7 +5038,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5050,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5063,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -5080,7 +5178,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5190,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5203,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -5169,7 +5267,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5279,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5292,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -5227,7 +5325,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5337,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5350,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -5298,7 +5396,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5408,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5421,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -5374,7 +5472,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5484,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5497,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -5478,7 +5576,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +5588,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +5601,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -5556,7 +5654,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5568,7 +5666,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5581,7 +5679,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -5616,7 +5714,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +5726,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5739,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -5672,7 +5770,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5782,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5795,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -5760,7 +5858,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5772,7 +5870,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5785,7 +5883,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -5814,7 +5912,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5826,7 +5924,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5839,7 +5937,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -5888,7 +5986,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +5998,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +6011,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -5942,7 +6040,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +6052,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6024,7 +6122,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6036,7 +6134,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6183,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6097,7 +6195,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6148,6 +6246,69 @@ func (x *Topology_Node) GetHost() string {
 	return ""
 }
 
+// How its changes are kept for `Data.Feed`.
+type Keyspace_Feed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Whether an edit has the value that it replaced.
+	OldValues bool `protobuf:"varint,2,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	// The most that the partitions which one node leads keep together; 1 GiB at first.
+	BudgetBytes   uint64 `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keyspace_Feed) Reset() {
+	*x = Keyspace_Feed{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keyspace_Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keyspace_Feed) ProtoMessage() {}
+
+func (x *Keyspace_Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keyspace_Feed.ProtoReflect.Descriptor instead.
+func (*Keyspace_Feed) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Keyspace_Feed) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Keyspace_Feed) GetOldValues() bool {
+	if x != nil {
+		return x.OldValues
+	}
+	return false
+}
+
+func (x *Keyspace_Feed) GetBudgetBytes() uint64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
 // A node that this one keeps in touch with.
 type NodeStatus_Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6159,7 +6320,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6171,7 +6332,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6184,7 +6345,7 @@ func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Peer.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *NodeStatus_Peer) GetNode() uint32 {
@@ -6217,7 +6378,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6229,7 +6390,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6242,7 +6403,7 @@ func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Certificate.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Certificate) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *NodeStatus_Certificate) GetKind() NodeStatus_Certificate_Kind {
@@ -6286,7 +6447,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6298,7 +6459,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6311,7 +6472,7 @@ func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Jump.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Jump) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 2}
 }
 
 func (x *NodeStatus_Jump) GetByMs() int64 {
@@ -6356,7 +6517,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6368,7 +6529,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6381,7 +6542,7 @@ func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
@@ -6466,7 +6627,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6478,7 +6639,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6491,7 +6652,7 @@ func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeRecord_Partner.ProtoReflect.Descriptor instead.
 func (*TradeRecord_Partner) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *TradeRecord_Partner) GetKeyspace() string {
@@ -6526,7 +6687,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6538,7 +6699,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6551,7 +6712,7 @@ func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Party.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Party) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *ExportChangesResponse_Party) GetKeyspace() string {
@@ -6581,7 +6742,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6593,7 +6754,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6606,7 +6767,7 @@ func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Trade.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Trade) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *ExportChangesResponse_Trade) GetVersion() uint64 {
@@ -6641,7 +6802,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6653,7 +6814,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6666,7 +6827,7 @@ func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Sum.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Sum) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 2}
 }
 
 func (x *ExportChangesResponse_Sum) GetVersion() uint64 {
@@ -6719,7 +6880,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6731,7 +6892,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6744,7 +6905,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -6869,7 +7030,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6881,7 +7042,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6894,7 +7055,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -6936,7 +7097,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6948,7 +7109,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6961,7 +7122,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -6993,7 +7154,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7166,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7179,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -7052,7 +7213,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7064,7 +7225,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7077,7 +7238,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -7121,7 +7282,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xec\x02\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xfe\x03\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
@@ -7132,13 +7293,29 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\x0e2\x1b.edgeward.v1.Keyspace.StateR\x05state\x12\x16\n" +
 	"\x06source\x18\b \x01(\tR\x06source\x12\x1f\n" +
 	"\vreplaced_by\x18\t \x01(\x04R\n" +
-	"replacedBy\"j\n" +
+	"replacedBy\x12.\n" +
+	"\x04feed\x18\n" +
+	" \x01(\v2\x1a.edgeward.v1.Keyspace.FeedR\x04feed\x1a`\n" +
+	"\x04Feed\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1d\n" +
+	"\n" +
+	"old_values\x18\x02 \x01(\bR\toldValues\x12!\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"j\n" +
 	"\x05State\x12\x13\n" +
 	"\x0fSTATE_PUBLISHED\x10\x00\x12\x11\n" +
 	"\rSTATE_SEALING\x10\x01\x12\x12\n" +
 	"\x0eSTATE_REPLACED\x10\x02\x12\x10\n" +
 	"\fSTATE_HIDDEN\x10\x03\x12\x13\n" +
-	"\x0fSTATE_ABANDONED\x10\x04\"\xc5\x01\n" +
+	"\x0fSTATE_ABANDONED\x10\x04\"\x82\x02\n" +
+	"\x14AlterKeyspaceRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12&\n" +
+	"\x0fadd_feed_groups\x18\x02 \x03(\tR\raddFeedGroups\x12,\n" +
+	"\x12remove_feed_groups\x18\x03 \x03(\tR\x10removeFeedGroups\x12\"\n" +
+	"\n" +
+	"old_values\x18\x04 \x01(\bH\x00R\toldValues\x88\x01\x01\x12/\n" +
+	"\x11feed_budget_bytes\x18\x05 \x01(\x04H\x01R\x0ffeedBudgetBytes\x88\x01\x01B\r\n" +
+	"\v_old_valuesB\x14\n" +
+	"\x12_feed_budget_bytes\"\xc5\x01\n" +
 	"\x13DropKeyspaceRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x16\n" +
@@ -7159,12 +7336,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\tR\n" +
 	"partitions\x12-\n" +
 	"\x12partition_prefixes\x18\x04 \x03(\tR\x11partitionPrefixes\x12!\n" +
-	"\fkey_prefixes\x18\x05 \x03(\tR\vkeyPrefixes\"\x8d\x01\n" +
+	"\fkey_prefixes\x18\x05 \x03(\tR\vkeyPrefixes\"\xae\x01\n" +
 	"\x05Grant\x12'\n" +
 	"\x05rules\x18\x01 \x03(\v2\x11.edgeward.v1.RuleR\x05rules\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\rR\x04rate\x12\x19\n" +
 	"\badds_key\x18\x03 \x01(\tR\aaddsKey\x12,\n" +
-	"\x12shares_request_ids\x18\x04 \x01(\bR\x10sharesRequestIds\"\x97\x02\n" +
+	"\x12shares_request_ids\x18\x04 \x01(\bR\x10sharesRequestIds\x12\x1f\n" +
+	"\vfeed_groups\x18\x05 \x03(\tR\n" +
+	"feedGroups\"\x97\x02\n" +
 	"\n" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
@@ -7708,12 +7887,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xc4\x15\n" +
+	"\fACCESS_ADMIN\x10\x032\x8f\x16\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
 	"\rListKeyspaces\x12!.edgeward.v1.ListKeyspacesRequest\x1a\".edgeward.v1.ListKeyspacesResponse\x12>\n" +
-	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12S\n" +
+	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12I\n" +
+	"\rAlterKeyspace\x12!.edgeward.v1.AlterKeyspaceRequest\x1a\x15.edgeward.v1.Keyspace\x12S\n" +
 	"\fDropKeyspace\x12 .edgeward.v1.DropKeyspaceRequest\x1a!.edgeward.v1.DropKeyspaceResponse\x12Y\n" +
 	"\x0eListPartitions\x12\".edgeward.v1.ListPartitionsRequest\x1a#.edgeward.v1.ListPartitionsResponse\x12\\\n" +
 	"\x0fListSigningKeys\x12#.edgeward.v1.ListSigningKeysRequest\x1a$.edgeward.v1.ListSigningKeysResponse\x12A\n" +
@@ -7758,7 +7938,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -7777,237 +7957,242 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*ListKeyspacesRequest)(nil),              // 14: edgeward.v1.ListKeyspacesRequest
 	(*ListKeyspacesResponse)(nil),             // 15: edgeward.v1.ListKeyspacesResponse
 	(*Keyspace)(nil),                          // 16: edgeward.v1.Keyspace
-	(*DropKeyspaceRequest)(nil),               // 17: edgeward.v1.DropKeyspaceRequest
-	(*DropKeyspaceResponse)(nil),              // 18: edgeward.v1.DropKeyspaceResponse
-	(*Rule)(nil),                              // 19: edgeward.v1.Rule
-	(*Grant)(nil),                             // 20: edgeward.v1.Grant
-	(*SigningKey)(nil),                        // 21: edgeward.v1.SigningKey
-	(*ListSigningKeysRequest)(nil),            // 22: edgeward.v1.ListSigningKeysRequest
-	(*ListSigningKeysResponse)(nil),           // 23: edgeward.v1.ListSigningKeysResponse
-	(*RetireSigningKeyRequest)(nil),           // 24: edgeward.v1.RetireSigningKeyRequest
-	(*RevokeTokenRequest)(nil),                // 25: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 26: edgeward.v1.RevokeTokenResponse
-	(*VouchRequest)(nil),                      // 27: edgeward.v1.VouchRequest
-	(*VouchResponse)(nil),                     // 28: edgeward.v1.VouchResponse
-	(*AcceptTimeRequest)(nil),                 // 29: edgeward.v1.AcceptTimeRequest
-	(*AcceptTimeResponse)(nil),                // 30: edgeward.v1.AcceptTimeResponse
-	(*InstallCertificateRequest)(nil),         // 31: edgeward.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil),        // 32: edgeward.v1.InstallCertificateResponse
-	(*OpenSuccessorRequest)(nil),              // 33: edgeward.v1.OpenSuccessorRequest
-	(*OpenSuccessorResponse)(nil),             // 34: edgeward.v1.OpenSuccessorResponse
-	(*GetStatusRequest)(nil),                  // 35: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 36: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 37: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 38: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 39: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 40: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 41: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 42: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 43: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 44: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 45: edgeward.v1.Reliance
-	(*FinalizeRequest)(nil),                   // 46: edgeward.v1.FinalizeRequest
-	(*FinalizeResponse)(nil),                  // 47: edgeward.v1.FinalizeResponse
-	(*ListPartitionsRequest)(nil),             // 48: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 49: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 50: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 51: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 52: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 53: edgeward.v1.PartitionSummary
-	(*TradeRecord)(nil),                       // 54: edgeward.v1.TradeRecord
-	(*TimeRange)(nil),                         // 55: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 56: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 57: edgeward.v1.ExportPartitionResponse
-	(*ExportChangesRequest)(nil),              // 58: edgeward.v1.ExportChangesRequest
-	(*ExportChangesResponse)(nil),             // 59: edgeward.v1.ExportChangesResponse
-	(*KeepChangesRequest)(nil),                // 60: edgeward.v1.KeepChangesRequest
-	(*KeepChangesResponse)(nil),               // 61: edgeward.v1.KeepChangesResponse
-	(*End)(nil),                               // 62: edgeward.v1.End
-	(*Gap)(nil),                               // 63: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 64: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 65: edgeward.v1.TrackRestoreResponse
-	(*BeginEditionsRequest)(nil),              // 66: edgeward.v1.BeginEditionsRequest
-	(*Editions)(nil),                          // 67: edgeward.v1.Editions
-	(*AdvanceEditionsRequest)(nil),            // 68: edgeward.v1.AdvanceEditionsRequest
-	(*SealPartitionsRequest)(nil),             // 69: edgeward.v1.SealPartitionsRequest
-	(*SealPartitionsResponse)(nil),            // 70: edgeward.v1.SealPartitionsResponse
-	(*RestorePartitionRequest)(nil),           // 71: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 72: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 73: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 74: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 75: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 76: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 77: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 78: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 79: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 80: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 81: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 82: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 83: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 84: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 85: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 86: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 87: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 88: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 89: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 90: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 91: edgeward.v1.ListPartitionsResponse.Entry
-	(*TradeRecord_Partner)(nil),               // 92: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 93: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 94: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 95: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 96: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 97: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 98: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 99: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 100: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 101: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 102: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 103: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 104: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 105: edgeward.v1.Item
-	(*Ballot)(nil), // 106: edgeward.v1.Ballot
-	(*Change)(nil), // 107: edgeward.v1.Change
-	(*Intent)(nil), // 108: edgeward.v1.Intent
+	(*AlterKeyspaceRequest)(nil),              // 17: edgeward.v1.AlterKeyspaceRequest
+	(*DropKeyspaceRequest)(nil),               // 18: edgeward.v1.DropKeyspaceRequest
+	(*DropKeyspaceResponse)(nil),              // 19: edgeward.v1.DropKeyspaceResponse
+	(*Rule)(nil),                              // 20: edgeward.v1.Rule
+	(*Grant)(nil),                             // 21: edgeward.v1.Grant
+	(*SigningKey)(nil),                        // 22: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),            // 23: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),           // 24: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),           // 25: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),                // 26: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 27: edgeward.v1.RevokeTokenResponse
+	(*VouchRequest)(nil),                      // 28: edgeward.v1.VouchRequest
+	(*VouchResponse)(nil),                     // 29: edgeward.v1.VouchResponse
+	(*AcceptTimeRequest)(nil),                 // 30: edgeward.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),                // 31: edgeward.v1.AcceptTimeResponse
+	(*InstallCertificateRequest)(nil),         // 32: edgeward.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil),        // 33: edgeward.v1.InstallCertificateResponse
+	(*OpenSuccessorRequest)(nil),              // 34: edgeward.v1.OpenSuccessorRequest
+	(*OpenSuccessorResponse)(nil),             // 35: edgeward.v1.OpenSuccessorResponse
+	(*GetStatusRequest)(nil),                  // 36: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 37: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 38: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 39: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 40: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 41: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 42: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 43: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 44: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 45: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 46: edgeward.v1.Reliance
+	(*FinalizeRequest)(nil),                   // 47: edgeward.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),                  // 48: edgeward.v1.FinalizeResponse
+	(*ListPartitionsRequest)(nil),             // 49: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 50: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 51: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 52: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 53: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 54: edgeward.v1.PartitionSummary
+	(*TradeRecord)(nil),                       // 55: edgeward.v1.TradeRecord
+	(*TimeRange)(nil),                         // 56: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 57: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 58: edgeward.v1.ExportPartitionResponse
+	(*ExportChangesRequest)(nil),              // 59: edgeward.v1.ExportChangesRequest
+	(*ExportChangesResponse)(nil),             // 60: edgeward.v1.ExportChangesResponse
+	(*KeepChangesRequest)(nil),                // 61: edgeward.v1.KeepChangesRequest
+	(*KeepChangesResponse)(nil),               // 62: edgeward.v1.KeepChangesResponse
+	(*End)(nil),                               // 63: edgeward.v1.End
+	(*Gap)(nil),                               // 64: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 65: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 66: edgeward.v1.TrackRestoreResponse
+	(*BeginEditionsRequest)(nil),              // 67: edgeward.v1.BeginEditionsRequest
+	(*Editions)(nil),                          // 68: edgeward.v1.Editions
+	(*AdvanceEditionsRequest)(nil),            // 69: edgeward.v1.AdvanceEditionsRequest
+	(*SealPartitionsRequest)(nil),             // 70: edgeward.v1.SealPartitionsRequest
+	(*SealPartitionsResponse)(nil),            // 71: edgeward.v1.SealPartitionsResponse
+	(*RestorePartitionRequest)(nil),           // 72: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 73: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 74: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 75: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 76: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 77: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 78: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 79: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 80: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 81: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 82: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 83: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 84: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 85: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 86: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 87: edgeward.v1.Topology.Node
+	(*Keyspace_Feed)(nil),                     // 88: edgeward.v1.Keyspace.Feed
+	(*NodeStatus_Peer)(nil),                   // 89: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 90: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 91: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 92: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 93: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 94: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 95: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 96: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 97: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 98: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 99: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 100: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 101: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 102: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 103: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 104: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 105: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 106: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 107: edgeward.v1.Item
+	(*Ballot)(nil), // 108: edgeward.v1.Ballot
+	(*Change)(nil), // 109: edgeward.v1.Change
+	(*Intent)(nil), // 110: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	84,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	85,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	1,   // 2: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	0,   // 3: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
-	19,  // 4: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
-	19,  // 5: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
-	21,  // 6: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
-	2,   // 7: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	87,  // 8: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	37,  // 9: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	39,  // 10: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	40,  // 11: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	88,  // 12: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	89,  // 13: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
-	38,  // 14: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	90,  // 15: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
-	4,   // 16: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	91,  // 17: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	91,  // 18: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	98,  // 19: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	55,  // 20: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	54,  // 21: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	92,  // 22: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
-	5,   // 23: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	53,  // 24: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	105, // 25: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	93,  // 26: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	106, // 27: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	63,  // 28: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	62,  // 29: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	107, // 30: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	95,  // 31: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	53,  // 32: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	96,  // 33: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
-	16,  // 34: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
-	6,   // 35: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
-	7,   // 36: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
-	8,   // 37: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	53,  // 38: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	105, // 39: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	97,  // 40: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	72,  // 41: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	9,   // 42: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
-	10,  // 43: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	54,  // 44: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	106, // 45: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	98,  // 46: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	103, // 47: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	104, // 48: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	50,  // 49: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	85,  // 50: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	86,  // 51: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	3,   // 52: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	106, // 53: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	50,  // 54: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	94,  // 55: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	108, // 56: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	102, // 57: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	106, // 58: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	101, // 59: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	11,  // 60: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	99,  // 61: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	100, // 62: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	106, // 63: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	106, // 64: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	50,  // 65: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	12,  // 66: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	35,  // 67: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	14,  // 68: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	16,  // 69: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	17,  // 70: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	48,  // 71: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	22,  // 72: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	21,  // 73: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	24,  // 74: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	25,  // 75: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	41,  // 76: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	42,  // 77: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	43,  // 78: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	44,  // 79: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	46,  // 80: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	27,  // 81: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	29,  // 82: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
-	31,  // 83: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	33,  // 84: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	51,  // 85: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	56,  // 86: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	58,  // 87: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	60,  // 88: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	64,  // 89: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	66,  // 90: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
-	68,  // 91: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
-	69,  // 92: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
-	71,  // 93: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	74,  // 94: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	76,  // 95: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	78,  // 96: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	80,  // 97: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	82,  // 98: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 99: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	36,  // 100: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 101: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 102: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	18,  // 103: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	49,  // 104: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	23,  // 105: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	21,  // 106: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	21,  // 107: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	26,  // 108: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	42,  // 109: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	42,  // 110: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	42,  // 111: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	45,  // 112: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	47,  // 113: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	28,  // 114: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	30,  // 115: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	32,  // 116: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	34,  // 117: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	52,  // 118: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	57,  // 119: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	59,  // 120: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	61,  // 121: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	65,  // 122: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	67,  // 123: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	67,  // 124: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	70,  // 125: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	73,  // 126: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	75,  // 127: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	77,  // 128: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	79,  // 129: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	81,  // 130: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	83,  // 131: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	99,  // [99:132] is the sub-list for method output_type
-	66,  // [66:99] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	88,  // 3: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	0,   // 4: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
+	20,  // 5: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	20,  // 6: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	22,  // 7: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	2,   // 8: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
+	89,  // 9: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	38,  // 10: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	40,  // 11: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	41,  // 12: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	90,  // 13: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	91,  // 14: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	39,  // 15: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	92,  // 16: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	4,   // 17: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	93,  // 18: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	93,  // 19: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	100, // 20: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	56,  // 21: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	55,  // 22: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
+	94,  // 23: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	5,   // 24: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	54,  // 25: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	107, // 26: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	95,  // 27: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	108, // 28: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	64,  // 29: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	63,  // 30: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	109, // 31: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	97,  // 32: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	54,  // 33: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	98,  // 34: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	16,  // 35: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
+	6,   // 36: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
+	7,   // 37: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
+	8,   // 38: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	54,  // 39: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	107, // 40: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	99,  // 41: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	73,  // 42: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	9,   // 43: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
+	10,  // 44: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	55,  // 45: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
+	108, // 46: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	100, // 47: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	105, // 48: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	106, // 49: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	51,  // 50: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	86,  // 51: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	87,  // 52: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	3,   // 53: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	108, // 54: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	51,  // 55: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	96,  // 56: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	110, // 57: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	104, // 58: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	108, // 59: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	103, // 60: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	11,  // 61: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	101, // 62: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	102, // 63: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	108, // 64: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	108, // 65: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	51,  // 66: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	12,  // 67: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	36,  // 68: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	14,  // 69: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	16,  // 70: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	17,  // 71: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
+	18,  // 72: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	49,  // 73: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	23,  // 74: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	22,  // 75: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	25,  // 76: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	26,  // 77: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	42,  // 78: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	43,  // 79: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	44,  // 80: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	45,  // 81: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	47,  // 82: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	28,  // 83: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	30,  // 84: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
+	32,  // 85: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	34,  // 86: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	52,  // 87: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	57,  // 88: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	59,  // 89: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	61,  // 90: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	65,  // 91: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	67,  // 92: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	69,  // 93: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	70,  // 94: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	72,  // 95: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	75,  // 96: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	77,  // 97: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	79,  // 98: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	81,  // 99: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	83,  // 100: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 101: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	37,  // 102: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 103: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 104: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 105: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 106: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	50,  // 107: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 108: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 109: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 110: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 111: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	43,  // 112: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 113: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 114: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	46,  // 115: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	48,  // 116: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 117: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 118: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 119: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 120: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	53,  // 121: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	58,  // 122: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	60,  // 123: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	62,  // 124: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	66,  // 125: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	68,  // 126: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	68,  // 127: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	71,  // 128: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	74,  // 129: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	76,  // 130: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	78,  // 131: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	80,  // 132: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	82,  // 133: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	84,  // 134: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	101, // [101:135] is the sub-list for method output_type
+	67,  // [67:101] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -8018,24 +8203,25 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_edgeward_proto_init()
 	file_edgeward_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[45].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[63].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[79].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[86].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[64].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[81].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   93,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

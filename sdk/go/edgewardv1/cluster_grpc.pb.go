@@ -27,6 +27,7 @@ const (
 	Cluster_GetStatus_FullMethodName          = "/edgeward.v1.Cluster/GetStatus"
 	Cluster_ListKeyspaces_FullMethodName      = "/edgeward.v1.Cluster/ListKeyspaces"
 	Cluster_CreateKeyspace_FullMethodName     = "/edgeward.v1.Cluster/CreateKeyspace"
+	Cluster_AlterKeyspace_FullMethodName      = "/edgeward.v1.Cluster/AlterKeyspace"
 	Cluster_DropKeyspace_FullMethodName       = "/edgeward.v1.Cluster/DropKeyspace"
 	Cluster_ListPartitions_FullMethodName     = "/edgeward.v1.Cluster/ListPartitions"
 	Cluster_ListSigningKeys_FullMethodName    = "/edgeward.v1.Cluster/ListSigningKeys"
@@ -72,6 +73,9 @@ type ClusterClient interface {
 	ListKeyspaces(ctx context.Context, in *ListKeyspacesRequest, opts ...grpc.CallOption) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(ctx context.Context, in *Keyspace, opts ...grpc.CallOption) (*Keyspace, error)
+	// Switches a keyspace's feed on or off, or changes it. Repeating it is harmless. Needs admin access
+	// to the keyspace, and level 4.
+	AlterKeyspace(ctx context.Context, in *AlterKeyspaceRequest, opts ...grpc.CallOption) (*Keyspace, error)
 	// One step of `edgeward keyspace drop`. Repeating it is harmless. Needs admin access to the keyspace.
 	DropKeyspace(ctx context.Context, in *DropKeyspaceRequest, opts ...grpc.CallOption) (*DropKeyspaceResponse, error)
 	// One page of a keyspace's partitions. Needs read access to the whole keyspace.
@@ -184,6 +188,16 @@ func (c *clusterClient) CreateKeyspace(ctx context.Context, in *Keyspace, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Keyspace)
 	err := c.cc.Invoke(ctx, Cluster_CreateKeyspace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) AlterKeyspace(ctx context.Context, in *AlterKeyspaceRequest, opts ...grpc.CallOption) (*Keyspace, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Keyspace)
+	err := c.cc.Invoke(ctx, Cluster_AlterKeyspace_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -494,6 +508,9 @@ type ClusterServer interface {
 	ListKeyspaces(context.Context, *ListKeyspacesRequest) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error)
+	// Switches a keyspace's feed on or off, or changes it. Repeating it is harmless. Needs admin access
+	// to the keyspace, and level 4.
+	AlterKeyspace(context.Context, *AlterKeyspaceRequest) (*Keyspace, error)
 	// One step of `edgeward keyspace drop`. Repeating it is harmless. Needs admin access to the keyspace.
 	DropKeyspace(context.Context, *DropKeyspaceRequest) (*DropKeyspaceResponse, error)
 	// One page of a keyspace's partitions. Needs read access to the whole keyspace.
@@ -583,6 +600,9 @@ func (UnimplementedClusterServer) ListKeyspaces(context.Context, *ListKeyspacesR
 }
 func (UnimplementedClusterServer) CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeyspace not implemented")
+}
+func (UnimplementedClusterServer) AlterKeyspace(context.Context, *AlterKeyspaceRequest) (*Keyspace, error) {
+	return nil, status.Error(codes.Unimplemented, "method AlterKeyspace not implemented")
 }
 func (UnimplementedClusterServer) DropKeyspace(context.Context, *DropKeyspaceRequest) (*DropKeyspaceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropKeyspace not implemented")
@@ -760,6 +780,24 @@ func _Cluster_CreateKeyspace_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).CreateKeyspace(ctx, req.(*Keyspace))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_AlterKeyspace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AlterKeyspaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).AlterKeyspace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_AlterKeyspace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).AlterKeyspace(ctx, req.(*AlterKeyspaceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1308,6 +1346,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateKeyspace",
 			Handler:    _Cluster_CreateKeyspace_Handler,
+		},
+		{
+			MethodName: "AlterKeyspace",
+			Handler:    _Cluster_AlterKeyspace_Handler,
 		},
 		{
 			MethodName: "DropKeyspace",

@@ -212,6 +212,8 @@ const (
 	Reason_REASON_CATALOG_FULL Reason = 28
 	// FAILED_PRECONDITION. The change to the cluster would break a promise, or comes too early.
 	Reason_REASON_UNSAFE_CHANGE Reason = 29
+	// The keyspace's feed has no group of that name.
+	Reason_REASON_NO_SUCH_GROUP Reason = 56
 	// INVALID_ARGUMENT.
 	Reason_REASON_MALFORMED Reason = 30
 	// INVALID_ARGUMENT. A keyspace's or partition's name is empty, too long or reserved.
@@ -279,6 +281,7 @@ var (
 		27: "REASON_PINNED",
 		28: "REASON_CATALOG_FULL",
 		29: "REASON_UNSAFE_CHANGE",
+		56: "REASON_NO_SUCH_GROUP",
 		30: "REASON_MALFORMED",
 		31: "REASON_BAD_NAME",
 		32: "REASON_EMPTY_KEY",
@@ -322,6 +325,7 @@ var (
 		"REASON_PINNED":                 27,
 		"REASON_CATALOG_FULL":           28,
 		"REASON_UNSAFE_CHANGE":          29,
+		"REASON_NO_SUCH_GROUP":          56,
 		"REASON_MALFORMED":              30,
 		"REASON_BAD_NAME":               31,
 		"REASON_EMPTY_KEY":              32,
@@ -421,6 +425,68 @@ func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{24, 0}
 }
 
+// What it tells of.
+type FeedRecord_Event int32
+
+const (
+	// A write, a part of a trade or an expiry, with its `edits`.
+	FeedRecord_EVENT_CHANGE FeedRecord_Event = 0
+	// The group has fallen behind the budget, and has lost the changes past `after`, up to `version`.
+	// The partition's state follows.
+	FeedRecord_EVENT_GAP FeedRecord_Event = 1
+	// A restore has replaced every key. The partition's state follows.
+	FeedRecord_EVENT_RESTORED FeedRecord_Event = 2
+	// A whole restore has ended this edition. The name has no keys, unless the next edition gives it some.
+	FeedRecord_EVENT_REPLACED FeedRecord_Event = 3
+	// At `version`, the `items` are all the keys from `start` to just before `end`.
+	FeedRecord_EVENT_STATE FeedRecord_Event = 4
+)
+
+// Enum value maps for FeedRecord_Event.
+var (
+	FeedRecord_Event_name = map[int32]string{
+		0: "EVENT_CHANGE",
+		1: "EVENT_GAP",
+		2: "EVENT_RESTORED",
+		3: "EVENT_REPLACED",
+		4: "EVENT_STATE",
+	}
+	FeedRecord_Event_value = map[string]int32{
+		"EVENT_CHANGE":   0,
+		"EVENT_GAP":      1,
+		"EVENT_RESTORED": 2,
+		"EVENT_REPLACED": 3,
+		"EVENT_STATE":    4,
+	}
+)
+
+func (x FeedRecord_Event) Enum() *FeedRecord_Event {
+	p := new(FeedRecord_Event)
+	*p = x
+	return p
+}
+
+func (x FeedRecord_Event) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedRecord_Event) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_edgeward_proto_enumTypes[4].Descriptor()
+}
+
+func (FeedRecord_Event) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_edgeward_proto_enumTypes[4]
+}
+
+func (x FeedRecord_Event) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedRecord_Event.Descriptor instead.
+func (FeedRecord_Event) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+}
+
 // Why it happened.
 type MoveRecord_Cause int32
 
@@ -477,11 +543,11 @@ func (x MoveRecord_Cause) String() string {
 }
 
 func (MoveRecord_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[4].Descriptor()
+	return file_edgeward_v1_edgeward_proto_enumTypes[5].Descriptor()
 }
 
 func (MoveRecord_Cause) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[4]
+	return &file_edgeward_v1_edgeward_proto_enumTypes[5]
 }
 
 func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
@@ -490,7 +556,7 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // What the request was waiting for. SDKs add the first two, and nodes report the others.
@@ -573,11 +639,11 @@ func (x Span_Stage) String() string {
 }
 
 func (Span_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[5].Descriptor()
+	return file_edgeward_v1_edgeward_proto_enumTypes[6].Descriptor()
 }
 
 func (Span_Stage) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[5]
+	return &file_edgeward_v1_edgeward_proto_enumTypes[6]
 }
 
 func (x Span_Stage) Number() protoreflect.EnumNumber {
@@ -586,7 +652,7 @@ func (x Span_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Span_Stage.Descriptor instead.
 func (Span_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // A key as it is stored.
@@ -2530,9 +2596,13 @@ type Edit struct {
 	// Whether time caused the deletion.
 	Expired bool `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
 	// For a put: when the key expires, in milliseconds since 1970.
-	ExpiresAtMs   *uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAtMs *uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
+	// In a feed that has old values: what the key held, unless it was absent.
+	OldValue []byte `protobuf:"bytes,6,opt,name=old_value,json=oldValue,proto3,oneof" json:"old_value,omitempty"`
+	// The key had a value, but one over 8 KiB, or one that came after 1 MiB of others in this change.
+	OldValueOmitted *bool `protobuf:"varint,7,opt,name=old_value_omitted,json=oldValueOmitted,proto3,oneof" json:"old_value_omitted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -2600,6 +2670,365 @@ func (x *Edit) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+func (x *Edit) GetOldValue() []byte {
+	if x != nil {
+		return x.OldValue
+	}
+	return nil
+}
+
+func (x *Edit) GetOldValueOmitted() bool {
+	if x != nil && x.OldValueOmitted != nil {
+		return *x.OldValueOmitted
+	}
+	return false
+}
+
+// Asks one node for the changes of the partitions that it leads. Any node passes it on.
+type FeedRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// See `Cluster.AlterKeyspace`. The group as a whole gets every change at least once.
+	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// A random number, which tells this consumer from the group's others.
+	Consumer uint64 `protobuf:"varint,3,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Node     uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
+	// Acknowledges the batch that had it. Without, the last batch is given back, and comes again.
+	Receipt []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// For how long the partitions of the answer wait for its receipt, before their changes go to another
+	// consumer: 10 s if absent, and an hour at most. With zero the answer comes at once, and has no records.
+	LeaseMs       *uint32 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FeedRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetConsumer() uint64 {
+	if x != nil {
+		return x.Consumer
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetLeaseMs() uint32 {
+	if x != nil && x.LeaseMs != nil {
+		return *x.LeaseMs
+	}
+	return 0
+}
+
+// A batch of records. Each partition's are in order, and begin where the group has acknowledged, or earlier.
+type FeedResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*FeedRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The node that has answered.
+	Leader  *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	Receipt []byte  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// At most so many of that node's partitions have something that the group has yet to acknowledge.
+	// Absent if it is down.
+	WaitingPartitions *uint32 `protobuf:"varint,4,opt,name=waiting_partitions,json=waitingPartitions,proto3,oneof" json:"waiting_partitions,omitempty"`
+	// What its partitions keep for all the feed's groups.
+	KeptBytes uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// For how long that node has had the oldest change that the group has yet to acknowledge.
+	LagMs         uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse) Reset() {
+	*x = FeedResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse) ProtoMessage() {}
+
+func (x *FeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
+func (*FeedResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FeedResponse) GetRecords() []*FeedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetLeader() uint32 {
+	if x != nil && x.Leader != nil {
+		return *x.Leader
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetWaitingPartitions() uint32 {
+	if x != nil && x.WaitingPartitions != nil {
+		return *x.WaitingPartitions
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+// One thing that has happened to a partition.
+type FeedRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Event     FeedRecord_Event       `protobuf:"varint,1,opt,name=event,proto3,enum=edgeward.v1.FeedRecord_Event" json:"event,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The number of the keyspace's edition. A later edition's versions are higher, but its records may come first.
+	Edition uint64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The partition's version just afterwards.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// By the partition's leader, in milliseconds since 1970. Zero for a gap or a state.
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The subject of the writer's token. Empty for an expiry.
+	Subject string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The write's or the trade's, as a UUID.
+	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The same in every part of one trade, and empty for other changes.
+	TradeId  string                `protobuf:"bytes,8,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	Partners []*FeedRecord_Partner `protobuf:"bytes,9,rep,name=partners,proto3" json:"partners,omitempty"`
+	Edits    []*Edit               `protobuf:"bytes,10,rep,name=edits,proto3" json:"edits,omitempty"`
+	After    uint64                `protobuf:"varint,11,opt,name=after,proto3" json:"after,omitempty"`
+	Start    []byte                `protobuf:"bytes,12,opt,name=start,proto3" json:"start,omitempty"`
+	// Absent in the last part of a state.
+	End   []byte  `protobuf:"bytes,13,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	Items []*Item `protobuf:"bytes,14,rep,name=items,proto3" json:"items,omitempty"`
+	// The partition had no keys before this write, as at its birth.
+	WasEmpty      bool `protobuf:"varint,15,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRecord) Reset() {
+	*x = FeedRecord{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRecord) ProtoMessage() {}
+
+func (x *FeedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
+func (*FeedRecord) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FeedRecord) GetEvent() FeedRecord_Event {
+	if x != nil {
+		return x.Event
+	}
+	return FeedRecord_EVENT_CHANGE
+}
+
+func (x *FeedRecord) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *FeedRecord) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *FeedRecord) GetTradeId() string {
+	if x != nil {
+		return x.TradeId
+	}
+	return ""
+}
+
+func (x *FeedRecord) GetPartners() []*FeedRecord_Partner {
+	if x != nil {
+		return x.Partners
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetEdits() []*Edit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetWasEmpty() bool {
+	if x != nil {
+		return x.WasEmpty
+	}
+	return false
+}
+
 // Creates many partitions.
 type CreatePartitionsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2613,7 +3042,7 @@ type CreatePartitionsRequest struct {
 
 func (x *CreatePartitionsRequest) Reset() {
 	*x = CreatePartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +3054,7 @@ func (x *CreatePartitionsRequest) String() string {
 func (*CreatePartitionsRequest) ProtoMessage() {}
 
 func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +3067,7 @@ func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreatePartitionsRequest) GetKeyspace() string {
@@ -2673,7 +3102,7 @@ type CreatePartitionsResponse struct {
 
 func (x *CreatePartitionsResponse) Reset() {
 	*x = CreatePartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +3114,7 @@ func (x *CreatePartitionsResponse) String() string {
 func (*CreatePartitionsResponse) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +3127,7 @@ func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsResponse.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreatePartitionsResponse) GetCreations() []*CreatePartitionsResponse_Creation {
@@ -2720,7 +3149,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +3161,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +3174,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreatePartitionRequest) GetKeyspace() string {
@@ -2780,7 +3209,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3221,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3234,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LocateRequest) GetKeyspace() string {
@@ -2837,7 +3266,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3278,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3291,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveRequest) GetKeyspace() string {
@@ -2908,7 +3337,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3349,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3362,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PinRequest) GetKeyspace() string {
@@ -2994,7 +3423,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3435,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3448,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Location) GetVersion() uint64 {
@@ -3119,7 +3548,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3560,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3573,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Ballot) GetGeneration() uint32 {
@@ -3187,7 +3616,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3628,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3641,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Intent) GetBallot() *Ballot {
@@ -3249,7 +3678,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3690,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3703,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveRecord) GetUnixMs() uint64 {
@@ -3320,7 +3749,7 @@ type StreamHello struct {
 
 func (x *StreamHello) Reset() {
 	*x = StreamHello{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3761,7 @@ func (x *StreamHello) String() string {
 func (*StreamHello) ProtoMessage() {}
 
 func (x *StreamHello) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3774,7 @@ func (x *StreamHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
 func (*StreamHello) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamHello) GetToken() string {
@@ -3384,7 +3813,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3825,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3838,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -3460,6 +3889,7 @@ type Call struct {
 	//	*Call_Count
 	//	*Call_IssuePartition
 	//	*Call_Trade
+	//	*Call_Feed
 	Request isCall_Request `protobuf_oneof:"request"`
 	// Asks for `Reply.trace`.
 	Trace         bool `protobuf:"varint,16,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -3469,7 +3899,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3911,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3924,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3662,6 +4092,15 @@ func (x *Call) GetTrade() *TradeRequest {
 	return nil
 }
 
+func (x *Call) GetFeed() *FeedRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetTrace() bool {
 	if x != nil {
 		return x.Trace
@@ -3738,6 +4177,10 @@ type Call_Trade struct {
 	Trade *TradeRequest `protobuf:"bytes,21,opt,name=trade,proto3,oneof"`
 }
 
+type Call_Feed struct {
+	Feed *FeedRequest `protobuf:"bytes,22,opt,name=feed,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Put) isCall_Request() {}
@@ -3769,6 +4212,8 @@ func (*Call_Count) isCall_Request() {}
 func (*Call_IssuePartition) isCall_Request() {}
 
 func (*Call_Trade) isCall_Request() {}
+
+func (*Call_Feed) isCall_Request() {}
 
 // What a node sends on a stream.
 type ReplyBatch struct {
@@ -3809,7 +4254,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +4266,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +4279,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -3945,6 +4390,7 @@ type Reply struct {
 	//	*Reply_Location
 	//	*Reply_Count
 	//	*Reply_Issued
+	//	*Reply_Feed
 	Response isReply_Response `protobuf_oneof:"response"`
 	// If the call asked: where its time went, from when the node read it until the reply was queued.
 	// It is empty if the call was refused on arrival, or if the node was too far behind to take it.
@@ -3957,7 +4403,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4415,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4428,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -4080,6 +4526,15 @@ func (x *Reply) GetIssued() *IssuePartitionResponse {
 	return nil
 }
 
+func (x *Reply) GetFeed() *FeedResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Reply_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetTrace() []*Span {
 	if x != nil {
 		return x.Trace
@@ -4134,6 +4589,10 @@ type Reply_Issued struct {
 	Issued *IssuePartitionResponse `protobuf:"bytes,9,opt,name=issued,proto3,oneof"`
 }
 
+type Reply_Feed struct {
+	Feed *FeedResponse `protobuf:"bytes,13,opt,name=feed,proto3,oneof"`
+}
+
 func (*Reply_Error) isReply_Response() {}
 
 func (*Reply_Get) isReply_Response() {}
@@ -4152,6 +4611,8 @@ func (*Reply_Count) isReply_Response() {}
 
 func (*Reply_Issued) isReply_Response() {}
 
+func (*Reply_Feed) isReply_Response() {}
+
 // The time that a request spent in one stage. docs/reference/tracing.md says what to do about each.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4163,7 +4624,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4636,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4649,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Span) GetStage() Span_Stage {
@@ -4226,7 +4687,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4699,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4712,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -4322,7 +4783,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4795,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4808,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Error) GetReason() Reason {
@@ -4404,7 +4865,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4877,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4924,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4936,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4970,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4982,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +5022,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +5034,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +5069,7 @@ type Action_Max struct {
 
 func (x *Action_Max) Reset() {
 	*x = Action_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +5081,7 @@ func (x *Action_Max) String() string {
 func (*Action_Max) ProtoMessage() {}
 
 func (x *Action_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +5126,7 @@ type Action_DeleteRange struct {
 
 func (x *Action_DeleteRange) Reset() {
 	*x = Action_DeleteRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +5138,7 @@ func (x *Action_DeleteRange) String() string {
 func (*Action_DeleteRange) ProtoMessage() {}
 
 func (x *Action_DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +5193,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +5205,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +5241,7 @@ type ActionResult_Max struct {
 
 func (x *ActionResult_Max) Reset() {
 	*x = ActionResult_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +5253,7 @@ func (x *ActionResult_Max) String() string {
 func (*ActionResult_Max) ProtoMessage() {}
 
 func (x *ActionResult_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +5295,7 @@ type ActionResult_DeletedRange struct {
 
 func (x *ActionResult_DeletedRange) Reset() {
 	*x = ActionResult_DeletedRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +5307,7 @@ func (x *ActionResult_DeletedRange) String() string {
 func (*ActionResult_DeletedRange) ProtoMessage() {}
 
 func (x *ActionResult_DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,6 +5337,59 @@ func (x *ActionResult_DeletedRange) GetMore() bool {
 	return false
 }
 
+// Another partition of a trade. It has no names if the token may not read its keyspace.
+type FeedRecord_Partner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRecord_Partner) Reset() {
+	*x = FeedRecord_Partner{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRecord_Partner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRecord_Partner) ProtoMessage() {}
+
+func (x *FeedRecord_Partner) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRecord_Partner.ProtoReflect.Descriptor instead.
+func (*FeedRecord_Partner) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *FeedRecord_Partner) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *FeedRecord_Partner) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
 // How one went.
 type CreatePartitionsResponse_Creation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4889,7 +5403,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5415,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5428,7 @@ func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use CreatePartitionsResponse_Creation.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse_Creation) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *CreatePartitionsResponse_Creation) GetPartition() []byte {
@@ -4948,7 +5462,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5474,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5487,7 @@ func (x *Intent_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent_Group.ProtoReflect.Descriptor instead.
 func (*Intent_Group) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Intent_Group) GetNodes() []uint32 {
@@ -5172,18 +5686,70 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\a_leader\"K\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xf3\x01\n" +
+	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xea\x02\n" +
 	"\x04Edit\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgeward.v1.Edit.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\aexpired\x18\x04 \x01(\bR\aexpired\x12'\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\"B\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12 \n" +
+	"\told_value\x18\x06 \x01(\fH\x01R\boldValue\x88\x01\x01\x12/\n" +
+	"\x11old_value_omitted\x18\a \x01(\bH\x02R\x0foldValueOmitted\x88\x01\x01\"B\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_PUT\x10\x00\x12\x10\n" +
 	"\fKIND_DELETED\x10\x01\x12\x1a\n" +
 	"\x16KIND_PARTITION_DELETED\x10\x02B\x10\n" +
-	"\x0e_expires_at_ms\"i\n" +
+	"\x0e_expires_at_msB\f\n" +
+	"\n" +
+	"_old_valueB\x14\n" +
+	"\x12_old_value_omitted\"\xb6\x01\n" +
+	"\vFeedRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
+	"\bconsumer\x18\x03 \x01(\x04R\bconsumer\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\x12\x18\n" +
+	"\areceipt\x18\x05 \x01(\fR\areceipt\x12\x1e\n" +
+	"\blease_ms\x18\x06 \x01(\rH\x00R\aleaseMs\x88\x01\x01B\v\n" +
+	"\t_lease_ms\"\x84\x02\n" +
+	"\fFeedResponse\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.edgeward.v1.FeedRecordR\arecords\x12\x1b\n" +
+	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\x122\n" +
+	"\x12waiting_partitions\x18\x04 \x01(\rH\x01R\x11waitingPartitions\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12\x15\n" +
+	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMsB\t\n" +
+	"\a_leaderB\x15\n" +
+	"\x13_waiting_partitions\"\x9f\x05\n" +
+	"\n" +
+	"FeedRecord\x123\n" +
+	"\x05event\x18\x01 \x01(\x0e2\x1d.edgeward.v1.FeedRecord.EventR\x05event\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\x04R\aedition\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x18\n" +
+	"\asubject\x18\x06 \x01(\tR\asubject\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\tR\trequestId\x12\x19\n" +
+	"\btrade_id\x18\b \x01(\tR\atradeId\x12;\n" +
+	"\bpartners\x18\t \x03(\v2\x1f.edgeward.v1.FeedRecord.PartnerR\bpartners\x12'\n" +
+	"\x05edits\x18\n" +
+	" \x03(\v2\x11.edgeward.v1.EditR\x05edits\x12\x14\n" +
+	"\x05after\x18\v \x01(\x04R\x05after\x12\x14\n" +
+	"\x05start\x18\f \x01(\fR\x05start\x12\x15\n" +
+	"\x03end\x18\r \x01(\fH\x00R\x03end\x88\x01\x01\x12'\n" +
+	"\x05items\x18\x0e \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x1b\n" +
+	"\twas_empty\x18\x0f \x01(\bR\bwasEmpty\x1aC\n" +
+	"\aPartner\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\"a\n" +
+	"\x05Event\x12\x10\n" +
+	"\fEVENT_CHANGE\x10\x00\x12\r\n" +
+	"\tEVENT_GAP\x10\x01\x12\x12\n" +
+	"\x0eEVENT_RESTORED\x10\x02\x12\x12\n" +
+	"\x0eEVENT_REPLACED\x10\x03\x12\x0f\n" +
+	"\vEVENT_STATE\x10\x04B\x06\n" +
+	"\x04_end\"i\n" +
 	"\x17CreatePartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -5267,7 +5833,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x16\n" +
-	"\x06demand\x18\x03 \x01(\x04R\x06demand\"\xfe\a\n" +
+	"\x06demand\x18\x03 \x01(\x04R\x06demand\"\xae\b\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -5288,7 +5854,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x121\n" +
 	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12M\n" +
 	"\x0fissue_partition\x18\x11 \x01(\v2\".edgeward.v1.IssuePartitionRequestH\x00R\x0eissuePartition\x121\n" +
-	"\x05trade\x18\x15 \x01(\v2\x19.edgeward.v1.TradeRequestH\x00R\x05trade\x12\x14\n" +
+	"\x05trade\x18\x15 \x01(\v2\x19.edgeward.v1.TradeRequestH\x00R\x05trade\x12.\n" +
+	"\x04feed\x18\x16 \x01(\v2\x18.edgeward.v1.FeedRequestH\x00R\x04feed\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
 	"\arequest\"\xa6\x03\n" +
 	"\n" +
@@ -5307,7 +5874,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	" \x01(\rR\x10destinationLimit\x12\x12\n" +
 	"\x04part\x18\r \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18\x0e \x01(\fR\blastPart\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xd4\x04\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x85\x05\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -5318,7 +5885,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05watch\x18\a \x01(\v2\x1a.edgeward.v1.WatchResponseH\x00R\x05watch\x123\n" +
 	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocation\x122\n" +
 	"\x05count\x18\f \x01(\v2\x1a.edgeward.v1.CountResponseH\x00R\x05count\x12=\n" +
-	"\x06issued\x18\t \x01(\v2#.edgeward.v1.IssuePartitionResponseH\x00R\x06issued\x12'\n" +
+	"\x06issued\x18\t \x01(\v2#.edgeward.v1.IssuePartitionResponseH\x00R\x06issued\x12/\n" +
+	"\x04feed\x18\r \x01(\v2\x19.edgeward.v1.FeedResponseH\x00R\x04feed\x12'\n" +
 	"\x05trace\x18\x0f \x03(\v2\x11.edgeward.v1.SpanR\x05trace\x12!\n" +
 	"\tsuccessor\x18\x0e \x01(\rH\x01R\tsuccessor\x88\x01\x01B\n" +
 	"\n" +
@@ -5376,7 +5944,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fFATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"FATE_RETRY\x10\x01\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x02*\xa8\b\n" +
+	"\fFATE_REFUSED\x10\x02*\xc2\b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x16\n" +
@@ -5401,7 +5969,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10REASON_OVERTAKEN\x10\x1a\x12\x11\n" +
 	"\rREASON_PINNED\x10\x1b\x12\x17\n" +
 	"\x13REASON_CATALOG_FULL\x10\x1c\x12\x18\n" +
-	"\x14REASON_UNSAFE_CHANGE\x10\x1d\x12\x14\n" +
+	"\x14REASON_UNSAFE_CHANGE\x10\x1d\x12\x18\n" +
+	"\x14REASON_NO_SUCH_GROUP\x108\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x1e\x12\x13\n" +
 	"\x0fREASON_BAD_NAME\x10\x1f\x12\x14\n" +
 	"\x10REASON_EMPTY_KEY\x10 \x12\x18\n" +
@@ -5419,14 +5988,15 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x1dREASON_REQUEST_ID_FROM_FUTURE\x104\x12\x1d\n" +
 	"\x19REASON_REQUEST_ID_EXPIRED\x105\x12\x17\n" +
 	"\x13REASON_CHANGES_GONE\x106\x12\x13\n" +
-	"\x0fREASON_FINISHED\x1072\x99\t\n" +
+	"\x0fREASON_FINISHED\x1072\xd6\t\n" +
 	"\x04Data\x128\n" +
 	"\x03Get\x12\x17.edgeward.v1.GetRequest\x1a\x18.edgeward.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.edgeward.v1.ScanRequest\x1a\x19.edgeward.v1.ScanResponse\x12>\n" +
 	"\x05Count\x12\x19.edgeward.v1.CountRequest\x1a\x1a.edgeward.v1.CountResponse\x12D\n" +
 	"\aOutcome\x12\x1b.edgeward.v1.OutcomeRequest\x1a\x1c.edgeward.v1.OutcomeResponse\x12;\n" +
 	"\x06Locate\x12\x1a.edgeward.v1.LocateRequest\x1a\x15.edgeward.v1.Location\x12@\n" +
-	"\x05Watch\x12\x19.edgeward.v1.WatchRequest\x1a\x1a.edgeward.v1.WatchResponse0\x01\x12:\n" +
+	"\x05Watch\x12\x19.edgeward.v1.WatchRequest\x1a\x1a.edgeward.v1.WatchResponse0\x01\x12;\n" +
+	"\x04Feed\x12\x18.edgeward.v1.FeedRequest\x1a\x19.edgeward.v1.FeedResponse\x12:\n" +
 	"\x03Put\x12\x17.edgeward.v1.PutRequest\x1a\x1a.edgeward.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.edgeward.v1.DeleteRequest\x1a\x1a.edgeward.v1.WriteResponse\x12D\n" +
 	"\bTransact\x12\x1c.edgeward.v1.TransactRequest\x1a\x1a.edgeward.v1.WriteResponse\x12>\n" +
@@ -5451,175 +6021,189 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_edgeward_proto_rawDescData
 }
 
-var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
 	(Reason)(0),                               // 2: edgeward.v1.Reason
 	(Edit_Kind)(0),                            // 3: edgeward.v1.Edit.Kind
-	(MoveRecord_Cause)(0),                     // 4: edgeward.v1.MoveRecord.Cause
-	(Span_Stage)(0),                           // 5: edgeward.v1.Span.Stage
-	(*Item)(nil),                              // 6: edgeward.v1.Item
-	(*GetRequest)(nil),                        // 7: edgeward.v1.GetRequest
-	(*GetResponse)(nil),                       // 8: edgeward.v1.GetResponse
-	(*ScanRequest)(nil),                       // 9: edgeward.v1.ScanRequest
-	(*ScanResponse)(nil),                      // 10: edgeward.v1.ScanResponse
-	(*CountRequest)(nil),                      // 11: edgeward.v1.CountRequest
-	(*CountResponse)(nil),                     // 12: edgeward.v1.CountResponse
-	(*OutcomeRequest)(nil),                    // 13: edgeward.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),                   // 14: edgeward.v1.OutcomeResponse
-	(*PutRequest)(nil),                        // 15: edgeward.v1.PutRequest
-	(*DeleteRequest)(nil),                     // 16: edgeward.v1.DeleteRequest
-	(*TransactRequest)(nil),                   // 17: edgeward.v1.TransactRequest
-	(*TradeRequest)(nil),                      // 18: edgeward.v1.TradeRequest
-	(*Condition)(nil),                         // 19: edgeward.v1.Condition
-	(*Action)(nil),                            // 20: edgeward.v1.Action
-	(*IssuePartitionRequest)(nil),             // 21: edgeward.v1.IssuePartitionRequest
-	(*IssuePartitionResponse)(nil),            // 22: edgeward.v1.IssuePartitionResponse
-	(*DeletePartitionRequest)(nil),            // 23: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 24: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 25: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 26: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 27: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 28: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 29: edgeward.v1.Change
-	(*Edit)(nil),                              // 30: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 31: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 32: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 33: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 34: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 35: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 36: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 37: edgeward.v1.Location
-	(*Ballot)(nil),                            // 38: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 39: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 40: edgeward.v1.MoveRecord
-	(*StreamHello)(nil),                       // 41: edgeward.v1.StreamHello
-	(*CallBatch)(nil),                         // 42: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 43: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 44: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 45: edgeward.v1.Reply
-	(*Span)(nil),                              // 46: edgeward.v1.Span
-	(*TransferRecord)(nil),                    // 47: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 48: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 49: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 50: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 51: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 52: edgeward.v1.Action.Get
-	(*Action_Max)(nil),                        // 53: edgeward.v1.Action.Max
-	(*Action_DeleteRange)(nil),                // 54: edgeward.v1.Action.DeleteRange
-	(*ActionResult_Got)(nil),                  // 55: edgeward.v1.ActionResult.Got
-	(*ActionResult_Max)(nil),                  // 56: edgeward.v1.ActionResult.Max
-	(*ActionResult_DeletedRange)(nil),         // 57: edgeward.v1.ActionResult.DeletedRange
-	(*CreatePartitionsResponse_Creation)(nil), // 58: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 59: edgeward.v1.Intent.Group
+	(FeedRecord_Event)(0),                     // 4: edgeward.v1.FeedRecord.Event
+	(MoveRecord_Cause)(0),                     // 5: edgeward.v1.MoveRecord.Cause
+	(Span_Stage)(0),                           // 6: edgeward.v1.Span.Stage
+	(*Item)(nil),                              // 7: edgeward.v1.Item
+	(*GetRequest)(nil),                        // 8: edgeward.v1.GetRequest
+	(*GetResponse)(nil),                       // 9: edgeward.v1.GetResponse
+	(*ScanRequest)(nil),                       // 10: edgeward.v1.ScanRequest
+	(*ScanResponse)(nil),                      // 11: edgeward.v1.ScanResponse
+	(*CountRequest)(nil),                      // 12: edgeward.v1.CountRequest
+	(*CountResponse)(nil),                     // 13: edgeward.v1.CountResponse
+	(*OutcomeRequest)(nil),                    // 14: edgeward.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),                   // 15: edgeward.v1.OutcomeResponse
+	(*PutRequest)(nil),                        // 16: edgeward.v1.PutRequest
+	(*DeleteRequest)(nil),                     // 17: edgeward.v1.DeleteRequest
+	(*TransactRequest)(nil),                   // 18: edgeward.v1.TransactRequest
+	(*TradeRequest)(nil),                      // 19: edgeward.v1.TradeRequest
+	(*Condition)(nil),                         // 20: edgeward.v1.Condition
+	(*Action)(nil),                            // 21: edgeward.v1.Action
+	(*IssuePartitionRequest)(nil),             // 22: edgeward.v1.IssuePartitionRequest
+	(*IssuePartitionResponse)(nil),            // 23: edgeward.v1.IssuePartitionResponse
+	(*DeletePartitionRequest)(nil),            // 24: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 25: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 26: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 27: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 28: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 29: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 30: edgeward.v1.Change
+	(*Edit)(nil),                              // 31: edgeward.v1.Edit
+	(*FeedRequest)(nil),                       // 32: edgeward.v1.FeedRequest
+	(*FeedResponse)(nil),                      // 33: edgeward.v1.FeedResponse
+	(*FeedRecord)(nil),                        // 34: edgeward.v1.FeedRecord
+	(*CreatePartitionsRequest)(nil),           // 35: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 36: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 37: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 38: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 39: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 40: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 41: edgeward.v1.Location
+	(*Ballot)(nil),                            // 42: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 43: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 44: edgeward.v1.MoveRecord
+	(*StreamHello)(nil),                       // 45: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 46: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 47: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 48: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 49: edgeward.v1.Reply
+	(*Span)(nil),                              // 50: edgeward.v1.Span
+	(*TransferRecord)(nil),                    // 51: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 52: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 53: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 54: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 55: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 56: edgeward.v1.Action.Get
+	(*Action_Max)(nil),                        // 57: edgeward.v1.Action.Max
+	(*Action_DeleteRange)(nil),                // 58: edgeward.v1.Action.DeleteRange
+	(*ActionResult_Got)(nil),                  // 59: edgeward.v1.ActionResult.Got
+	(*ActionResult_Max)(nil),                  // 60: edgeward.v1.ActionResult.Max
+	(*ActionResult_DeletedRange)(nil),         // 61: edgeward.v1.ActionResult.DeletedRange
+	(*FeedRecord_Partner)(nil),                // 62: edgeward.v1.FeedRecord.Partner
+	(*CreatePartitionsResponse_Creation)(nil), // 63: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 64: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
-	6,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
-	6,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	25, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	48, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
-	19, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
-	20, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
-	17, // 6: edgeward.v1.TradeRequest.parts:type_name -> edgeward.v1.TransactRequest
+	7,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
+	7,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
+	26, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	52, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	20, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
+	21, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
+	18, // 6: edgeward.v1.TradeRequest.parts:type_name -> edgeward.v1.TransactRequest
 	0,  // 7: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	49, // 8: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	50, // 9: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	51, // 10: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	52, // 11: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	53, // 12: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
-	54, // 13: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
-	20, // 14: edgeward.v1.IssuePartitionRequest.actions:type_name -> edgeward.v1.Action
-	25, // 15: edgeward.v1.IssuePartitionResponse.write:type_name -> edgeward.v1.WriteResponse
-	26, // 16: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	55, // 17: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	56, // 18: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
-	57, // 19: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
-	29, // 20: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	30, // 21: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	53, // 8: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	54, // 9: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	55, // 10: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	56, // 11: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	57, // 12: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
+	58, // 13: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
+	21, // 14: edgeward.v1.IssuePartitionRequest.actions:type_name -> edgeward.v1.Action
+	26, // 15: edgeward.v1.IssuePartitionResponse.write:type_name -> edgeward.v1.WriteResponse
+	27, // 16: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	59, // 17: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	60, // 18: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
+	61, // 19: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
+	30, // 20: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	31, // 21: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
 	3,  // 22: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	58, // 23: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	38, // 24: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	39, // 25: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	40, // 26: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	38, // 27: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	59, // 28: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	59, // 29: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	4,  // 30: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	43, // 31: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	7,  // 32: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	15, // 33: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	16, // 34: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	9,  // 35: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	17, // 36: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	13, // 37: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	27, // 38: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	33, // 39: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	23, // 40: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	24, // 41: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	34, // 42: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	35, // 43: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	36, // 44: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	11, // 45: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
-	21, // 46: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
-	18, // 47: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
-	45, // 48: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	48, // 49: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	48, // 50: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	8,  // 51: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	25, // 52: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	10, // 53: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	14, // 54: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	28, // 55: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	37, // 56: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	12, // 57: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
-	22, // 58: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
-	46, // 59: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
-	5,  // 60: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
-	2,  // 61: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 62: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	6,  // 63: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	48, // 64: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	7,  // 65: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	9,  // 66: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	11, // 67: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
-	13, // 68: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	34, // 69: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	27, // 70: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	15, // 71: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	16, // 72: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	17, // 73: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	18, // 74: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
-	21, // 75: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
-	23, // 76: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	24, // 77: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	31, // 78: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	35, // 79: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	36, // 80: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	42, // 81: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	8,  // 82: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	10, // 83: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	12, // 84: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
-	14, // 85: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	37, // 86: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	28, // 87: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	25, // 88: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	25, // 89: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	25, // 90: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	25, // 91: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
-	22, // 92: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
-	25, // 93: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	25, // 94: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	32, // 95: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	37, // 96: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	37, // 97: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	44, // 98: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	82, // [82:99] is the sub-list for method output_type
-	65, // [65:82] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	34, // 23: edgeward.v1.FeedResponse.records:type_name -> edgeward.v1.FeedRecord
+	4,  // 24: edgeward.v1.FeedRecord.event:type_name -> edgeward.v1.FeedRecord.Event
+	62, // 25: edgeward.v1.FeedRecord.partners:type_name -> edgeward.v1.FeedRecord.Partner
+	31, // 26: edgeward.v1.FeedRecord.edits:type_name -> edgeward.v1.Edit
+	7,  // 27: edgeward.v1.FeedRecord.items:type_name -> edgeward.v1.Item
+	63, // 28: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	42, // 29: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	43, // 30: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	44, // 31: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	42, // 32: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	64, // 33: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	64, // 34: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	5,  // 35: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	47, // 36: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	8,  // 37: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	16, // 38: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	17, // 39: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	10, // 40: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	18, // 41: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	14, // 42: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	28, // 43: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	37, // 44: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	24, // 45: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	25, // 46: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	38, // 47: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	39, // 48: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	40, // 49: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	12, // 50: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
+	22, // 51: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
+	19, // 52: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
+	32, // 53: edgeward.v1.Call.feed:type_name -> edgeward.v1.FeedRequest
+	49, // 54: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	52, // 55: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	52, // 56: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	9,  // 57: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	26, // 58: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	11, // 59: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	15, // 60: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	29, // 61: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	41, // 62: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	13, // 63: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
+	23, // 64: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
+	33, // 65: edgeward.v1.Reply.feed:type_name -> edgeward.v1.FeedResponse
+	50, // 66: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	6,  // 67: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 68: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 69: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	7,  // 70: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	52, // 71: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	8,  // 72: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	10, // 73: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	12, // 74: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
+	14, // 75: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	38, // 76: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	28, // 77: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	32, // 78: edgeward.v1.Data.Feed:input_type -> edgeward.v1.FeedRequest
+	16, // 79: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	17, // 80: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	18, // 81: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	19, // 82: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
+	22, // 83: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
+	24, // 84: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	25, // 85: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	35, // 86: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	39, // 87: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	40, // 88: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	46, // 89: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	9,  // 90: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	11, // 91: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	13, // 92: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
+	15, // 93: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	41, // 94: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	29, // 95: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	33, // 96: edgeward.v1.Data.Feed:output_type -> edgeward.v1.FeedResponse
+	26, // 97: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	26, // 98: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	26, // 99: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	26, // 100: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
+	23, // 101: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
+	26, // 102: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	26, // 103: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	36, // 104: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	41, // 105: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	41, // 106: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	48, // 107: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	90, // [90:108] is the sub-list for method output_type
+	72, // [72:90] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -5664,9 +6248,12 @@ func file_edgeward_v1_edgeward_proto_init() {
 	file_edgeward_v1_edgeward_proto_msgTypes[21].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[22].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[24].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[30].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[31].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[37].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[25].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[26].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[27].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[33].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[40].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Put)(nil),
 		(*Call_Delete)(nil),
@@ -5683,8 +6270,9 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Call_Count)(nil),
 		(*Call_IssuePartition)(nil),
 		(*Call_Trade)(nil),
+		(*Call_Feed)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[39].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Write)(nil),
@@ -5694,18 +6282,19 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Location)(nil),
 		(*Reply_Count)(nil),
 		(*Reply_Issued)(nil),
+		(*Reply_Feed)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[43].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[48].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[52].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[45].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[46].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   54,
+			NumEnums:      7,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,6 +53,7 @@ const (
 	Data_Outcome_FullMethodName          = "/edgeward.v1.Data/Outcome"
 	Data_Locate_FullMethodName           = "/edgeward.v1.Data/Locate"
 	Data_Watch_FullMethodName            = "/edgeward.v1.Data/Watch"
+	Data_Feed_FullMethodName             = "/edgeward.v1.Data/Feed"
 	Data_Put_FullMethodName              = "/edgeward.v1.Data/Put"
 	Data_Delete_FullMethodName           = "/edgeward.v1.Data/Delete"
 	Data_Transact_FullMethodName         = "/edgeward.v1.Data/Transact"
@@ -87,6 +88,10 @@ type DataClient interface {
 	// partition through moves and elections. If it breaks, watch again after the last `through`.
 	// Needs read access.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// One step of a consumer of a keyspace's feed: it acknowledges the last batch from one node, and waits
+	// a few seconds for that node's next. A consumer keeps one call under way for each node of the topology.
+	// Needs admin access, or else read access to the whole keyspace and the group in `Grant.feed_groups`.
+	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*FeedResponse, error)
 	// Sets one key. Like every write, it creates the partition if need be, and needs edit access.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Removes one key.
@@ -197,6 +202,16 @@ func (c *dataClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.C
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Data_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
+func (c *dataClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*FeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedResponse)
+	err := c.cc.Invoke(ctx, Data_Feed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *dataClient) Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -332,6 +347,10 @@ type DataServer interface {
 	// partition through moves and elections. If it breaks, watch again after the last `through`.
 	// Needs read access.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// One step of a consumer of a keyspace's feed: it acknowledges the last batch from one node, and waits
+	// a few seconds for that node's next. A consumer keeps one call under way for each node of the topology.
+	// Needs admin access, or else read access to the whole keyspace and the group in `Grant.feed_groups`.
+	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Sets one key. Like every write, it creates the partition if need be, and needs edit access.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Removes one key.
@@ -391,6 +410,9 @@ func (UnimplementedDataServer) Locate(context.Context, *LocateRequest) (*Locatio
 }
 func (UnimplementedDataServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedDataServer) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Feed not implemented")
 }
 func (UnimplementedDataServer) Put(context.Context, *PutRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -546,6 +568,24 @@ func _Data_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Data_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
+func _Data_Feed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).Feed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_Feed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).Feed(ctx, req.(*FeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Data_Put_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PutRequest)
@@ -760,6 +800,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Data_Locate_Handler,
+		},
+		{
+			MethodName: "Feed",
+			Handler:    _Data_Feed_Handler,
 		},
 		{
 			MethodName: "Put",

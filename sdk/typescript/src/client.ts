@@ -6,6 +6,7 @@ import { type Bytes, toText } from "./bytes.js";
 import { routeOf } from "./dispatch/call.js";
 import type { Stats } from "./dispatch/dispatcher.js";
 import { EdgewardError, failWrite, refused } from "./errors.js";
+import { type FeedBatch, type FeedOptions, feed } from "./feed.js";
 import { Partition } from "./partition.js";
 import type { Session } from "./session.js";
 import type { Topology } from "./topology.js";
@@ -116,6 +117,18 @@ export class Client {
       id,
     );
     return given ? call.catch((error) => failWrite(error, given)) : call;
+  }
+
+  /**
+   * Joins a group of consumers, which `edgeward keyspace alter` has added. The group gets every change of
+   * the keyspace at least once, in order within each partition. It waits out every passing failure.
+   */
+  feed(
+    keyspace: string,
+    group: string,
+    options: FeedOptions = {},
+  ): AsyncGenerator<FeedBatch, void> {
+    return feed(this.#session, keyspace, group, options);
   }
 
   /** For a caller that records a write's ID before making it, so that it can repeat it after a crash. */

@@ -4,6 +4,7 @@ export { type Bytes, toBytes, toText } from "./bytes.js";
 export { Client, type IssueOptions, type Issued, type TradePart } from "./client.js";
 export type { Stats } from "./dispatch/dispatcher.js";
 export { EdgewardError, type Fate, type Reason } from "./errors.js";
+export type { FeedBatch, FeedOptions } from "./feed.js";
 export { Partition, type ScanOptions } from "./partition.js";
 export type { ClusterNode, Topology, Zone } from "./topology.js";
 export * from "./transaction.js";

@@ -117,6 +117,49 @@ export interface Update {
   readonly changes: readonly Change[];
 }
 
+/** An edit, with the value that it replaced if the feed has old values. */
+export type FeedEdit = Edit & {
+  /** Absent if the key was, or if the value was too large and `oldValueOmitted` is set. */
+  readonly oldValue?: Uint8Array;
+  readonly oldValueOmitted: boolean;
+};
+
+/** One thing that has happened to a partition. */
+export type FeedRecord = {
+  readonly partition: string;
+  /** The keyspace's edition. A later one's versions are higher, but its records may come first. */
+  readonly edition: number;
+  /** The partition's version just afterwards. */
+  readonly version: bigint;
+} & (
+  | {
+      readonly event: "change";
+      readonly time: Date;
+      /** The writer's, like `requestId`. An expiry has neither. */
+      readonly subject?: string;
+      readonly requestId?: string;
+      /** Its `id` is the same in every part. A partner has empty names if the token may not read it. */
+      readonly trade?: {
+        readonly id: string;
+        readonly partners: readonly { readonly keyspace: string; readonly partition: string }[];
+      };
+      readonly edits: readonly FeedEdit[];
+      /** The partition had no keys before this write, as at its birth. */
+      readonly wasEmpty: boolean;
+    }
+  /** The changes past `after` are lost to the group. The partition's state follows. */
+  | { readonly event: "gap"; readonly after: bigint }
+  /** The state follows a restore. Once replaced, a name has no keys unless the next edition gives it some. */
+  | { readonly event: "restored" | "replaced"; readonly time: Date }
+  /** All the keys from `start` to just before `end`, which a state's last part lacks. */
+  | {
+      readonly event: "state";
+      readonly start: string;
+      readonly end?: string;
+      readonly items: readonly Item[];
+    }
+);
+
 /** Where a partition is, as its leader sees it. */
 export interface Location extends Versioned {
   readonly leader: number;

@@ -422,3 +422,39 @@ test("an expiry beyond the last date is given as that date", async () => {
   await partition.put("k", "v", { ttlMs: 9e15 });
   assert.equal((await partition.get("k"))?.expiresAt?.getTime(), 8.64e15);
 });
+
+test("a feed gives a batch again until it is acknowledged, and tells of trades", async () => {
+  const run = (...args: string[]) =>
+    execFileSync(BINARY, args, { env, encoding: "utf8", stdio: "pipe" });
+  run("keyspace", "create", "fed");
+  run("keyspace", "alter", "fed", "--feed", "stats", "--old-values");
+  const token = run("token", "create", "shop", "--access", "write", "--feed", "stats");
+  const shop = await connect({ ...options, token });
+  try {
+    const [ada, bob] = [shop.partition("fed", "ada"), shop.partition("fed", "bob")];
+    await ada.put("gold", "5");
+    await shop.trade([
+      { in: ada, do: [add("gold", -2)] },
+      { in: bob, do: [add("gold", 2)] },
+    ]);
+    const records = new Map<string, edgeward.FeedRecord>();
+    let isFirst = true;
+    for await (const batch of shop.feed("fed", "stats")) {
+      if (!isFirst) {
+        for (const it of batch.records) records.set(`${it.partition} ${it.version}`, it);
+        batch.ack();
+      }
+      isFirst = false;
+      if (records.size === 3) break;
+    }
+    const paid = records.get("ada 2");
+    assert.ok(paid?.event === "change");
+    assert.deepEqual([paid.subject, paid.trade?.partners[0]?.partition], ["shop", "bob"]);
+    assert.equal(edgeward.toText(paid.edits[0]!.oldValue!), "5");
+    await assert.rejects(shop.feed("fed", "other").next(), { reason: "forbidden" });
+    const signal = AbortSignal.abort();
+    await assert.rejects(shop.feed("fed", "stats", { signal }).next(), { reason: "aborted" });
+  } finally {
+    shop.close();
+  }
+});

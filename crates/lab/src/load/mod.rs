@@ -4,6 +4,8 @@ mod bank;
 mod before_and_after;
 mod crew;
 mod deliveries;
+mod feed;
+mod feed_ledger;
 mod generator;
 mod in_flight;
 mod matches;
@@ -26,6 +28,8 @@ pub(crate) use before_and_after::{
     count_swaps, inspect_settled, probe_after_heal, read_back, set_up,
 };
 pub(crate) use crew::{Access, Crew};
+pub(crate) use feed::{add_feeds, check_feeds, consume_feeds};
+pub(crate) use feed_ledger::Ledger;
 pub(crate) use generator::poisson_gap_us;
 pub(crate) use matches::{prepare_matches, revisit_matches};
 pub(crate) use open_loop::play;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_api::{self as api, Reason, action_result};
+use edgeward_api::{self as api, Reason};
 use edgeward_history::{Delivery, Key, Operation};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -79,8 +79,7 @@ async fn follow(generator: &Generator, number: u32, watcher: &Watcher) {
 /// Notes that the players' watch owes them a write that has just been acknowledged.
 pub(super) fn expect(generator: &Generator, sent: &Sent, response: &api::WriteResponse) {
     let Some(watcher) = generator.watchers.borrow().get(&sent.number).cloned() else { return };
-    let is_edit = |it: &api::ActionResult| it.kind != Some(action_result::Kind::Existed(false));
-    if response.results.iter().any(is_edit)
+    if wire::has_changed(response)
         && generator.plan.partition(sent.number).class == Class::Local
         && generator.plan.steady.contains(&sent.due_us)
         && !sent.is_visit

@@ -14,6 +14,16 @@ pub(super) fn address(plan: &Plan, number: u32) -> (String, Bytes) {
     (plan.partition(number).class.keyspace().into(), format!("area-{number}").into())
 }
 
+/// The reverse of [`address`].
+pub(super) fn number(name: &[u8]) -> Option<u32> {
+    str::from_utf8(name.strip_prefix(b"area-")?).ok()?.parse().ok()
+}
+
+/// Whether a write of the workload has made a version.
+pub(super) fn has_changed(written: &api::WriteResponse) -> bool {
+    written.results.iter().any(|it| it.kind != Some(action_result::Kind::Existed(false)))
+}
+
 impl Draft {
     /// The simplest request that does it.
     pub(super) fn request(&self, address: (String, Bytes), id: RequestId) -> Request {

@@ -15,7 +15,7 @@ const S: f64 = 1e6;
 const LATER_S: u32 = 2;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 44] = [
+const QUANTILES: [(&str, Measure, f64, f64); 46] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -50,6 +50,8 @@ const QUANTILES: [(&str, Measure, f64, f64); 44] = [
     ("sync_p999_ms", Measure::Sync, 0.999, MS),
     ("turn_p99_ms", Measure::Turn, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
+    ("feed_lag_p50_ms", Measure::FeedLag, 0.5, MS),
+    ("feed_lag_p99_ms", Measure::FeedLag, 0.99, MS),
     ("cut_off_write_p99_ms", Measure::CutOffWrite, 0.99, MS),
     ("first_write_p50_ms", Measure::FirstWrite, 0.5, MS),
     ("first_write_p99_ms", Measure::FirstWrite, 0.99, MS),
@@ -282,6 +284,8 @@ impl Figures {
             summary.tally.has(Count::SwapsBegun).then(|| (begun - joined).abs()),
         );
         let trades = [
+            ("feed_missed_changes", Count::FeedMisses),
+            ("feed_repeated_changes", Count::FeedRepeats),
             ("trades", Count::Trades),
             ("transfers", Count::Transfers),
             ("abandoned_transfers", Count::AbandonedTransfers),

@@ -115,6 +115,8 @@ pub(crate) struct Load {
     pub(crate) flood: Option<Flood>,
     /// Whether the players of each partition watch it.
     pub(crate) watch: bool,
+    /// Whether both keyspaces have a feed, with a consumer in each zone.
+    pub(crate) feed: bool,
     /// How many callers each client has that transfer items between partitions, and often crash.
     pub(crate) traders: usize,
     /// How many callers each client has that trade among the accounts of its bank.
@@ -340,6 +342,7 @@ impl Default for Load {
             ramp_from: 1.0,
             flood: None,
             watch: false,
+            feed: false,
             traders: 0,
             tellers: 0,
             swap_share: 0.0,

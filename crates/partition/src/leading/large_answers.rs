@@ -79,6 +79,10 @@ fn cost_nanos(answer: &Answer) -> usize {
         Answer::ExportedChanges(it) => {
             it.changes.changes.iter().flat_map(|it| &it.edits).map(edit).sum()
         }
-        Answer::Written(_) | Answer::Located(_) | Answer::Inspected(_) | Answer::Records(..) => 0,
+        Answer::Written(_)
+        | Answer::Located(_)
+        | Answer::Inspected(_)
+        | Answer::Fed(_)
+        | Answer::Records(..) => 0,
     }
 }

@@ -10,6 +10,8 @@ use edgeward_topology::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::feed::Feed;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredCatalog {
     pub(crate) version: u64,
@@ -25,6 +27,8 @@ pub(crate) struct StoredCatalog {
     pub(crate) hosts: BTreeMap<NodeId, String>,
     #[serde(with = "crate::added")]
     pub(crate) level: Level,
+    #[serde(with = "crate::added")]
+    pub(crate) feeds: BTreeMap<String, Feed>,
 }
 
 #[derive(Serialize, Deserialize)]

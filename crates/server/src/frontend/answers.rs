@@ -39,6 +39,7 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
             Answer::Exported(_)
             | Answer::ExportedChanges(_)
             | Answer::Inspected(_)
+            | Answer::Fed(_)
             | Answer::Records(..),
         ) => {
             unreachable!("no call asks for these")
@@ -272,7 +273,7 @@ pub(super) fn change(change: store::Change) -> api::Change {
                 (Kind::PartitionDeleted, Default::default(), Default::default(), expired)
             }
         };
-        api::Edit { kind: kind.into(), key, value, expired, expires_at_ms }
+        api::Edit { kind: kind.into(), key, value, expired, expires_at_ms, ..Default::default() }
     };
     api::Change { version: change.version.0, edits: change.edits.into_iter().map(edit).collect() }
 }

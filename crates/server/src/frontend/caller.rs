@@ -10,8 +10,9 @@ use edgeward_flow::Lateness;
 use edgeward_link::now_us;
 use edgeward_node::edition::{self, public_name};
 use edgeward_node::{
-    Address, Catalog, Client, Failure, Operation, Request, Response, TradePart, is_registry,
+    Address, Answer, Catalog, Client, Failure, Operation, Request, Response, TradePart, is_registry,
 };
+use edgeward_store::feed::GroupId;
 use edgeward_store::limits::MAX_TRADE_PARTS;
 use edgeward_store::{Rejection, RequestId};
 use edgeward_topology::NodeId;
@@ -25,7 +26,7 @@ use super::keyspaces::{Keyspaces, check_id};
 use super::player::{Cost, Piece, Player};
 use super::quota::{Pool, Room};
 use super::token::Token;
-use super::{request_ids, requests};
+use super::{feeds, request_ids, requests};
 use crate::handle::payload;
 use crate::{NodeHandle, Trace};
 
@@ -64,6 +65,8 @@ pub(super) struct Admitted {
     room: Room,
     /// The name that it is issued, once [`Caller::send`] knows it, if it asks for one.
     issued: Option<Arc<OnceLock<Bytes>>>,
+    /// The group whose feed it polls, or zero.
+    group: GroupId,
 }
 
 impl Caller {
@@ -204,17 +207,32 @@ impl Caller {
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Admitted, Request), Error> {
-        let pool =
-            if matches!(request, call::Request::Watch(_)) { Pool::Watches } else { Pool::Calls };
+        let mut group = 0;
         let (asked, request, issues) = match request {
+            call::Request::Feed(call) => {
+                feeds::check_access(&call, self.token())?;
+                let poll = feeds::request(&call, timeout_ms, catalog)?;
+                group = poll.0;
+                (Asked::Question, poll.1, false)
+            }
             call::Request::Trade(trade) => {
                 self.check_trade(trade, timeout_ms, keyspaces, catalog)?
             }
             request => self.check((request, Piece::First), timeout_ms, keyspaces, catalog)?,
         };
+        let pool = if request.operation.is_long_poll() { Pool::Watches } else { Pool::Calls };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, issued: issues.then(Arc::default) }, request))
+        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group }, request))
+    }
+
+    /// Says who has sent a request.
+    #[inline]
+    fn sign(&self, request: &mut Request, catalog: &Catalog) {
+        if let Some(token) = self.token() {
+            request.name_author(token.claims().subject(), catalog);
+            request_ids::assign(&mut request.operation, token);
+        }
     }
 
     /// Each part is checked and charged for like a transaction by itself.
@@ -252,7 +270,6 @@ impl Caller {
         }
         let (asked, mut request) =
             (Asked::of(&operation), Request { operation, ..parts[0].clone() });
-        self.token().inspect(|token| request_ids::assign(&mut request.operation, token));
         for Request { address, origin, operation, .. } in parts {
             if let (Operation::Trade(trade), Operation::Write { body, .. }) =
                 (&mut request.operation, operation)
@@ -260,6 +277,7 @@ impl Caller {
                 trade.parts.push(TradePart::new(address, origin, body));
             }
         }
+        self.sign(&mut request, catalog);
         if let Operation::Trade(trade) = &mut request.operation
             && self.is_observer
             && trade.only_reads()
@@ -303,7 +321,7 @@ impl Caller {
             _ => self.origin,
         };
         let mut request = Request { address, origin, player: None, timeout_ms, operation };
-        self.token().inspect(|token| request_ids::assign(&mut request.operation, token));
+        self.sign(&mut request, catalog);
         if let Some((player, role)) = self.player().zip(role) {
             player.confine(&mut request, role, piece, &self.handle)?;
         }
@@ -362,6 +380,11 @@ impl Caller {
             && self.may_precede_drop(id, catalog)
         {
             return reply::Response::Error(may_have_applied(answers::failure(failure), id));
+        }
+        if let Ok(Answer::Fed(batch)) = response.result {
+            let may_read = |name: &str| self.check_keyspace(Access::Read, Some(name)).is_ok();
+            let batch = feeds::response((admitted.group, *batch), response.leader, may_read);
+            return reply::Response::Feed(batch);
         }
         let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
         if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {

@@ -48,6 +48,10 @@ impl Data for Service {
         unary(request, Call::Locate).await
     }
 
+    async fn feed(&self, request: Request<api::FeedRequest>) -> Answer<api::FeedResponse> {
+        unary(request, Call::Feed).await
+    }
+
     async fn put(&self, request: Request<api::PutRequest>) -> Answer<WriteResponse> {
         unary(request, Call::Put).await
     }

@@ -38,7 +38,7 @@ struct Reading {
 
 /// Whether a later catalog could take this refusal back.
 pub(super) fn rests_on_catalog(error: &Error) -> bool {
-    matches!(error.reason(), Reason::NoSuchKeyspace | Reason::NoSuchSite)
+    matches!(error.reason(), Reason::NoSuchKeyspace | Reason::NoSuchSite | Reason::NoSuchGroup)
         || error.message == UNKNOWN_KEY
 }
 

@@ -20,6 +20,7 @@ mod connection;
 mod cors;
 mod data;
 mod denials;
+mod feeds;
 mod framing;
 mod gate;
 mod head;

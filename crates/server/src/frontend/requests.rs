@@ -82,6 +82,7 @@ pub(super) fn operation(
             let after = watch.after.map_or(Operation::FROM_NOW, Version);
             return Ok(Operation::Changes { after, prefix: copy_key(&watch.prefix)? });
         }
+        Request::Feed(_) => unreachable!("it names no partition"),
         Request::Locate(_) => return Ok(Operation::Locate),
         Request::CreatePartition(it) => return Ok(Operation::Create { site: site(it.site)? }),
         Request::Move(it) => {

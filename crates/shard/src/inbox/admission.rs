@@ -49,7 +49,7 @@ pub(super) fn refusal_for_repairs(
     view: View,
 ) -> Option<Failure> {
     let is_let_in = || match request.operation {
-        Operation::Changes { .. } => true,
+        Operation::Changes { .. } | Operation::Feed(_) => true,
         Operation::Locate => {
             request.player.is_none() && IssuedName::parse(request.address.name()).is_some()
         }

@@ -260,6 +260,7 @@ pub(super) fn answer(
         | Operation::Adopt(_)
         | Operation::Trade(_)
         | Operation::LearnEnd(_)
+        | Operation::Feed(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(read) => nothing(read),
     };

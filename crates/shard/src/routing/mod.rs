@@ -12,6 +12,7 @@ mod directory;
 mod directory_tasks;
 mod directory_tombstone;
 mod drops;
+mod feed_polls;
 mod forward;
 mod hints;
 mod inquiries;
@@ -46,6 +47,7 @@ use locator::Locator;
 use recheck::Recheck;
 use sweeps::Sweeps;
 
+use crate::feeds::Feeds;
 use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::trades::{Trades, distort};
@@ -62,6 +64,7 @@ pub(crate) struct Router {
     sweeps: Sweeps,
     inquiries: Inquiries,
     trades: Trades,
+    feeds: Feeds,
     /// Requests for this node's own record of a partition, which wait for its pages.
     reading: FxHashMap<PartitionId, Vec<RequestKey>>,
     ticked_at: Instant,
@@ -78,6 +81,7 @@ impl Router {
             sweeps: Sweeps::default(),
             inquiries: Inquiries::default(),
             trades: Trades::default(),
+            feeds: Feeds::default(),
             reading: FxHashMap::default(),
         }
     }
@@ -106,6 +110,10 @@ impl Router {
 
     pub(crate) fn locator(&mut self) -> &mut Locator {
         &mut self.locator
+    }
+
+    pub(crate) fn feeds(&mut self) -> &mut Feeds {
+        &mut self.feeds
     }
 
     /// Serves the request here, holds it, passes it on, or hands it back.
@@ -149,6 +157,9 @@ impl Router {
                 pending.stage_timer().enter(stage, view.now());
                 partitions.handle(index, Input::Request(key), traffic, view);
             }
+            None if matches!(pending.operation(), Operation::Feed(_)) => {
+                feed_polls::route(key, &mut self.feeds, traffic, view);
+            }
             None if is_trade => self.trades.begin(key, traffic, view),
             None if index.is_some_and(|it| refuses_as_forked(&partitions.table()[it])) => {
                 let why = "old disks have given it two histories: see `edgeward forks --help`";
@@ -175,6 +186,7 @@ impl Router {
         for key in self.reading.remove(&id).unwrap_or_default() {
             self.route(key, partitions, traffic, view);
         }
+        self.feeds.on_pages_read(id, partitions, traffic, view);
     }
 
     pub(crate) fn on_reply(
@@ -281,6 +293,7 @@ impl Router {
                     ForRouter::Directory(kind, id, Response { result, .. }) => {
                         self.on_directory_response(kind, id, result, partitions, traffic, view);
                     }
+                    ForRouter::Backlog(id, it) => self.feeds.on_backlog(id, it, partitions, view),
                     ForRouter::Trade(event) => {
                         self.trades.on_event(
                             distort(event, partitions.outbox_mut()),

@@ -90,7 +90,10 @@ impl Matches {
             }
             Command::Tick(clock) | Command::Retire(clock) => (clock, false),
             Command::Lapse(clock) => (&Clock { is_agreed: true, ..*clock }, false),
-            Command::Annotate { .. } | Command::KeepChanges { .. } | Command::Establish(_) => {
+            Command::Annotate { .. }
+            | Command::KeepChanges { .. }
+            | Command::Establish(_)
+            | Command::Feed(_) => {
                 return;
             }
         };

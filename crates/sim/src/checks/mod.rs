@@ -7,6 +7,7 @@ mod disks;
 mod durability;
 mod editions;
 mod expiry;
+mod feeds;
 mod floods;
 mod history;
 mod hosts;
@@ -74,6 +75,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) editions: editions::Editions,
+    pub(crate) feeds: feeds::Feeds,
     pub(crate) floods: floods::Floods,
     pub(crate) history: history::History,
     pub(crate) hosts: hosts::Hosts,
@@ -93,6 +95,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             editions: editions::Editions::default(),
+            feeds: feeds::Feeds::default(),
             floods: floods::Floods::default(),
             history: history::History::default(),
             hosts: hosts::Hosts::new(plan),
@@ -134,6 +137,7 @@ impl Checks {
         let command = Command::decode(value);
         if let Some(command) = &command {
             self.matches.committed(log.0, command, now);
+            self.feeds.committed(log.0, command);
             self.trades.committed(log.0, command, (now, tally))?;
         }
         if command.as_ref().is_some_and(is_epitaph) {

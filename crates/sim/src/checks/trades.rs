@@ -151,9 +151,9 @@ impl Trades {
         let (level, write) = (shadow.state().level(), body.decode().expect("it had a result"));
         let steps = match &write {
             Write::Transaction(it) => Some(Steps::new(it)),
-            Write::Trade { part, .. } if !part.is_empty() => Some(Steps::of_part(
-                &Body::try_from((part.clone(), None)).expect("it had a result"),
-            )),
+            Write::Trade { part, .. } if !part.is_empty() => {
+                Some(Steps::of_part(&Body::try_from(part.clone()).expect("it had a result")))
+            }
             _ => None,
         };
         // Below that level only leaders guard against it, by what they have applied so far.

@@ -3,6 +3,7 @@
 //! Requests and answers take no time on their way. That gives the history the tightest bounds
 //! there can be; `Harm::Pause` holds them up instead.
 
+mod consumers;
 mod reuse;
 mod trading;
 mod workload;
@@ -14,6 +15,7 @@ use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response
 use edgeward_store::{Edit, Finding, Read, Rejection, RequestId};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
+pub(crate) use consumers::Consumers;
 use workload::Workload;
 
 use crate::agenda::{Event, MS, Micros};
@@ -117,7 +119,7 @@ impl Cluster {
             self.retry(number, Failure::NotServing);
             return Ok(());
         }
-        let request = Request {
+        let mut request = Request {
             address: call
                 .partition
                 .map_or(call.address.as_ref().unwrap_or(&self.clients.unrecorded), |at| {
@@ -153,6 +155,7 @@ impl Cluster {
             self.checks.trades.asked(ticket, trade, now);
         }
         let is_view = matches!(&request.operation, Operation::Trade(it) if it.only_reads());
+        request.name_author("client", &catalog);
         self.input(node, Input::Request(ticket, request))?;
         if let Some(partition) = partition.filter(|_| is_view) {
             self.maybe_pause_after_view(node, partition);
@@ -168,6 +171,9 @@ impl Cluster {
     ) -> Result<(), Violation> {
         say!(self, "answer {} from {node}: {:?}", ticket.0, response.result);
         self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
+        if self.end_poll(ticket, Some(&response))? {
+            return Ok(());
+        }
         let number = self.clients.attempts[&ticket].0;
         if let Ok(answer) = &response.result {
             self.checks.replaced.answered(ticket, answer)?;
@@ -184,7 +190,10 @@ impl Cluster {
     /// To a client, a node that dies is one that did not answer in time.
     pub(crate) fn abandon_attempts(&mut self, node: NodeId) {
         for ticket in self.checks.answers.forgive(node) {
-            self.end_attempt(ticket, Err(Failure::TimedOut), None).expect("silence breaks no rule");
+            if self.end_poll(ticket, None) != Ok(true) {
+                self.end_attempt(ticket, Err(Failure::TimedOut), None)
+                    .expect("silence breaks no rule");
+            }
         }
     }
 

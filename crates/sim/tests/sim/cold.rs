@@ -75,7 +75,7 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
                 (Action::Add { key: "n".into(), delta: 1 }, Action::Get { key: "k01".into() });
             cluster.draw_trade(NodeId(0), &[(&other, only(add)), (&own, only(get))])
         }
-        Operation::Trade(_) => Operation::Create { site },
+        Operation::Trade(_) | Operation::Feed(_) => Operation::Create { site },
         Operation::Create { .. } => Operation::Locate,
         Operation::Locate => Operation::Move { site, id: None },
         Operation::Move { .. } => Operation::Pin { site: None, id: None },

@@ -18,12 +18,15 @@ const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
     Rare::Published,
     Rare::PublishedAmidFaults,
 ];
+const OF_SEEDS_WITH_FEEDS: [Rare; 3] = [Rare::Fed, Rare::FedTrade, Rare::FeedHadGap];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
-    let comes_later = |it: &Rare| OF_LATER_SEEDS.contains(it) || OF_SEEDS_WITH_TRADES.contains(it);
+    let comes_later = |it: &Rare| {
+        [&OF_LATER_SEEDS[..], &OF_SEEDS_WITH_TRADES, &OF_SEEDS_WITH_FEEDS].concat().contains(it)
+    };
     assert!(summary.unreached().iter().all(comes_later), "{summary}");
 }
 
@@ -40,6 +43,14 @@ fn seeds_that_reuse_request_ids_keep_every_promise() {
     let seeds = Plan::FIRST_SEED_WITH_REUSED_IDS..Plan::FIRST_SEED_WITH_REUSED_IDS + 60;
     let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty() && summary.tally.get(Rare::Traded) > 0, "{summary}");
+}
+
+#[test]
+fn seeds_with_feeds_keep_every_promise() {
+    let seeds = Plan::FIRST_SEED_WITH_FEEDS..Plan::FIRST_SEED_WITH_FEEDS + 80;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert!(OF_SEEDS_WITH_FEEDS.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
 #[test]

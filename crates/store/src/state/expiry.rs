@@ -112,6 +112,7 @@ impl Contents {
             if is_held {
                 self.change_holds(|it| it.shut(&key));
             } else {
+                self.note_old_value(&key, false, pager)?;
                 self.keys.remove(&key, pager)?;
                 expired.push(key);
             }

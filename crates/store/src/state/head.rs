@@ -9,6 +9,7 @@ use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
 use crate::history::History;
 use crate::holds::Holds;
+use crate::journal::Journal;
 use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
 use crate::read_budget::ReadBudget;
@@ -18,6 +19,9 @@ use crate::{Damage, Level, RestoreTime, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
 const FORMAT: u8 = 5;
+/// The flags of level 4. A journal follows them.
+const IS_SEALED: u8 = 1;
+const HAS_JOURNAL: u8 = 2;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
@@ -84,7 +88,9 @@ impl Contents {
             history.seal(sealer);
         }
         // What a later level has added is left out, as long as all that follows is empty too.
-        let (head, has_fourth) = (&mut sealer.head, self.is_sealed || self.trades.is_some());
+        let flags =
+            u8::from(self.is_sealed) * IS_SEALED + u8::from(self.journal.is_some()) * HAS_JOURNAL;
+        let (head, has_fourth) = (&mut sealer.head, flags != 0 || self.trades.is_some());
         if self.level != Level::default() || self.holds.is_some() || has_fourth {
             head.push(self.level.above_first);
         }
@@ -92,12 +98,14 @@ impl Contents {
             head.string(&self.holds.as_deref().map(Holds::encode).unwrap_or_default());
         }
         if has_fourth {
-            head.push(self.is_sealed.into());
+            head.push(flags);
         }
-        self.trades.iter().for_each(|it| it.seal(head));
+        self.journal.iter_mut().for_each(|it| it.seal(sealer));
+        self.trades.iter().for_each(|it| it.seal(&mut sealer.head));
     }
 
     fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let flags;
         Some(Self {
             version: Version(head.number()?),
             now_ms: head.number()?,
@@ -133,7 +141,14 @@ impl Contents {
                 [] => None,
                 holds => Some(Box::new(Holds::decode(holds)?)),
             },
-            is_sealed: head.byte().unwrap_or(0) != 0,
+            is_sealed: {
+                flags = head.byte().unwrap_or(0);
+                flags & IS_SEALED != 0
+            },
+            journal: match flags & HAS_JOURNAL {
+                0 => None,
+                _ => Some(Box::new(Journal::open(head, ledger)?)),
+            },
             trades: match head.is_empty() {
                 true => None,
                 false => Some(Box::new(PackedRecord::open(head)?)),

@@ -26,10 +26,11 @@ impl State {
     /// Whether every key and value is in memory, and all that a new write needs.
     #[inline]
     pub fn is_resident(&self) -> bool {
-        let Contents { keys, history, .. } = &self.contents;
+        let Contents { keys, history, journal, .. } = &self.contents;
         self.ledger.stored_leaves == 0
             && !keys.has_large_values()
             && history.as_ref().is_none_or(|history| history.is_resident())
+            && journal.as_ref().is_none_or(|journal| journal.records.is_resident())
     }
 
     /// Gets ready to apply `command`.
@@ -58,7 +59,7 @@ impl State {
                 contents.preload_other_results(id, body, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)
             }
-            Some(CommandView::Write { id, sender, body, clock }) => {
+            Some(CommandView::Write { id, sender, body, clock, .. }) => {
                 contents.preload_for_clock((clock, Due::Agreed(clock.now_ms)), body, &mut pager)?;
                 contents.results.preload(id, sender, &mut pager)?;
                 contents.preload_other_results(id, body, &mut pager)?;
@@ -79,6 +80,7 @@ impl State {
             Some(
                 CommandView::Annotate { .. }
                 | CommandView::KeepChanges { .. }
+                | CommandView::Feed(_)
                 | CommandView::Establish(_),
             )
             | None => Ok(()),
@@ -138,6 +140,7 @@ impl Contents {
         pager: &mut Pager,
     ) -> Result<(), Damage> {
         self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
+        self.journal.as_mut().map_or(Ok(()), |journal| journal.records.preload_latest(pager))?;
         self.preload_expiry(time, body, pager)
     }
 

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Contents, State};
 use crate::body::{WriteView, is_restore};
 use crate::deadline::Deadline;
+use crate::feed::Kind;
+use crate::history::Edits;
 use crate::key_range::{Direction, KeyRange};
 use crate::keys::{Entry, Gap, Keys, weight};
 use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
@@ -231,6 +233,7 @@ impl Contents {
             }
             if !is_under_way {
                 self.begin_restore(part, pager);
+                self.feed(Kind::Restored, &Edits::default(), pager)?;
             }
             self.load(part, pager)?;
         }
@@ -365,12 +368,13 @@ impl Contents {
         Ok(())
     }
 
-    /// Deleted, with no restore, expiry or trade under way: only a new write could change it. The records of
+    /// Deleted, with no restore, expiry or trade under way, and nothing left to feed: only a new write could change it. The records of
     /// its commits do not count, since nothing is left of those parts for others to agree with.
     fn is_deleted_and_still(&self) -> bool {
         self.deleted
             && self.stage == Stage::Open
             && self.deadline.is_none()
+            && self.is_fed_in_full()
             && self.holds.as_ref().is_none_or(|it| it.has_only_records())
     }
 }

@@ -35,7 +35,7 @@ macro_rules! kinds {
     };
 }
 
-kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish, Lapse);
+kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish, Lapse, Feed);
 kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Seal, Drop);
 kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
@@ -107,6 +107,11 @@ impl Dice {
             2 => Command::Retire(clock),
             3 if now_ms.is_multiple_of(2) => Command::Establish(Version(0)),
             3 => Command::Annotate { replaces: NoteHash::of(b""), note: Bytes::new() },
+            5 if !now_ms.is_multiple_of(3) => Command::Feed(feed::Update {
+                terms: feed::Terms { revision: now_ms, groups: vec![1], has_old_values: true },
+                positions: Vec::new(),
+                sheds: now_ms.is_multiple_of(2),
+            }),
             4 | 5 => Command::KeepChanges { until_ms: now_ms + 2 * RETENTION_MS },
             roll => {
                 let (id, mut body) = match roll {
@@ -401,6 +406,14 @@ fn play(seed: u64, levels: [Level; 2]) -> BTreeSet<&'static str> {
                     &format!("{what}: an export"),
                     |state, pages| preload(&scan, state, pages),
                     |state, pages| state.export(&start, pages),
+                );
+            }
+            2 if twins.warm.backlog().is_some() => {
+                let position = feed::Position::at(after);
+                twins.check(
+                    &format!("{what}: a feed"),
+                    |state, pages| state.preload_for_stretch((1, Some(&position)), pages),
+                    |state, pages| state.stretch((1, Some(&position)), pages),
                 );
             }
             1 | 2 => twins.check(

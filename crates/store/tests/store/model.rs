@@ -36,6 +36,7 @@ impl Model {
             Command::Retire(_) | Command::Establish(_) => {
                 unreachable!("retirement is tested in `stages`")
             }
+            Command::Feed(_) => unreachable!("it is tested in `feeds`"),
             Command::Lapse(_) => unreachable!("it is tested in `lapses`"),
             Command::Write { id, body, clock } => {
                 self.tick(*clock);

@@ -55,7 +55,7 @@ namespace Edgeward.Wire
 
     internal struct CallMessage
     {
-        public enum RequestCase { None = 0, Get = 3, Put = 4, Delete = 5, Scan = 6, Transact = 7, Outcome = 8, Watch = 9, CreatePartition = 10, DeletePartition = 11, ExpirePartition = 12, Locate = 13, Move = 14, Pin = 15, Count = 20, IssuePartition = 17, Trade = 21 }
+        public enum RequestCase { None = 0, Get = 3, Put = 4, Delete = 5, Scan = 6, Transact = 7, Outcome = 8, Watch = 9, CreatePartition = 10, DeletePartition = 11, ExpirePartition = 12, Locate = 13, Move = 14, Pin = 15, Count = 20, IssuePartition = 17, Trade = 21, Feed = 22 }
         public static ProtoWriter Encode(ProtoWriter to, long? tag = null, int? timeoutMs = null, bool? trace = null) =>
             to.Integer(1, tag).Integer(2, timeoutMs).Boolean(16, trace);
     }
@@ -158,6 +158,12 @@ namespace Edgeward.Wire
         public const int PartsField = 2;
         public static ProtoWriter Encode(ProtoWriter to, Bytes? requestId = null) =>
             to.Blob(1, requestId);
+    }
+
+    internal struct FeedRequestMessage
+    {
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, string group = null, long? consumer = null, int? node = null, Bytes? receipt = null, int? leaseMs = null) =>
+            to.Text(1, keyspace).Text(2, group).Integer(3, consumer).Integer(4, node).Blob(5, receipt).Integer(6, leaseMs);
     }
 
     internal struct ConditionMessage
@@ -264,7 +270,7 @@ namespace Edgeward.Wire
     internal struct ReplyMessage
     {
         public const int TraceField = 15;
-        public enum ResponseCase { None = 0, Error = 2, Get = 3, Write = 4, Scan = 5, Outcome = 6, Watch = 7, Location = 8, Count = 12, Issued = 9 }
+        public enum ResponseCase { None = 0, Error = 2, Get = 3, Write = 4, Scan = 5, Outcome = 6, Watch = 7, Location = 8, Count = 12, Issued = 9, Feed = 13 }
         public long Tag => _tag.Integer;
         public ErrorMessage? Error => _response.Field == 2 ? new ErrorMessage(_response.Message()) : (ErrorMessage?)null;
         public GetResponseMessage? Get => _response.Field == 3 ? new GetResponseMessage(_response.Message()) : (GetResponseMessage?)null;
@@ -275,6 +281,7 @@ namespace Edgeward.Wire
         public LocationMessage? Location => _response.Field == 8 ? new LocationMessage(_response.Message()) : (LocationMessage?)null;
         public CountResponseMessage? Count => _response.Field == 12 ? new CountResponseMessage(_response.Message()) : (CountResponseMessage?)null;
         public IssuePartitionResponseMessage? Issued => _response.Field == 9 ? new IssuePartitionResponseMessage(_response.Message()) : (IssuePartitionResponseMessage?)null;
+        public FeedResponseMessage? Feed => _response.Field == 13 ? new FeedResponseMessage(_response.Message()) : (FeedResponseMessage?)null;
         public T[] ReadTrace<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(15, read);
         public int? Successor => _successor.Field == 14 ? _successor.Int32 : (int?)null;
         private readonly ProtoReader _tag;
@@ -299,6 +306,7 @@ namespace Edgeward.Wire
                     case 8: _response = from; break;
                     case 12: _response = from; break;
                     case 9: _response = from; break;
+                    case 13: _response = from; break;
                     case 14: _successor = from; break;
                 }
             }
@@ -554,6 +562,38 @@ namespace Edgeward.Wire
         }
     }
 
+    internal struct FeedResponseMessage
+    {
+        public const int RecordsField = 1;
+        public T[] ReadRecords<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(1, read);
+        public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
+        public Bytes Receipt => _receipt.Blob();
+        public int? WaitingPartitions => _waitingPartitions.Field == 4 ? _waitingPartitions.Int32 : (int?)null;
+        public long KeptBytes => _keptBytes.Integer;
+        public long LagMs => _lagMs.Integer;
+        private readonly ProtoReader _leader;
+        private readonly ProtoReader _receipt;
+        private readonly ProtoReader _waitingPartitions;
+        private readonly ProtoReader _keptBytes;
+        private readonly ProtoReader _lagMs;
+        private readonly ProtoReader _allFields;
+        public FeedResponseMessage(ProtoReader from) : this()
+        {
+            _allFields = from;
+            while (from.MoveNext())
+            {
+                switch (from.Field)
+                {
+                    case 2: _leader = from; break;
+                    case 3: _receipt = from; break;
+                    case 4: _waitingPartitions = from; break;
+                    case 5: _keptBytes = from; break;
+                    case 6: _lagMs = from; break;
+                }
+            }
+        }
+    }
+
     internal struct SpanMessage
     {
         public int Stage => _stage.Int32;
@@ -716,6 +756,63 @@ namespace Edgeward.Wire
         }
     }
 
+    internal struct FeedRecordMessage
+    {
+        public const int PartnersField = 9;
+        public const int EditsField = 10;
+        public const int ItemsField = 14;
+        public int Event => _event.Int32;
+        public Bytes Partition => _partition.Blob();
+        public long Edition => _edition.Integer;
+        public long Version => _version.Integer;
+        public long TimeMs => _timeMs.Integer;
+        public string Subject => _subject.Text();
+        public string RequestId => _requestId.Text();
+        public string TradeId => _tradeId.Text();
+        public T[] ReadPartners<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(9, read);
+        public T[] ReadEdits<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(10, read);
+        public long After => _after.Integer;
+        public Bytes Start => _start.Blob();
+        public Bytes? End => _end.Field == 13 ? _end.Blob() : (Bytes?)null;
+        public T[] ReadItems<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(14, read);
+        public bool WasEmpty => _wasEmpty.Boolean;
+        private readonly ProtoReader _event;
+        private readonly ProtoReader _partition;
+        private readonly ProtoReader _edition;
+        private readonly ProtoReader _version;
+        private readonly ProtoReader _timeMs;
+        private readonly ProtoReader _subject;
+        private readonly ProtoReader _requestId;
+        private readonly ProtoReader _tradeId;
+        private readonly ProtoReader _after;
+        private readonly ProtoReader _start;
+        private readonly ProtoReader _end;
+        private readonly ProtoReader _wasEmpty;
+        private readonly ProtoReader _allFields;
+        public FeedRecordMessage(ProtoReader from) : this()
+        {
+            _allFields = from;
+            while (from.MoveNext())
+            {
+                switch (from.Field)
+                {
+                    case 1: _event = from; break;
+                    case 2: _partition = from; break;
+                    case 3: _edition = from; break;
+                    case 4: _version = from; break;
+                    case 5: _timeMs = from; break;
+                    case 6: _subject = from; break;
+                    case 7: _requestId = from; break;
+                    case 8: _tradeId = from; break;
+                    case 11: _after = from; break;
+                    case 12: _start = from; break;
+                    case 13: _end = from; break;
+                    case 15: _wasEmpty = from; break;
+                }
+            }
+        }
+    }
+
     internal struct ActionResultGotMessage
     {
         public ItemMessage? Item => _item.Field == 1 ? new ItemMessage(_item.Message()) : (ItemMessage?)null;
@@ -777,11 +874,15 @@ namespace Edgeward.Wire
         public Bytes Value => _value.Blob();
         public bool Expired => _expired.Boolean;
         public long? ExpiresAtMs => _expiresAtMs.Field == 5 ? _expiresAtMs.Integer : (long?)null;
+        public Bytes? OldValue => _oldValue.Field == 6 ? _oldValue.Blob() : (Bytes?)null;
+        public bool? OldValueOmitted => _oldValueOmitted.Field == 7 ? _oldValueOmitted.Boolean : (bool?)null;
         private readonly ProtoReader _kind;
         private readonly ProtoReader _key;
         private readonly ProtoReader _value;
         private readonly ProtoReader _expired;
         private readonly ProtoReader _expiresAtMs;
+        private readonly ProtoReader _oldValue;
+        private readonly ProtoReader _oldValueOmitted;
         public EditMessage(ProtoReader from) : this()
         {
             while (from.MoveNext())
@@ -793,6 +894,8 @@ namespace Edgeward.Wire
                     case 3: _value = from; break;
                     case 4: _expired = from; break;
                     case 5: _expiresAtMs = from; break;
+                    case 6: _oldValue = from; break;
+                    case 7: _oldValueOmitted = from; break;
                 }
             }
         }
@@ -806,6 +909,25 @@ namespace Edgeward.Wire
         public IntentGroupMessage(ProtoReader from) : this()
         {
             _allFields = from;
+        }
+    }
+
+    internal struct FeedRecordPartnerMessage
+    {
+        public string Keyspace => _keyspace.Text();
+        public Bytes Partition => _partition.Blob();
+        private readonly ProtoReader _keyspace;
+        private readonly ProtoReader _partition;
+        public FeedRecordPartnerMessage(ProtoReader from) : this()
+        {
+            while (from.MoveNext())
+            {
+                switch (from.Field)
+                {
+                    case 1: _keyspace = from; break;
+                    case 2: _partition = from; break;
+                }
+            }
         }
     }
 

@@ -25,6 +25,14 @@ export const COMPARE = {
   greater_or_equal: 5,
 } as const;
 
+export const EVENT = {
+  change: 0,
+  gap: 1,
+  restored: 2,
+  replaced: 3,
+  state: 4,
+} as const;
+
 export const FATE = {
   unknown: 0,
   retry: 1,
@@ -61,6 +69,7 @@ export const REASON = {
   pinned: 27,
   catalog_full: 28,
   unsafe_change: 29,
+  no_such_group: 56,
   malformed: 30,
   bad_name: 31,
   empty_key: 32,
@@ -166,6 +175,7 @@ export interface CallOut {
   readonly count?: CountRequestOut;
   readonly issuePartition?: IssuePartitionRequestOut;
   readonly trade?: TradeRequestOut;
+  readonly feed?: FeedRequestOut;
   readonly trace?: boolean;
 }
 
@@ -188,6 +198,7 @@ export function writeCall(to: Writer, it: CallOut): Writer {
   if ("count" in it) to.message(20, () => writeCountRequest(to, it.count!));
   if ("issuePartition" in it) to.message(17, () => writeIssuePartitionRequest(to, it.issuePartition!));
   if ("trade" in it) to.message(21, () => writeTradeRequest(to, it.trade!));
+  if ("feed" in it) to.message(22, () => writeFeedRequest(to, it.feed!));
   to.bool(16, it.trace);
   return to;
 }
@@ -434,6 +445,25 @@ export function writeTradeRequest(to: Writer, it: TradeRequestOut): Writer {
   return to;
 }
 
+export interface FeedRequestOut {
+  readonly keyspace: string;
+  readonly group: string;
+  readonly consumer?: number;
+  readonly node?: number;
+  readonly receipt: Bytes;
+  readonly leaseMs?: number;
+}
+
+export function writeFeedRequest(to: Writer, it: FeedRequestOut): Writer {
+  to.text(1, it.keyspace);
+  to.text(2, it.group);
+  to.uint(3, it.consumer);
+  to.uint32(4, it.node);
+  to.bytes(5, it.receipt);
+  to.uint32(6, it.leaseMs);
+  return to;
+}
+
 export interface ConditionOut {
   readonly key: Bytes;
   readonly compare?: number;
@@ -611,12 +641,13 @@ export interface Reply {
   location: Location | undefined;
   count: CountResponse | undefined;
   issued: IssuePartitionResponse | undefined;
+  feed: FeedResponse | undefined;
   trace: Span[];
   successor: number | undefined;
 }
 
 export function readReply(from: Reader): Reply {
-  const it: Reply = { tag: 0, error: undefined, get: undefined, write: undefined, scan: undefined, outcome: undefined, watch: undefined, location: undefined, count: undefined, issued: undefined, trace: [], successor: undefined };
+  const it: Reply = { tag: 0, error: undefined, get: undefined, write: undefined, scan: undefined, outcome: undefined, watch: undefined, location: undefined, count: undefined, issued: undefined, feed: undefined, trace: [], successor: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.tag = from.uint();
     else if (field === 2) it.error = from.message(readError);
@@ -628,6 +659,7 @@ export function readReply(from: Reader): Reply {
     else if (field === 8) it.location = from.message(readLocation);
     else if (field === 12) it.count = from.message(readCountResponse);
     else if (field === 9) it.issued = from.message(readIssuePartitionResponse);
+    else if (field === 13) it.feed = from.message(readFeedResponse);
     else if (field === 15) it.trace.push(from.message(readSpan));
     else if (field === 14) it.successor = from.uint();
   }
@@ -810,6 +842,28 @@ export function readIssuePartitionResponse(from: Reader): IssuePartitionResponse
   return it;
 }
 
+export interface FeedResponse {
+  records: FeedRecord[];
+  leader: number | undefined;
+  receipt: Uint8Array;
+  waitingPartitions: number | undefined;
+  keptBytes: number;
+  lagMs: number;
+}
+
+export function readFeedResponse(from: Reader): FeedResponse {
+  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0 };
+  for (let field; (field = from.next());) {
+    if (field === 1) it.records.push(from.message(readFeedRecord));
+    else if (field === 2) it.leader = from.uint();
+    else if (field === 3) it.receipt = from.bytes();
+    else if (field === 4) it.waitingPartitions = from.uint();
+    else if (field === 5) it.keptBytes = from.uint();
+    else if (field === 6) it.lagMs = from.uint();
+  }
+  return it;
+}
+
 export interface Span {
   stage: number;
   micros: number;
@@ -928,6 +982,46 @@ export function readMoveRecord(from: Reader): MoveRecord {
   return it;
 }
 
+export interface FeedRecord {
+  event: number;
+  partition: string;
+  edition: number;
+  version: bigint;
+  timeMs: number;
+  subject: string;
+  requestId: string;
+  tradeId: string;
+  partners: FeedRecordPartner[];
+  edits: Edit[];
+  after: bigint;
+  start: string;
+  end: string | undefined;
+  items: Item[];
+  wasEmpty: boolean;
+}
+
+export function readFeedRecord(from: Reader): FeedRecord {
+  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false };
+  for (let field; (field = from.next());) {
+    if (field === 1) it.event = from.uint();
+    else if (field === 2) it.partition = from.text();
+    else if (field === 3) it.edition = from.uint();
+    else if (field === 4) it.version = from.uint64();
+    else if (field === 5) it.timeMs = from.uint();
+    else if (field === 6) it.subject = from.text();
+    else if (field === 7) it.requestId = from.text();
+    else if (field === 8) it.tradeId = from.text();
+    else if (field === 9) it.partners.push(from.message(readFeedRecordPartner));
+    else if (field === 10) it.edits.push(from.message(readEdit));
+    else if (field === 11) it.after = from.uint64();
+    else if (field === 12) it.start = from.text();
+    else if (field === 13) it.end = from.text();
+    else if (field === 14) it.items.push(from.message(readItem));
+    else if (field === 15) it.wasEmpty = from.bool();
+  }
+  return it;
+}
+
 export interface ActionResultGot {
   item: Item | undefined;
 }
@@ -974,16 +1068,20 @@ export interface Edit {
   value: Uint8Array;
   expired: boolean;
   expiresAtMs: number | undefined;
+  oldValue: Uint8Array | undefined;
+  oldValueOmitted: boolean | undefined;
 }
 
 export function readEdit(from: Reader): Edit {
-  const it: Edit = { kind: 0, key: "", value: EMPTY, expired: false, expiresAtMs: undefined };
+  const it: Edit = { kind: 0, key: "", value: EMPTY, expired: false, expiresAtMs: undefined, oldValue: undefined, oldValueOmitted: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.kind = from.uint();
     else if (field === 2) it.key = from.text();
     else if (field === 3) it.value = from.bytes();
     else if (field === 4) it.expired = from.bool();
     else if (field === 5) it.expiresAtMs = from.uint();
+    else if (field === 6) it.oldValue = from.bytes();
+    else if (field === 7) it.oldValueOmitted = from.bool();
   }
   return it;
 }
@@ -996,6 +1094,20 @@ export function readIntentGroup(from: Reader): IntentGroup {
   const it: IntentGroup = { nodes: [] };
   for (let field; (field = from.next());) {
     if (field === 1) from.packed(() => it.nodes.push(from.uint()));
+  }
+  return it;
+}
+
+export interface FeedRecordPartner {
+  keyspace: string;
+  partition: string;
+}
+
+export function readFeedRecordPartner(from: Reader): FeedRecordPartner {
+  const it: FeedRecordPartner = { keyspace: "", partition: "" };
+  for (let field; (field = from.next());) {
+    if (field === 1) it.keyspace = from.text();
+    else if (field === 2) it.partition = from.text();
   }
   return it;
 }

@@ -4,7 +4,7 @@ import type { Failure } from "../errors.js";
 import type { ActionResult } from "../transaction.js";
 import { Item, STAGES } from "../types.js";
 import type { Applied, Change, Edit, Location, Lookup, Page, Stages } from "../types.js";
-import type { Update, Versioned, Written } from "../types.js";
+import type { FeedRecord, Update, Versioned, Written } from "../types.js";
 import * as wire from "./messages.js";
 import { Reader, Writer } from "./protobuf.js";
 
@@ -48,6 +48,7 @@ export interface Responses {
   count: Versioned & { count: number };
   outcome: Pick<Versioned, "leader"> & { written?: Written; rejected?: Failure };
   watch: Pick<Versioned, "leader"> & Update;
+  feed: Pick<Versioned, "leader"> & { records: FeedRecord[]; receipt: Uint8Array };
   location: Location;
   issued: Applied & { name: string; endsAt: Date };
 }
@@ -113,6 +114,7 @@ function response(it: wire.Reply): Response | undefined {
   }
   if (it.scan) return { ...it.scan, items: it.scan.items.map(item) };
   if (it.watch) return { ...it.watch, changes: it.watch.changes.map(change) };
+  if (it.feed) return { ...it.feed, records: it.feed.records.map(record) };
   if (it.outcome) {
     const { leader, written: write, rejected } = it.outcome;
     return { leader, written: write && written(write), rejected: rejected && failure(rejected) };
@@ -169,6 +171,41 @@ function edit({ kind, key, value, expired, expiresAtMs }: wire.Edit, version: bi
       return { kind: "partition_deleted", expired };
     default:
       throw new RangeError(`an edit is of the unknown kind ${kind}`);
+  }
+}
+
+function record(it: wire.FeedRecord): FeedRecord {
+  const { partition, edition, version } = it;
+  const [of, time] = [{ partition, edition, version }, new Date(it.timeMs)];
+  switch (it.event) {
+    case wire.EVENT.change: {
+      const edits = it.edits.map((each) => {
+        const { oldValue, oldValueOmitted = false } = each;
+        return { ...edit(each, version), oldValue, oldValueOmitted };
+      });
+      const trade = it.tradeId ? { id: it.tradeId, partners: it.partners } : undefined;
+      const [subject, requestId] = [it.subject || undefined, it.requestId || undefined];
+      return {
+        ...of,
+        event: "change",
+        time,
+        subject,
+        requestId,
+        trade,
+        edits,
+        wasEmpty: it.wasEmpty,
+      };
+    }
+    case wire.EVENT.gap:
+      return { ...of, event: "gap", after: it.after };
+    case wire.EVENT.restored:
+      return { ...of, event: "restored", time };
+    case wire.EVENT.replaced:
+      return { ...of, event: "replaced", time };
+    case wire.EVENT.state:
+      return { ...of, event: "state", start: it.start, end: it.end, items: it.items.map(item) };
+    default:
+      throw new RangeError(`a record is of the unknown event ${it.event}`);
   }
 }
 

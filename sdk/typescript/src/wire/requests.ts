@@ -56,6 +56,8 @@ export const outcome = ({ keyspace, name }: Address, requestId: string) =>
 export const watch = ({ keyspace, name }: Address, prefix: Bytes = "", after?: bigint) =>
   request({ watch: { keyspace, partition: name, prefix, after } });
 
+export const feed = (poll: wire.FeedRequestOut) => request({ feed: poll });
+
 export const put = (
   { keyspace, name }: Address,
   requestId: string,

@@ -9,7 +9,8 @@ use edgeward_backup::{Admin, Pace};
 use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
-    Keyspace, ListKeyspacesResponse, ListPartitionsRequest, ListPartitionsResponse,
+    AlterKeyspaceRequest, Keyspace, ListKeyspacesResponse, ListPartitionsRequest,
+    ListPartitionsResponse,
 };
 
 use super::output::{Output, printable};
@@ -28,7 +29,7 @@ pub(crate) struct Args {
 enum Action {
     /// List the keyspaces, and the editions that restores have replaced or are filling
     List,
-    /// Add a keyspace. Its settings cannot be changed later
+    /// Add a keyspace. These settings cannot be changed later
     Create {
         name: String,
         /// The node failures that its partitions survive in each zone
@@ -44,6 +45,8 @@ enum Action {
         #[arg(long, value_name = "ZONE", value_delimiter = ',')]
         zones: Vec<String>,
     },
+    /// Switch a keyspace's feed of changes on or off, or change it
+    Alter(Alter),
     /// Delete a keyspace and all its partitions, for good. Without --confirm it only says what would go
     Drop {
         /// A keyspace, or one edition, such as local@0
@@ -52,6 +55,40 @@ enum Action {
         #[arg(long, value_name = "NAME")]
         confirm: Option<String>,
     },
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+struct Alter {
+    name: String,
+    /// Keep every change from now on for these groups of consumers
+    #[arg(long, value_name = "GROUP", value_delimiter = ',', group = "change")]
+    feed: Vec<String>,
+    /// Remove these groups, and what they have yet to acknowledge. The feed ends with its last
+    #[arg(long, value_name = "GROUP", value_delimiter = ',', group = "change")]
+    no_feed: Vec<String>,
+    /// From now on, give each edit the value that it replaced
+    #[arg(long, group = "change")]
+    old_values: bool,
+    /// Stop doing so
+    #[arg(long, group = "change", conflicts_with = "old_values")]
+    no_old_values: bool,
+    /// The most that the partitions which one node leads keep for the feed [at first: 1024]
+    #[arg(long, value_name = "MIB", group = "change")]
+    feed_budget_mb: Option<u32>,
+}
+
+impl From<Alter> for AlterKeyspaceRequest {
+    fn from(it: Alter) -> Self {
+        Self {
+            keyspace: it.name,
+            add_feed_groups: it.feed,
+            remove_feed_groups: it.no_feed,
+            old_values: (it.old_values || it.no_old_values).then_some(it.old_values),
+            feed_budget_bytes: it.feed_budget_mb.map(|mb| u64::from(mb) << 20),
+        }
+    }
 }
 
 impl Run for Args {
@@ -68,6 +105,9 @@ impl Run for Args {
                 ..Keyspace::default()
             };
             let keyspace = client.create_keyspace(keyspace).await?;
+            output.show(&keyspace, &table(std::slice::from_ref(&keyspace)))?;
+        } else if let Some(Action::Alter(change)) = self.action {
+            let keyspace = client.alter_keyspace(change.into()).await?;
             output.show(&keyspace, &table(std::slice::from_ref(&keyspace)))?;
         } else if let Some(Action::Drop { name, confirm }) = self.action {
             let admin = Admin::new(client, Pace::default(), |_, _| {});
@@ -142,11 +182,17 @@ impl Run for Ls {
     }
 }
 
-/// It tells of editions only if there is one besides those that serve.
+/// It tells of editions only if there is one besides those that serve, and of feeds only if there is one.
 fn table(keyspaces: &[Keyspace]) -> String {
     let has_editions = keyspaces.iter().any(|it| it.state() != State::Published);
     let last = |column: &str| if has_editions { format!("\t{column}\n") } else { "\n".into() };
+    let has_feeds = keyspaces.iter().any(|it| it.feed.is_some());
+    let feed = |column: &str| if has_feeds { format!("\t{column}") } else { String::new() };
     let row = |it: &Keyspace| {
+        let groups = it.feed.as_ref().map_or("none".into(), |feed| {
+            let old_values = if feed.old_values { ", old values" } else { "" };
+            format!("{} ({} MiB{old_values})", feed.groups.join(", "), feed.budget_bytes >> 20)
+        });
         let Keyspace { name, f_d, f_z, result_ttl_ms, zones, edition, .. } = it;
         let kept = humantime::format_duration(Duration::from_millis(*result_ttl_ms));
         let zones = if zones.is_empty() { "any".into() } else { zones.join(", ") };
@@ -157,7 +203,12 @@ fn table(keyspaces: &[Keyspace]) -> String {
             State::Hidden => "being restored".into(),
             State::Abandoned => "abandoned, and kept until it is dropped".into(),
         };
-        format!("{name}\t{f_d}\t{f_z}\t{kept}\t{zones}{}", last(&state))
+        format!("{name}\t{f_d}\t{f_z}\t{kept}\t{zones}{}{}", feed(&groups), last(&state))
     };
-    format!("{HEADING}{}{}", last("EDITION"), String::from_iter(keyspaces.iter().map(row)))
+    format!(
+        "{HEADING}{}{}{}",
+        feed("FEED"),
+        last("EDITION"),
+        String::from_iter(keyspaces.iter().map(row))
+    )
 }

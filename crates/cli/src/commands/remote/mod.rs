@@ -3,6 +3,7 @@
 mod accept_time;
 mod backup;
 mod cluster;
+mod feed;
 mod forks;
 mod grant;
 mod host_notes;
@@ -68,6 +69,8 @@ pub(crate) enum Command {
     Issue(Remote<txn::Issue>),
     /// Print a partition's changes as they happen
     Watch(Remote<keys::Watch>),
+    /// Print every change in a keyspace as JSON lines, as one of a group of consumers
+    Feed(Remote<feed::Args>),
     /// Delete a partition after a while, or cancel that
     Expire(Remote<keys::Expire>),
     /// Show a partition's leader, replicas, intents and recent moves
@@ -78,7 +81,7 @@ pub(crate) enum Command {
     Pin(Remote<placement::Pin>),
     /// Let a pinned partition follow its requests again
     Unpin(Remote<placement::Unpin>),
-    /// List or create keyspaces
+    /// List, create, alter or drop keyspaces
     Keyspace(Remote<keyspace::Args>),
     /// List a keyspace's partitions in order
     Ls(Remote<keyspace::Ls>),
@@ -136,6 +139,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Trade(remote) => execute(remote),
         Command::Issue(remote) => execute(remote),
         Command::Watch(remote) => execute(remote),
+        Command::Feed(remote) => execute(remote),
         Command::Expire(remote) => execute(remote),
         Command::Where(remote) => execute(remote),
         Command::Move(remote) => execute(remote),

@@ -44,6 +44,9 @@ struct Create {
     /// For a server with narrow rules or a rate, so that it can repeat other servers' requests
     #[arg(long)]
     shares_request_ids: bool,
+    /// Let it consume in these feed groups, in the keyspaces that it may read as a whole
+    #[arg(long = "feed", value_name = "GROUP", value_delimiter = ',')]
+    feed_groups: Vec<String>,
     #[command(flatten)]
     rules: RuleArgs,
     #[command(flatten)]
@@ -71,8 +74,13 @@ impl Run for Args {
 fn create(args: Create, options: &Options, output: &mut Output) -> Result<()> {
     let (rules, rate) = (args.rules.into_rules(), args.rate.unwrap_or(0));
     let expires_at = SystemTime::now().checked_add(args.ttl).context("--ttl is too long")?;
-    let grant =
-        Grant { rules, rate, shares_request_ids: args.shares_request_ids, ..Grant::default() };
+    let grant = Grant {
+        rules,
+        rate,
+        shares_request_ids: args.shares_request_ids,
+        feed_groups: args.feed_groups,
+        ..Grant::default()
+    };
     let token = args.signer.read(options)?.sign(&args.subject, &grant, expires_at)?;
     eprintln!("Token {} expires {}.", token.id, relative_time(token.expires_at_ms));
     match output.is_json {

@@ -6,6 +6,7 @@ mod cut;
 mod damaged;
 mod drawn;
 mod editions;
+mod feeds;
 mod forks;
 mod game;
 mod given_up;

@@ -107,6 +107,11 @@ fn check_droppable(catalog: &Catalog, name: &str) -> Result<(), Error> {
             format!("{name} is built in, and cannot be dropped"),
         ));
     }
+    if catalog.feeds.contains_key(name) {
+        let message =
+            format!("{name} has a feed: remove its groups with `edgeward keyspace alter` first");
+        return Err(Error::new(Reason::UnsafeChange, message));
+    }
     if let Some((hidden, _)) = catalog.successor(name) {
         let message = format!("a restore is replacing {name}: finish it, or drop {hidden} first");
         return Err(Error::new(Reason::KeyspaceExists, message));

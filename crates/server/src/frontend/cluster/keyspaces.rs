@@ -123,7 +123,7 @@ pub(super) fn state(catalog: &Catalog, edition: &str) -> State {
     }
 }
 
-fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
+pub(super) fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
     let keyspace = &catalog.keyspaces[edition];
     api::Keyspace {
         name: catalog.label(edition),
@@ -135,5 +135,10 @@ fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
         source: catalog.source(edition),
         replaced_by: catalog.replaced_by(edition),
         state: state(catalog, edition).into(),
+        feed: catalog.feed(edition).map(|(feed, _)| api::keyspace::Feed {
+            groups: feed.groups.keys().cloned().collect(),
+            old_values: feed.has_old_values,
+            budget_bytes: feed.budget_bytes,
+        }),
     }
 }

@@ -1,5 +1,6 @@
 //! The cluster service: the topology, keyspaces, signing keys, revocations and this node's status.
 
+mod altering;
 mod catalog;
 mod directory_cursor;
 mod directory_reader;
@@ -99,6 +100,14 @@ impl Cluster for Service {
     async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
         let (caller, timeout) = Caller::once_started(&request).await?;
         Ok(Response::new(keyspaces::create(&caller, timeout, request.get_ref()).await?))
+    }
+
+    async fn alter_keyspace(
+        &self,
+        request: Request<api::AlterKeyspaceRequest>,
+    ) -> Answer<api::Keyspace> {
+        let (caller, timeout) = Caller::once_started(&request).await?;
+        Ok(Response::new(altering::alter(&caller, &self.others, timeout, request.get_ref()).await?))
     }
 
     async fn drop_keyspace(

@@ -1,0 +1,261 @@
+//! What a feed's consumers are told, through failures and restores, and who may be one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_client::api::feed_record::Event;
+use edgeward_client::api::{FeedRecord, FeedRequest, call};
+use edgeward_client::{Client, Feed, Reason, RequestId};
+use edgeward_topology::NodeId;
+use futures_util::future::try_join_all;
+use serde_json::Value as Json;
+
+use super::in_place::give;
+use super::issued::{HOUR, issue};
+use crate::support::{PATIENCE, TestCluster, until};
+
+/// Each partition's records without repeats, which must be in order.
+#[derive(Debug, Default)]
+struct Told(BTreeMap<(String, u64), Vec<FeedRecord>>);
+
+impl Told {
+    /// Consumes until `is_done`.
+    async fn by(mut self, feed: &mut Feed, is_done: impl Fn(&Self) -> bool) -> Self {
+        while !is_done(&self) {
+            let next = tokio::time::timeout(PATIENCE, feed.next()).await;
+            for record in next.unwrap_or_else(|_| panic!("no more than {self:?}")).unwrap() {
+                let name = String::from_utf8(record.partition.to_vec()).unwrap();
+                let known = self.0.entry((name, record.edition)).or_default();
+                // A repeat has the state of a later version, if the partition has changed.
+                if !known.contains(&record) {
+                    assert!(known.last().is_none_or(|it| it.version <= record.version));
+                    known.push(record);
+                }
+            }
+            feed.ack();
+        }
+        self
+    }
+
+    /// Of every edition.
+    fn of(&self, name: &str) -> Vec<&FeedRecord> {
+        self.0.iter().filter(|((it, _), _)| it == name).flat_map(|(_, it)| it).collect()
+    }
+
+    fn events(&self, name: &str) -> Vec<Event> {
+        self.of(name).iter().map(|it| it.event()).collect()
+    }
+
+    fn has_state(&self, name: &str) -> bool {
+        self.of(name).last().is_some_and(|it| it.event() == Event::State && it.end.is_none())
+    }
+}
+
+impl TestCluster {
+    /// A client whose token has these flags.
+    async fn client_with(&self, flags: &str) -> Client {
+        let (client, token) = (self.client().await, self.run(&format!("token create {flags}")));
+        client.set_token(token["secret"].as_str().unwrap()).unwrap();
+        client
+    }
+
+    fn until_nothing_is_kept(&self, group: &str) {
+        until("the feed's changes to be dropped", || {
+            let backlog = self.run(&format!("feed local {group} --backlog"));
+            backlog["nodes"].as_array().unwrap().iter().all(|it| it["kept_bytes"] == 0)
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_record_says_who_did_what_and_with_whom() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create bank");
+    cluster.run("keyspace alter local --feed cheats --old-values");
+    let player = cluster.client_with("ada --access edit --partition ada").await;
+    let (server, id) = (cluster.client_with("shop --access write").await, RequestId::generate());
+    player.partition("local", "ada").put("sword", "rare").request_id(id).await.unwrap();
+    let [ada, bob] = ["ada", "bob"].map(|it| server.partition("local", it));
+    give(&ada, &bob).await;
+    give(&bob, &server.partition("bank", "vault")).await;
+    let game = issue(&server, "local", HOUR).await;
+    game.delete_partition().await.unwrap();
+
+    let reader = cluster.client_with("it --access read --keyspace local --feed cheats").await;
+    let (mut feed, game) = (reader.feed("local", "cheats"), str::from_utf8(game.name()).unwrap());
+    let is_done = |it: &Told| ["ada", "bob", game].iter().all(|name| it.of(name).len() == 2);
+    let told = Told::default().by(&mut feed, is_done).await;
+    let (ada, bob) = (told.of("ada"), told.of("bob"));
+    assert_eq!(
+        (&*ada[0].subject, &ada[0].request_id, &*ada[0].trade_id),
+        ("ada", &id.to_string(), "")
+    );
+    assert!(ada[0].time_ms.abs_diff((id.0 >> 80) as u64) < PATIENCE.as_millis() as u64);
+    assert_eq!((&*ada[1].subject, &*bob[0].subject), ("shop", "shop"));
+    assert_eq!((&ada[1].request_id, &ada[1].trade_id), (&bob[0].request_id, &bob[0].trade_id));
+    assert_eq!([&ada[1].partners[0].partition, &bob[0].partners[0].partition], ["bob", "ada"]);
+    assert_eq!(bob[1].partners, [Default::default()], "the token may not read the bank");
+    assert_eq!(
+        (ada[0].edits[0].old_value.as_deref(), ada[1].edits[0].old_value.as_deref()),
+        (None, Some(&b"rare"[..]))
+    );
+    assert_eq!([ada[0].was_empty, ada[1].was_empty], [true, false]);
+    assert_eq!(told.0.len(), 3, "a registry is in no feed");
+    feed.close().await;
+    assert_eq!(cluster.operator("feed local cheats --until-idle 1s").output().unwrap().stdout, b"");
+    cluster.until_nothing_is_kept("cheats");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_token_for_the_group_consumes_and_bad_input_is_refused() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game");
+    cluster.run("keyspace alter game --feed cheats,stats");
+    let refusal =
+        async |client: Client, group| client.feed("game", group).next().await.unwrap_err().reason();
+    for flags in [
+        "--access write",
+        "--access read --feed stats",
+        "--access read --keyspace local --feed cheats",
+        "--access read --partition ada --feed cheats",
+    ] {
+        let client = cluster.client_with(&format!("it {flags}")).await;
+        assert_eq!(refusal(client, "cheats").await, Reason::Forbidden, "{flags}");
+    }
+    assert_eq!(refusal(cluster.client().await, "cheets").await, Reason::NoSuchGroup);
+    let (keyspace, group, receipt) = ("game".into(), "stats".into(), vec![0xff; 40].into());
+    let (client, (done, answer)) = (cluster.client().await, tokio::sync::oneshot::channel());
+    let forged =
+        call::Request::Feed(FeedRequest { keyspace, group, receipt, ..Default::default() });
+    client.start(forged, PATIENCE, |it| drop(done.send(it)));
+    assert_eq!(answer.await.unwrap().unwrap_err().reason(), Reason::Malformed);
+
+    let many = Vec::from_iter((0..15).map(|it| format!("g{it}"))).join(",");
+    for (words, why) in [
+        ("keyspace alter game --feed Stats", "a group's name"),
+        (&format!("keyspace alter game --feed {many}"), "at most 16 groups"),
+        ("keyspace alter game --feed-budget-mb 0", "at least 1 MiB"),
+        ("keyspace alter local --old-values", "add a group"),
+        ("keyspace alter none --feed stats", "no keyspace"),
+        ("keyspace drop game --confirm game", "remove its groups"),
+        ("feed game stats --zones atlantis", "no zone"),
+    ] {
+        cluster.refused(words, why);
+    }
+    cluster.run("keyspace alter game --no-feed cheats,stats");
+    cluster.run("keyspace drop game --confirm game");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn consumers_share_the_work_and_miss_nothing_when_they_and_the_nodes_die() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed stats");
+    let (client, names) =
+        (cluster.client().await, Vec::from_iter((0..20).map(|it| format!("p{it}"))));
+    let write = async || {
+        let put = async |name: &String| client.partition("local", name.clone()).put("k", "v").await;
+        try_join_all(names.iter().map(put)).await.unwrap();
+    };
+    write().await;
+    let mut dying = client.feed("local", "stats").lease(Duration::from_millis(500));
+    dying.next().await.unwrap();
+    drop(dying);
+    let has = |count| {
+        let names = &names;
+        move |it: &Told| names.iter().all(|name| it.of(name).len() == count)
+    };
+    let mut feed = client.feed("local", "stats");
+    let told = Told::default().by(&mut feed, has(1)).await;
+    write().await;
+    cluster.kill(NodeId(0)).unwrap();
+    write().await;
+    let told = told.by(&mut feed, has(3)).await;
+    feed.close().await;
+    write().await;
+    cluster.kill_all().unwrap();
+    cluster.start_and_wait();
+    let told = told.by(&mut client.feed("local", "stats"), has(4)).await;
+    assert_eq!(Vec::from_iter(told.of("p7").iter().map(|it| it.version)), [1, 2, 3, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_falls_behind_is_told_where_and_is_given_the_keys() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed late --feed-budget-mb 1");
+    let client = cluster.client().await;
+    let [hoard, small] = ["hoard", "small"].map(|it| client.partition("local", it));
+    small.put("k", "v").await.unwrap();
+    for key in 0..5 {
+        hoard.put(format!("k{key}"), vec![b'x'; 600_000]).await.unwrap();
+    }
+    until("the budget to be kept", || {
+        let backlog = cluster.run("feed local late --backlog");
+        backlog["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["kept_bytes"].as_u64() < Some(1 << 20))
+    });
+    let is_done = |it: &Told| it.has_state("hoard") && it.events("small") == [Event::Change];
+    let told = Told::default().by(&mut client.feed("local", "late"), is_done).await;
+    let hoard = told.of("hoard");
+    assert_eq!((hoard[0].event(), hoard[0].after), (Event::Gap, 0));
+    let changes = hoard.iter().filter(|it| it.event() == Event::Change).count() as u64;
+    assert_eq!(hoard[0].version + changes, 5);
+    let keys = Vec::from_iter(hoard.iter().flat_map(|it| &it.items).map(|it| &it.key));
+    assert_eq!(keys, ["k0", "k1", "k2", "k3", "k4"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_come_after_the_changes_that_they_undo_and_bring_the_keys() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed stats");
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|it| client.partition("local", it));
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    ada.put("gold", "1000").await.unwrap();
+    cluster.run(&format!("restore {backup} --overwrite"));
+    let mut feed = client.feed("local", "stats");
+    let told = Told::default().by(&mut feed, |it| it.has_state("ada")).await;
+    let in_place = [Event::Change, Event::Change, Event::Restored, Event::State];
+    assert_eq!(told.events("ada"), in_place);
+    feed.close().await;
+
+    bob.put("gold", "2").await.unwrap();
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
+    let is_done = |it: &Told| it.of("ada").len() == 7 && it.of("bob").len() == 2;
+    let mut feed = client.feed("local", "stats");
+    let told = told.by(&mut feed, is_done).await;
+    assert_eq!(told.events("bob"), [Event::Change, Event::Replaced]);
+    assert_eq!(told.events("ada")[4..], [Event::Replaced, Event::Restored, Event::State]);
+    let ada = told.of("ada");
+    assert!(ada[4].version < ada[5].version && ada[4].edition < ada[5].edition);
+    assert_eq!([&ada[3].items[0].value, &ada[6].items[0].value], ["1", "1"]);
+    feed.close().await;
+    cluster.until_nothing_is_kept("stats");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_was_lost_with_its_zone_is_told_of_as_restored() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace alter local --feed stats");
+    cluster.run("put local/ada gold 1 --site z2-s0");
+    let backup = cluster.back_up("local", "");
+    cluster.run("put local/ada gold 2 --site z2-s0");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let late = cluster
+        .operator_for("keyspace alter local --feed late", Duration::from_secs(8))
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&late.stderr);
+    assert!(late.status.code() == Some(4) && said.contains("zone z2 have yet to hear"), "{said}");
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    let lines = cluster.operator("feed local stats --count 2").output().unwrap().stdout;
+    let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<Json>();
+    let lines = Vec::from_iter(lines.map(Result::unwrap));
+    assert_eq!(
+        [&lines[0]["event"], &lines[1]["event"], &lines[1]["items"][0]["value"]],
+        ["restored", "state", "1"]
+    );
+}

@@ -1,0 +1,166 @@
+//! Consumes a keyspace's feed, as one of a group.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::call::Request;
+use edgeward_api::{Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Topology};
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+
+use crate::watch::{STEP_TIMEOUT, pause};
+use crate::{Client, Operation};
+
+const CLOSING_TIME: Duration = Duration::from_secs(2);
+
+/// One consumer. Its group gets every change of the keyspace at least once, in order within each partition.
+///
+/// It keeps one poll under way for each node, so it holds at most one batch from each.
+#[must_use]
+pub struct Feed {
+    client: Client,
+    request: FeedRequest,
+    zones: Vec<String>,
+    /// The last in which it has looked for new nodes.
+    topology: Option<Arc<Topology>>,
+    /// The nodes that it asks, each with the receipt that it may have yet to get.
+    receipts: BTreeMap<u32, Bytes>,
+    polls: FuturesUnordered<BoxFuture<'static, (u32, Result<FeedResponse, Error>)>>,
+    /// The node and the receipt of the batch that the caller has.
+    given: Option<(u32, Bytes)>,
+}
+
+impl Client {
+    /// Joins a group that `edgeward keyspace alter` has added.
+    pub fn feed(&self, keyspace: impl Into<String>, group: impl Into<String>) -> Feed {
+        let (keyspace, group, consumer) = (keyspace.into(), group.into(), rand::random());
+        let request = FeedRequest { keyspace, group, consumer, ..Default::default() };
+        let (zones, topology, receipts, polls, given) = Default::default();
+        Feed { client: self.clone(), request, zones, topology, receipts, polls, given }
+    }
+}
+
+impl Feed {
+    /// Takes only the changes of partitions that are led in these zones. Other consumers must take the rest.
+    pub fn zones(self, zones: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { zones: zones.into_iter().map(Into::into).collect(), ..self }
+    }
+
+    /// For how long a batch waits to be acknowledged, before other consumers get its changes too. 10 s by default.
+    pub fn lease(mut self, lease: Duration) -> Self {
+        self.request.lease_ms = Some(lease.as_millis().clamp(1, u32::MAX.into()) as u32);
+        self
+    }
+
+    /// The next batch, which is never empty. The last one comes again, unless [`Self::ack`] was called.
+    /// It waits out every passing failure, and is safe to cancel.
+    pub async fn next(&mut self) -> Result<Vec<FeedRecord>, Error> {
+        self.given.take().into_iter().for_each(|(node, _)| self.poll(node, false));
+        loop {
+            self.follow_topology()?;
+            let (node, result) = self.polls.next().await.expect("each node has a poll");
+            match result {
+                Ok(FeedResponse { records, receipt, .. }) => {
+                    self.receipts.insert(node, Bytes::new());
+                    if !records.is_empty() {
+                        self.given = Some((node, receipt));
+                        return Ok(records);
+                    }
+                    self.poll(node, false);
+                }
+                Err(error) if error.fate() == Fate::Refused => {
+                    self.receipts.remove(&node);
+                    self.topology = None;
+                    return Err(error);
+                }
+                Err(_) => self.poll(node, true),
+            }
+        }
+    }
+
+    /// Says that the last batch has been dealt with. It does not wait: [`Self::close`] does.
+    pub fn ack(&mut self) {
+        if let Some((node, receipt)) = self.given.take() {
+            self.receipts.insert(node, receipt);
+            self.poll(node, false);
+        }
+    }
+
+    /// Waits a moment for the nodes to hear what was acknowledged, and gives the other batches back to the group.
+    pub async fn close(self) {
+        let leave = |node| self.step(node, Some(0)).timeout(CLOSING_TIME).into_future();
+        let leaving = join_all(self.receipts.keys().copied().map(leave));
+        tokio::time::timeout(CLOSING_TIME, leaving).await.ok();
+    }
+
+    /// Asks each node how far behind the group is there. It takes no records.
+    pub async fn backlogs(&self) -> Result<Vec<(u32, FeedResponse)>, Error> {
+        let ask = |node| {
+            let request = FeedRequest {
+                node,
+                consumer: rand::random(),
+                lease_ms: Some(0),
+                ..self.request.clone()
+            };
+            let answer = Operation::new(&self.client, Request::Feed(request)).into_future();
+            async move { Ok((node, answer.await?)) }
+        };
+        join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
+    }
+
+    fn follow_topology(&mut self) -> Result<(), Error> {
+        let topology = self.client.topology();
+        if self.topology.as_ref().is_some_and(|it| Arc::ptr_eq(it, &topology))
+            && !self.polls.is_empty()
+        {
+            return Ok(());
+        }
+        let has_nodes = |name: &&String| {
+            let zone = topology.zones.iter().find(|it| it.name == **name);
+            zone.is_some_and(|it| it.sites.iter().any(|it| !it.nodes.is_empty()))
+        };
+        if let Some(name) = self.zones.iter().find(|it| !has_nodes(it)) {
+            return Err(Error::new(Reason::NoSuchSite, format!("there is no zone named {name:?}")));
+        }
+        let new =
+            Vec::from_iter(self.nodes(&topology).filter(|it| !self.receipts.contains_key(it)));
+        self.topology = Some(topology);
+        for node in new {
+            self.receipts.insert(node, Bytes::new());
+            self.poll(node, false);
+        }
+        Ok(())
+    }
+
+    fn nodes(&self, topology: &Topology) -> impl Iterator<Item = u32> {
+        let zones = topology.zones.iter();
+        let zones = zones.filter(|it| self.zones.is_empty() || self.zones.contains(&it.name));
+        zones.flat_map(|it| &it.sites).flat_map(|it| &it.nodes).map(|it| it.id)
+    }
+
+    fn poll(&mut self, node: u32, has_failed: bool) {
+        if self.topology.as_ref().is_some_and(|it| crate::shared::find(it, node).is_none()) {
+            self.receipts.remove(&node);
+            return;
+        }
+        let step = self.step(node, self.request.lease_ms).timeout(STEP_TIMEOUT);
+        self.polls.push(match has_failed {
+            true => Box::pin(async move {
+                pause().await;
+                (node, step.await)
+            }),
+            false => {
+                let sent = step.into_future();
+                Box::pin(async move { (node, sent.await) })
+            }
+        });
+    }
+
+    fn step(&self, node: u32, lease_ms: Option<u32>) -> Operation<FeedResponse> {
+        let receipt = self.receipts[&node].clone();
+        let request = FeedRequest { node, receipt, lease_ms, ..self.request.clone() };
+        Operation::new(&self.client, Request::Feed(request))
+    }
+}

@@ -1,0 +1,127 @@
+//! A leader's part in its keyspace's [feed](edgeward_store::feed). It keeps nothing itself.
+//!
+//! **The rule: a command that may change a partition follows one with the feed's terms, unless the state is known
+//! to have them.** Terms never give way to earlier ones, so that holds whatever lies between the two in the log.
+
+use bytes::Bytes;
+use edgeward_schema::issued::is_registry;
+use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update};
+use edgeward_store::{Command, Party, State};
+
+use crate::core::Core;
+use crate::effect::Effect;
+use crate::env::Env;
+use crate::residency;
+
+/// A leader, as its shard's feeds use it.
+pub struct Feeder<'a> {
+    core: &'a mut Core,
+    /// Whether its generation stands.
+    is_sure: bool,
+}
+
+/// Why a leader is to be asked again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotNow {
+    /// [`crate::Input::PagesRead`] follows, unless its state is damaged.
+    Reading,
+    /// Its generation may have been replaced, or it has no room.
+    Busy,
+}
+
+impl<'a> Feeder<'a> {
+    pub(crate) fn new(core: &'a mut Core, is_sure: bool) -> Self {
+        Self { core, is_sure }
+    }
+
+    /// Its edition and its name.
+    pub fn party(&self) -> Party {
+        let descriptor = self.core.descriptor();
+        Party {
+            keyspace: descriptor.keyspace.into(),
+            name: Bytes::copy_from_slice(descriptor.name),
+        }
+    }
+
+    /// See [`State::stretch`]. What is applied is committed, so this needs no quorum.
+    pub fn stretch(
+        &mut self,
+        reader: (GroupId, Option<&Position>),
+        env: &mut Env,
+    ) -> Result<Option<Stretch>, NotNow> {
+        if !self.is_sure || !residency::admit(self.core, env) {
+            return Err(NotNow::Busy);
+        }
+        let (content, replica) = self.core.content_mut();
+        if !content
+            .preload(replica, env, |state, _, pages| state.preload_for_stretch(reader, pages))
+        {
+            return Err(NotNow::Reading);
+        }
+        let stretch = self.core.with_state(env, |state, pages| state.stretch(reader, pages));
+        residency::give_back_if_crowded(self.core, env);
+        stretch.ok_or(NotNow::Reading)
+    }
+
+    /// Puts the groups' positions in the log, with the catalog's terms. An [`Effect::Backlog`] follows its commit.
+    pub fn record(
+        &mut self,
+        positions: Vec<(GroupId, Position)>,
+        sheds: bool,
+        env: &mut Env,
+    ) -> Result<(), NotNow> {
+        if !self.is_sure || !self.core.leader().has_room(&env.limits().log) {
+            return Err(NotNow::Busy);
+        }
+        let catalog = env.view().catalog();
+        let terms = match catalog.feed(self.core.descriptor().keyspace) {
+            Some((feed, _)) => feed.terms(),
+            None => Terms { revision: catalog.version, ..Terms::default() },
+        };
+        propose(Update { terms, positions, sheds }, self.core, env);
+        Ok(())
+    }
+}
+
+/// A write to this partition is about to be proposed.
+#[inline]
+pub(super) fn prepare(edition: &str, name: &[u8], core: &mut Core, env: &mut Env) {
+    if let Some((feed, _)) = env.view().catalog().feed(edition)
+        && core.content().cached().and_then(State::feed_revision) < Some(feed.revision)
+        && !is_registry(name)
+    {
+        propose(Update { terms: feed.terms(), ..Update::default() }, core, env);
+    }
+}
+
+/// The same for a command of the leader's own. Any that has a clock may expire something.
+pub(super) fn prepare_own(command: &Command, core: &mut Core, env: &mut Env) {
+    let has_clock = matches!(
+        command,
+        Command::Write { .. } | Command::Tick(_) | Command::Lapse(_) | Command::Retire(_)
+    );
+    if has_clock && !env.view().catalog().feeds.is_empty() {
+        let address = core.descriptor().address();
+        prepare(address.keyspace(), address.name(), core, env);
+    }
+}
+
+/// The state has changed, or has been seen for the first time.
+#[inline]
+pub(super) fn report(core: &Core, env: &mut Env) {
+    if let Some(state) = core.content().cached().filter(|it| it.feed_revision().is_some()) {
+        env.push(Effect::Backlog(state.backlog()));
+    }
+}
+
+/// The lead has ended.
+pub(super) fn end(env: &mut Env) {
+    if !env.view().catalog().feeds.is_empty() {
+        env.push(Effect::Backlog(None));
+    }
+}
+
+fn propose(update: Update, core: &mut Core, env: &mut Env) {
+    core.replica_mut().propose(Command::Feed(update).encode().into());
+    env.push(Effect::Flush);
+}

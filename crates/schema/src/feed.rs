@@ -1,0 +1,118 @@
+//! A keyspace's feed: its settings in the catalog, and what a consumer and a node say to each other. It needs level 4.
+//!
+//! [`edgeward_store::feed`] has the rule. A consumer asks each node for the changes of all that it leads.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_paxos::PartitionId;
+use edgeward_store::Party;
+use edgeward_store::feed::{GroupId, Owed, Position, Stretch, Terms};
+use edgeward_store::limits::MAX_KEY_BYTES;
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Every partition's head has a position for each.
+pub const MAX_GROUPS: usize = 16;
+/// The most partitions that one batch tells of.
+pub const MAX_BATCH_PARTITIONS: usize = 4096;
+
+/// The settings of a feed. It has at least one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    /// The catalog version that last changed it.
+    pub revision: u64,
+    pub groups: BTreeMap<String, GroupId>,
+    pub has_old_values: bool,
+    /// The most that the partitions which one node leads keep for it together.
+    pub budget_bytes: u64,
+}
+
+/// Who is given an edition's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    Consumers,
+    /// Nobody yet, since its restore may never be published.
+    Withheld,
+}
+
+impl Default for Feed {
+    fn default() -> Self {
+        Self { revision: 0, groups: BTreeMap::new(), has_old_values: false, budget_bytes: 1 << 30 }
+    }
+}
+
+impl Feed {
+    /// Adds a group as part of the catalog's version `revision`, unless it has one of that name.
+    pub fn add_group(&mut self, name: &str, revision: u64) {
+        let first = revision << 16;
+        let id = self.groups.values().map(|it| it + 1).fold(first, u64::max);
+        self.groups.entry(name.into()).or_insert(id);
+    }
+
+    /// What its partitions are told.
+    pub fn terms(&self) -> Terms {
+        let (revision, has_old_values) = (self.revision, self.has_old_values);
+        Terms { revision, groups: self.groups.values().copied().collect(), has_old_values }
+    }
+}
+
+/// A consumer has done with whatever `node` last gave it, and asks for more.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    pub node: NodeId,
+    pub group: GroupId,
+    /// Tells it from the group's other consumers.
+    pub consumer: u64,
+    /// What it acknowledges.
+    pub receipt: Receipt,
+    /// For how long the group's other consumers are kept from the partitions of the answer. With zero it wants none.
+    pub lease_ms: u32,
+}
+
+/// Where a batch has brought its group. It holds at any leader and any time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipt(pub Vec<(PartitionId, Position)>);
+
+/// The answer to a [`Poll`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub stretches: Vec<(PartitionId, Party, Stretch)>,
+    /// How many of the node's partitions have something that the group has yet to acknowledge, these included.
+    /// `None` if the node could not say.
+    pub waiting: Option<u32>,
+    /// What those that it leads keep for all groups.
+    pub kept_bytes: u64,
+    /// For how long the node has had the oldest change that the group has yet to acknowledge.
+    pub lag_ms: u64,
+}
+
+impl Batch {
+    pub fn receipt(&self) -> Receipt {
+        Receipt(self.stretches.iter().map(|(id, _, it)| (*id, it.through.clone())).collect())
+    }
+}
+
+impl Receipt {
+    /// As a consumer of this group is given it.
+    pub fn encode(&self, group: GroupId) -> Bytes {
+        postcard::to_stdvec(&(group, self)).expect("writing to memory cannot fail").into()
+    }
+
+    /// `None` unless a batch could have had it.
+    pub fn decode(bytes: &[u8]) -> Option<(GroupId, Self)> {
+        // The count comes before any position takes memory.
+        let ((_, count), _) = postcard::take_from_bytes::<(GroupId, usize)>(bytes).ok()?;
+        let (group, receipt): (_, Self) =
+            postcard::from_bytes((count <= MAX_BATCH_PARTITIONS).then_some(bytes)?).ok()?;
+        let is_short =
+            |it: &Position| !matches!(&it.owed, Owed::From(key) if key.len() > MAX_KEY_BYTES + 1);
+        receipt.0.iter().all(|(_, it)| is_short(it)).then_some((group, receipt))
+    }
+
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        let key = |it: &Position| if let Owed::From(key) = &it.owed { key.len() } else { 0 };
+        self.0.iter().map(|it| size_of_val(it) + key(&it.1)).sum()
+    }
+}

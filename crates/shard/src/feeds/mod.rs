@@ -1,0 +1,191 @@
+//! Gives consumers the changes of all the partitions that this node leads, in batches.
+//!
+//! **Nothing here must last.** Each partition has its own changes and its groups' positions
+//! ([`edgeward_store::feed`]). This is an index of those with a backlog, and the acknowledgements that are yet to be
+//! put in their logs. Losing it makes a group see some changes again.
+
+mod backlogs;
+mod group;
+
+use std::collections::BTreeMap;
+
+use edgeward_cluster::{Instant, View, ms};
+use edgeward_partition::{NotNow, RequestKey, feeder};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::feed::{Batch, Poll};
+use edgeward_schema::{Answer, Descriptor, Health, Response};
+use edgeward_store::feed::{Backlog, GroupId};
+
+use backlogs::Backlogs;
+use group::Group;
+
+use crate::partitions::Partitions;
+use crate::traffic::Traffic;
+
+/// How many partitions put their positions in their logs at each tick.
+const RECORDS_AT_ONCE: usize = 128;
+/// A feed takes no more than this part of the disk's free room, since a node also keeps what its neighbours lead.
+const FREE_BYTES_PER_BUDGET: u64 = 16;
+/// Shedding below this would free too little to be worth a gap.
+const LEAST_ROOM_BYTES: u64 = 4 << 20;
+
+/// Invariant: it has a group for each of the catalog's, as of `catalog_version`.
+#[derive(Default)]
+pub(crate) struct Feeds {
+    backlogs: Backlogs,
+    /// By their keyspaces' public names.
+    groups: BTreeMap<String, BTreeMap<GroupId, Group>>,
+    catalog_version: u64,
+    sheds_at: Instant,
+}
+
+impl Feeds {
+    /// A partition has said what it keeps.
+    pub(crate) fn on_backlog(
+        &mut self,
+        id: PartitionId,
+        backlog: Option<Backlog>,
+        partitions: &Partitions,
+        view: View,
+    ) {
+        self.follow_catalog(view);
+        let edition = || {
+            let partition = partitions.table().get(id)?;
+            Some(Descriptor::of(partition.replica().acceptor().intents().floor()).keyspace)
+        };
+        let Some(backlog) = backlog else { return self.forget(id) };
+        if let Some((feed, last)) = self.backlogs.update(id, backlog, edition, view) {
+            let groups = self.groups.get_mut(feed).into_iter().flat_map(BTreeMap::values_mut);
+            groups.for_each(|group| group.offer(id, last, view.now()));
+        }
+    }
+
+    /// A consumer's request has reached the node that it is for.
+    pub(crate) fn on_poll(
+        &mut self,
+        key: RequestKey,
+        (feed, poll): (&str, Poll),
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.follow_catalog(view);
+        let Some(group) = self.groups.get_mut(feed).and_then(|it| it.get_mut(&poll.group)) else {
+            return answer_for_absent(key, traffic, view);
+        };
+        for (id, position) in poll.receipt.0 {
+            if self.backlogs.on_acknowledged((feed, id), position.version, view.now()) {
+                group.acknowledge(id, position);
+            }
+        }
+        let lease = ms(poll.lease_ms.into());
+        group.on_poll((key, poll.consumer, lease), (feed, &self.backlogs), traffic, view);
+    }
+
+    /// Some pages are at hand only now.
+    pub(crate) fn on_pages_read(
+        &mut self,
+        id: PartitionId,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for group in self.groups.values_mut().flat_map(BTreeMap::values_mut) {
+            group.on_pages_read(id, &mut self.backlogs, partitions, traffic, view);
+        }
+    }
+
+    pub(crate) fn on_tick(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.follow_catalog(view);
+        if view.health() == Health::Unwell || partitions.disk().is_untrusted() {
+            return;
+        }
+        for (feed, groups) in &mut self.groups {
+            for group in groups.values_mut() {
+                group.on_tick((feed, &mut self.backlogs), partitions, traffic, view);
+            }
+        }
+        if view.now() >= self.sheds_at {
+            self.sheds_at = view.now() + ms(1000);
+            let room = partitions.disk().free_bytes().unwrap_or(u64::MAX) / FREE_BYTES_PER_BUDGET;
+            for (name, feed) in &view.catalog().feeds {
+                self.backlogs.keep_within(
+                    name,
+                    feed.budget_bytes.min(room.max(LEAST_ROOM_BYTES)),
+                    view.now(),
+                );
+            }
+        }
+        for _ in 0..RECORDS_AT_ONCE {
+            let Some((id, sheds)) = self.backlogs.pop_due(view.now()) else { break };
+            self.record(id, sheds, partitions, traffic, view);
+        }
+    }
+
+    fn record(
+        &mut self,
+        id: PartitionId,
+        sheds: bool,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let groups = self.groups.values().flat_map(BTreeMap::values);
+        let positions = groups.filter_map(|group| group.position_in(id)).collect();
+        let recorded = partitions.table().find(id).and_then(|index| {
+            partitions.run(index, traffic, view, |it, env| {
+                Some(feeder(it, view)?.record(positions, sheds, env))
+            })
+        });
+        match recorded {
+            Some(Ok(())) => {}
+            Some(Err(NotNow::Busy | NotNow::Reading)) => {
+                self.backlogs.record_by(id, sheds, view.now() + ms(1000));
+            }
+            None => self.forget(id),
+        }
+    }
+
+    fn forget(&mut self, id: PartitionId) {
+        if self.backlogs.remove(id) {
+            self.groups.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.forget(id));
+        }
+    }
+
+    /// The polls of a group that is gone time out, and are then refused.
+    #[inline]
+    fn follow_catalog(&mut self, view: View) {
+        let catalog = view.catalog();
+        if std::mem::replace(&mut self.catalog_version, catalog.version) == catalog.version {
+            return;
+        }
+        self.backlogs.follow_catalog(view);
+        let mut before = std::mem::take(&mut self.groups);
+        for (name, feed) in &catalog.feeds {
+            let mut before = before.remove(name).unwrap_or_default();
+            let groups = feed.groups.values().map(|&id| {
+                let mut group = before.remove(&id).unwrap_or_else(|| Group::new(id));
+                self.backlogs
+                    .delivered(name)
+                    .for_each(|(id, last)| group.offer(id, last, view.now()));
+                (id, group)
+            });
+            self.groups.insert(name.clone(), groups.collect());
+        }
+    }
+}
+
+/// For a poll whose node is down, or has yet to hear of the group. Either has nothing to give, and the pause keeps
+/// the consumer from asking without end.
+pub(crate) fn answer_for_absent(key: RequestKey, traffic: &mut Traffic, view: View) {
+    let pending = &mut traffic.requests_mut()[key];
+    let until = pending.arrived_at() + ms(250).min(pending.timeout() / 2);
+    if view.now() < until {
+        return pending.set_place(crate::requests::Place::Resting { until });
+    }
+    traffic.finish(key, Response::of(Ok(Answer::Fed(Box::<Batch>::default()))), view);
+}

@@ -1,0 +1,286 @@
+//! A group is told of every change, truly and in order, or else exactly what it has lost and then the partition's keys.
+//!
+//! The truth is what a shadow held at each version. Of the store's own record of changes it uses nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use edgeward_history::{Items, Key, Value};
+use edgeward_paxos::PartitionId;
+use edgeward_store::feed::{Author, Event, GroupId, OldValue, Record};
+use edgeward_store::{Command, Edit, RequestId, State, TradeStep, Write};
+
+use super::Violation;
+use super::history::item;
+use super::shadow::Shadow;
+use crate::keys::number;
+use crate::{Rare, Tally};
+
+#[derive(Default)]
+pub(crate) struct Feeds {
+    partitions: BTreeMap<PartitionId, Past>,
+    readers: BTreeMap<(GroupId, PartitionId), Reader>,
+    /// The groups that are owed whatever is committed from now on, by keyspace.
+    pub(crate) owed: BTreeMap<String, Vec<GroupId>>,
+    pub(crate) has_old_values: bool,
+    /// Whether a budget can be reached.
+    pub(crate) may_have_gaps: bool,
+}
+
+struct Past {
+    keyspace: String,
+    shadow: Shadow,
+    versions: BTreeMap<u64, Made>,
+    /// Of each attempt at a trade that has been prepared here.
+    authors: BTreeMap<RequestId, Option<Author>>,
+}
+
+/// One version.
+#[derive(Default)]
+struct Made {
+    items: Items,
+    author: Option<Author>,
+    is_trade: bool,
+    is_seal: bool,
+    is_owed: bool,
+}
+
+/// What a group has acknowledged of a partition.
+#[derive(Default)]
+struct Reader {
+    version: u64,
+    /// It has lost changes up to this version, and has yet to get the last of the keys.
+    lacks_state: Option<u64>,
+    page_ends: BTreeSet<Bytes>,
+}
+
+impl Feeds {
+    /// A generation of a partition begins with this state.
+    pub(crate) fn begin(&mut self, id: PartitionId, keyspace: &str, state: State) {
+        let mut versions = self.partitions.remove(&id).map(|it| it.versions).unwrap_or_default();
+        versions.entry(state.version().0).or_default();
+        let (keyspace, shadow) = (keyspace.into(), Shadow::new(state, None));
+        self.partitions.insert(id, Past { keyspace, shadow, versions, authors: BTreeMap::new() });
+    }
+
+    pub(super) fn committed(&mut self, id: PartitionId, command: &Command) {
+        let Some(past) = self.partitions.get_mut(&id) else { return };
+        let is_owed = self.owed.contains_key(&past.keyspace);
+        let mut made = Made { is_owed, ..Made::default() };
+        // The expiry with which a write begins is a version of its own.
+        if let Command::Write { id, body, clock } = command {
+            past.apply(&Command::Tick(*clock), Made { is_owed, ..Made::default() });
+            made.author = body.author().cloned();
+            if let Ok(Write::Trade { step, .. }) = body.decode() {
+                made.is_trade = true;
+                match *step {
+                    TradeStep::Prepare { .. } => {
+                        _ = past.authors.entry(*id).or_insert(made.author.clone());
+                    }
+                    TradeStep::Decide(_) => {}
+                    _ => made.author = past.authors.get(id).cloned().flatten(),
+                }
+            }
+        }
+        past.apply(command, made);
+    }
+
+    /// A consumer has been given these records of one partition.
+    pub(crate) fn delivered(
+        &self,
+        (group, id): (GroupId, PartitionId),
+        records: &[Record],
+        tally: &mut Tally,
+    ) -> Result<(), Violation> {
+        let wrong = |why| Violation::WrongAnswer(format!("the feed of {id} {why}: {records:?}"));
+        let past =
+            self.partitions.get(&id).ok_or_else(|| wrong("tells of no client's partition"))?;
+        let (nothing, mut through) = (Reader::default(), None);
+        let reader = self.readers.get(&(group, id)).unwrap_or(&nothing);
+        for record in records {
+            let made =
+                past.versions.get(&record.version.0).ok_or_else(|| wrong("has a false version"))?;
+            let before = past.versions.range(..record.version.0).next_back();
+            let after = match (&record.event, before) {
+                (Event::Gap(after), _) => after.0,
+                (Event::Page(_), _) => record.version.0,
+                (_, before) => *before.ok_or_else(|| wrong("has a change from nothing"))?.0,
+            };
+            match through.replace(record.version.0) {
+                Some(through) if through != after => return Err(wrong("is out of order")),
+                None if past.owes((reader.version, after)) => {
+                    return Err(wrong("has skipped a change"));
+                }
+                _ => {}
+            }
+            let before = before.map(|it| &it.1.items);
+            self.check(record, (before, made), reader, tally).map_err(wrong)?;
+        }
+        Ok(())
+    }
+
+    fn check(
+        &self,
+        record: &Record,
+        (before, made): (Option<&Items>, &Made),
+        reader: &Reader,
+        tally: &mut Tally,
+    ) -> Result<(), &'static str> {
+        let is_right = match &record.event {
+            Event::Change(edits, old_values) => {
+                let is_trade = matches!(edits.first(), Some(Edit::Traded { .. }));
+                if is_trade != made.is_trade || record.author != made.author {
+                    return Err("has the wrong author or trade");
+                }
+                tally.note(if is_trade { Rare::FedTrade } else { Rare::Fed });
+                let mut values = values(before.expect("a change has been seen to have one"));
+                if record.was_empty != values.is_empty()
+                    && (record.was_empty || made.author.is_some())
+                {
+                    return Err("is wrong about whether there were keys");
+                }
+                let replaced = Vec::from_iter(edits.iter().filter_map(|it| apply(it, &mut values)));
+                if self.has_old_values && !are_same(old_values, &replaced) {
+                    return Err("has the wrong old values");
+                }
+                !made.is_seal && values == self::values(&made.items)
+            }
+            Event::Gap(_) => {
+                tally.note(Rare::FeedHadGap);
+                self.may_have_gaps
+            }
+            Event::Restored => false,
+            Event::Replaced => made.is_seal,
+            Event::Page(page) => {
+                let start = if page.start.is_empty() { 0 } else { number(&page.start) };
+                let range = made.items.range(start..page.end.as_ref().map_or(Key::MAX, number));
+                let given = page.items.iter().map(|it| (number(&it.key), item(it)));
+                (page.start.is_empty() || reader.page_ends.contains(&page.start))
+                    && given.eq(range.map(|(key, it)| (*key, *it)))
+            }
+        };
+        is_right.then_some(()).ok_or("tells of something that never was")
+    }
+
+    /// The consumer is about to say that it has done with them.
+    pub(crate) fn acknowledged(&mut self, (group, id): (GroupId, PartitionId), records: &[Record]) {
+        let reader = self.readers.entry((group, id)).or_default();
+        for Record { version, event, .. } in records {
+            match event {
+                Event::Gap(_) if version.0 > reader.version => reader.lacks_state = Some(version.0),
+                Event::Page(page) if let Some(end) = &page.end => {
+                    _ = reader.page_ends.insert(end.clone());
+                }
+                Event::Page(_) | Event::Replaced => {
+                    _ = reader.lacks_state.take_if(|it| *it <= version.0);
+                }
+                Event::Gap(_) | Event::Change(..) | Event::Restored => {}
+            }
+            reader.version = reader.version.max(version.0);
+        }
+    }
+
+    /// A partition of which some group has yet to acknowledge something.
+    pub(crate) fn unfed(&self) -> Option<PartitionId> {
+        let is_unfed = |(id, past): &(&PartitionId, &Past)| {
+            self.owed.get(&past.keyspace).into_iter().flatten().any(|group| {
+                let reader = self.readers.get(&(*group, **id));
+                past.owes((reader.map_or(0, |it| it.version), u64::MAX))
+                    || reader.is_some_and(|it| it.lacks_state.is_some())
+            })
+        };
+        self.partitions.iter().find(is_unfed).map(|(id, _)| *id)
+    }
+}
+
+impl Past {
+    fn apply(&mut self, command: &Command, made: Made) {
+        let ((before, _), after) = (self.shadow.apply(command), &self.shadow.sight);
+        if after.is_sealed && !before.is_sealed {
+            self.versions.insert(after.version + 1, Made { is_seal: true, ..made });
+        } else if after.version > before.version && !after.is_sealed {
+            self.versions.insert(after.version, Made { items: after.items.clone(), ..made });
+        }
+    }
+
+    /// Whether groups are owed a version above the first, up to the second.
+    fn owes(&self, (after, through): (u64, u64)) -> bool {
+        after < through && self.versions.range(after + 1..=through).any(|(_, it)| it.is_owed)
+    }
+}
+
+fn values(items: &Items) -> BTreeMap<Key, Value> {
+    items.iter().map(|(key, it)| (*key, it.value)).collect()
+}
+
+/// Gives what a key held, if the edit is of one.
+fn apply(edit: &Edit, values: &mut BTreeMap<Key, Value>) -> Option<Option<Value>> {
+    match edit {
+        Edit::Put { key, value, .. } => return Some(values.insert(number(key), Value::of(value))),
+        Edit::Deleted { key, .. } => return Some(values.remove(&number(key))),
+        Edit::PartitionDeleted { .. } => values.clear(),
+        Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {}
+    }
+    None
+}
+
+fn are_same(given: &[OldValue], replaced: &[Option<Value>]) -> bool {
+    let is_same = |(given, replaced): (&OldValue, &Option<Value>)| match given {
+        OldValue::Absent => replaced.is_none(),
+        OldValue::Value(value) => *replaced == Some(Value::of(value)),
+        OldValue::Omitted => replaced.is_some(),
+    };
+    given.len() == replaced.len() && given.iter().zip(replaced).all(is_same)
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_store::feed::{Terms, Update};
+    use edgeward_store::{Action, Body, Clock, MemoryPages, Retention, Version};
+
+    use super::*;
+    use crate::keys::key;
+    use crate::writes;
+
+    const READER: (GroupId, PartitionId) = (1, PartitionId(1, 1));
+
+    /// Three puts, and the records that a store makes of them.
+    fn written() -> (Feeds, Vec<Record>) {
+        let new = || State::new(Version(0), Retention::default());
+        let (mut feeds, mut state) = (Feeds { has_old_values: true, ..Feeds::default() }, new());
+        feeds.owed.insert("local".into(), vec![READER.0]);
+        feeds.begin(READER.1, "local", new());
+        let terms = Terms { revision: 1, groups: vec![READER.0], has_old_values: true };
+        let put = |value: &'static str| {
+            let put = Action::Put { key: key(0), value: value.into(), ttl_ms: None };
+            let body = Body::encode(&writes::unconditional(vec![put])).unwrap();
+            Command::Write { id: RequestId::REPEATABLE, body, clock: Clock::default() }
+        };
+        let pages = &mut MemoryPages::default();
+        for command in
+            [Command::Feed(Update { terms, ..Update::default() }), put("a"), put("b"), put("c")]
+        {
+            feeds.committed(READER.1, &command);
+            state.apply(&command.encode(), pages).unwrap();
+        }
+        (feeds, state.stretch((READER.0, None), pages).unwrap().unwrap().records().unwrap())
+    }
+
+    #[test]
+    fn only_the_truth_passes_and_only_after_what_was_acknowledged() {
+        let (mut feeds, records) = written();
+        let passes = |feeds: &Feeds, it: &[Record]| {
+            feeds.delivered(READER, it, &mut Tally::default()).is_ok()
+        };
+        assert!(passes(&feeds, &records) && !passes(&feeds, &records[1..]));
+        assert!(!passes(&feeds, &[records[0].clone(), records[2].clone()]));
+        let false_change = Record { version: Version(1), ..records[1].clone() };
+        assert!(!passes(&feeds, &[false_change]));
+        let gap = [Record { event: Event::Gap(Version(0)), ..records[2].clone() }];
+        assert!(!passes(&feeds, &gap), "no budget was reached");
+        feeds.acknowledged(READER, &records[..1]);
+        assert!(passes(&feeds, &records[1..]) && feeds.unfed().is_some());
+        feeds.acknowledged(READER, &gap);
+        assert!(feeds.unfed().is_some(), "it is owed the keys");
+    }
+}

@@ -1,0 +1,77 @@
+//! What commands carry for a [feed](crate::feed).
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{RequestId, Version};
+
+/// Who made a write, in the words of its client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// As the client gave it.
+    pub id: RequestId,
+    /// Of its token.
+    pub subject: String,
+}
+
+impl Author {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        [&self.id.0.to_le_bytes(), self.subject.as_bytes()].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (id, subject) = bytes.split_first_chunk()?;
+        let subject = str::from_utf8(subject).ok()?.into();
+        Some(Self { id: RequestId(u128::from_le_bytes(*id)), subject })
+    }
+}
+
+/// How far a group has come in one partition. A later one is greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// It has been told of every change up to this one, or of a gap in its place.
+    pub version: Version,
+    /// The keys whose values it cannot know from those.
+    pub owed: Owed,
+}
+
+/// What a group has yet to be given of a partition's keys.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owed {
+    /// This key and all above it.
+    From(Bytes),
+    /// None of them.
+    Nothing,
+}
+
+impl Position {
+    /// For a group that lacks nothing up to this version.
+    pub fn at(version: Version) -> Self {
+        Self { version, owed: Owed::Nothing }
+    }
+}
+
+/// A number that the catalog gives to one group of consumers, and never to another.
+pub type GroupId = u64;
+
+/// What the catalog asks a partition to keep.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The catalog's version. Terms never give way to earlier ones.
+    pub revision: u64,
+    /// With none, nothing is kept. A new one begins at the partition's present version.
+    pub groups: Vec<GroupId>,
+    /// Whether a change has the values that it replaced.
+    pub has_old_values: bool,
+}
+
+/// The body of a [`crate::Command::Feed`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// As the leader knows them.
+    pub terms: Terms,
+    /// What consumers have acknowledged to it.
+    pub positions: Vec<(GroupId, Position)>,
+    /// Gives up the changes that only the hindmost groups lack, to keep within the budget.
+    pub sheds: bool,
+}

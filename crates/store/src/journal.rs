@@ -1,0 +1,198 @@
+//! The changes that a partition keeps for its [feed](crate::feed), until every group has acknowledged them.
+
+use smallvec::SmallVec;
+
+use crate::codec::{Cursor, Encode};
+use crate::feed::{
+    ABSENT, Backlog, GroupId, KEPT, Kind, OMITTED, Owed, Position, Stretch, Terms, Update,
+    encode_head,
+};
+use crate::history::{Edits, History};
+use crate::leaf::Value;
+use crate::limits::MAX_OLD_VALUES_BYTES;
+use crate::paged::{Ledger, Pager, Sealer};
+use crate::{Damage, RequestId, Version};
+
+/// Invariant: it has a group, and no group is past `last`.
+pub(crate) struct Journal {
+    revision: u64,
+    has_old_values: bool,
+    groups: SmallVec<[(GroupId, Position); 1]>,
+    last: Version,
+    pub(crate) records: History,
+    /// Who sent the parts that trades hold here. Their commits come from nobody.
+    holders: Vec<(RequestId, Vec<u8>)>,
+    /// Of the change that the present command is making. All are empty between commands.
+    author: SmallVec<[u8; 48]>,
+    old_values: Vec<u8>,
+    found_no_keys: bool,
+}
+
+impl Journal {
+    /// Applies a command to a partition at `version`, which may begin or end its journal.
+    pub(crate) fn update(
+        journal: &mut Option<Box<Self>>,
+        Update { terms, positions, sheds }: Update,
+        version: Version,
+        ledger: &mut Ledger,
+    ) {
+        let it = journal.get_or_insert_with(|| Box::new(Self::new(History::new(version), version)));
+        if terms.revision >= it.revision {
+            it.adopt(&terms);
+        }
+        for (group, position) in &positions {
+            if let Some(position) = it.position(*group, Some(position)) {
+                it.groups
+                    .iter_mut()
+                    .filter(|it| it.0 == *group)
+                    .for_each(|it| it.1 = position.clone());
+            }
+        }
+        let versions = || it.groups.iter().map(|(_, position)| position.version);
+        let unwanted = match sheds {
+            true => versions().filter(|at| *at > it.records.oldest()).min(),
+            false => versions().min(),
+        };
+        it.records.forget_through(unwanted.unwrap_or(it.last), ledger);
+        journal
+            .take_if(|it| it.groups.is_empty())
+            .into_iter()
+            .for_each(|it| it.records.discard(ledger));
+    }
+
+    fn new(records: History, last: Version) -> Self {
+        let (groups, holders, author, old_values) = Default::default();
+        let (revision, has_old_values, found_no_keys) = Default::default();
+        Self {
+            revision,
+            has_old_values,
+            groups,
+            last,
+            records,
+            holders,
+            author,
+            old_values,
+            found_no_keys,
+        }
+    }
+
+    fn adopt(&mut self, terms: &Terms) {
+        let position = |group| self.position(group, None).unwrap_or(Position::at(self.last));
+        self.groups = terms.groups.iter().map(|group| (*group, position(*group))).collect();
+        (self.revision, self.has_old_values) = (terms.revision, terms.has_old_values);
+    }
+
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub(crate) fn last(&self) -> Version {
+        self.last
+    }
+
+    pub(crate) fn has_old_values(&self) -> bool {
+        self.has_old_values
+    }
+
+    /// `None` once every group has everything.
+    pub(crate) fn backlog(&self) -> Option<Backlog> {
+        let is_owed = self.groups.iter().any(|(_, it)| *it < Position::at(self.last));
+        is_owed.then_some(Backlog { last: self.last, bytes: self.records.size() as u32 })
+    }
+
+    /// The later of the group's stored position and `acknowledged`, unless this partition never gave that out.
+    pub(crate) fn position(
+        &self,
+        group: GroupId,
+        acknowledged: Option<&Position>,
+    ) -> Option<Position> {
+        let (_, stored) = self.groups.iter().find(|it| it.0 == group)?;
+        let acknowledged = acknowledged.filter(|it| it.version <= self.last);
+        Some(acknowledged.map_or(stored, |it| it.max(stored)).clone())
+    }
+
+    /// The write with this ID is about to apply.
+    pub(crate) fn begin_write(&mut self, id: RequestId, author: &[u8], finds_no_keys: bool) {
+        self.found_no_keys = finds_no_keys;
+        let held = self.holders.iter().find(|it| it.0 == id).map(|it| &it.1[..]);
+        self.author = SmallVec::from_slice(held.unwrap_or(author));
+    }
+
+    pub(crate) fn end_write(&mut self, id: RequestId, is_held: impl Fn(RequestId) -> bool) {
+        let author = std::mem::take(&mut self.author);
+        self.found_no_keys = false;
+        self.holders.retain(|it| it.0 != id && is_held(it.0));
+        self.holders.extend(is_held(id).then(|| (id, author.into_vec())));
+    }
+
+    /// For each put and each deleted key of the next record, in order.
+    pub(crate) fn push_old_value(&mut self, old: Option<Value>) {
+        match old {
+            None => self.old_values.push(ABSENT),
+            Some(Value::Small(value)) if self.old_values.len() < MAX_OLD_VALUES_BYTES => {
+                self.old_values.push(KEPT);
+                self.old_values.string(value);
+            }
+            Some(_) => self.old_values.push(OMITTED),
+        }
+    }
+
+    pub(crate) fn record(
+        &mut self,
+        (kind, version, now_ms): (Kind, Version, u64),
+        edits: &Edits,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let is_first = std::mem::take(&mut self.found_no_keys) && matches!(kind, Kind::Change);
+        let kind = if is_first { Kind::First } else { kind };
+        let head = encode_head(kind, now_ms, &self.author, &std::mem::take(&mut self.old_values));
+        self.last = version;
+        self.records.record(version, &head, edits, now_ms, pager)
+    }
+
+    /// Where reading goes on for a group at `from`.
+    pub(crate) fn past_gap(&self, from: &Position) -> Position {
+        let oldest =
+            Position { version: self.records.oldest(), owed: Owed::From(Default::default()) };
+        oldest.max(from.clone())
+    }
+
+    /// As many of the records after `from` as one answer takes.
+    pub(crate) fn after(&mut self, from: &Position, pager: &mut Pager) -> Result<Stretch, Damage> {
+        let mut through = self.past_gap(from);
+        let gap = (through.version > from.version).then_some((from.version, through.version));
+        let mut changes = Vec::new();
+        self.records.visit_after(through.version, pager, |version, record| {
+            match Kind::of(record)? {
+                Kind::Change | Kind::First => {}
+                Kind::Restored => through.owed = Owed::From(Default::default()),
+                Kind::Replaced => through.owed = Owed::Nothing,
+            }
+            through.version = version;
+            changes.number(version.0);
+            changes.string(record);
+            Some(())
+        })?;
+        Ok(Stretch { gap, changes: changes.into(), page: None, through })
+    }
+
+    /// The ledger counts the records themselves.
+    pub(crate) fn memory(&self) -> usize {
+        size_of::<Self>() + self.records.memory()
+    }
+
+    pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
+        self.records.seal(sealer);
+        let Self { revision, has_old_values, groups, last, holders, .. } = self;
+        let fields = (revision, has_old_values, &groups[..], last, holders);
+        sealer.head.string(&postcard::to_stdvec(&fields).expect("writing to memory cannot fail"));
+    }
+
+    pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let records = History::open(head, ledger)?;
+        let (revision, has_old_values, groups, last, holders) =
+            postcard::from_bytes(head.string()?).ok()?;
+        let groups = SmallVec::from_vec(groups);
+        Some(Self { revision, has_old_values, groups, holders, ..Self::new(records, last) })
+    }
+}

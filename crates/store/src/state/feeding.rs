@@ -1,0 +1,109 @@
+//! Where a state meets its journal: what it records there, and what it gives the [feed](crate::feed)'s consumers.
+
+use super::{Contents, Stage, State};
+use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, Stretch};
+use crate::history::Edits;
+use crate::journal::Journal;
+use crate::key_range::{Direction, KeyRange};
+use crate::limits::MAX_SCAN_ITEMS;
+use crate::paged::Pager;
+use crate::{Damage, Finding, Pages, Version};
+
+impl State {
+    /// That of the [`crate::feed::Terms`] by which it keeps changes, if it does.
+    #[inline]
+    pub fn feed_revision(&self) -> Option<u64> {
+        self.contents.journal.as_deref().map(Journal::revision)
+    }
+
+    /// `None` unless some group has yet to acknowledge something, as far as the log says.
+    pub fn backlog(&self) -> Option<Backlog> {
+        self.contents.journal.as_ref()?.backlog()
+    }
+
+    /// Gets ready for [`Self::stretch`].
+    pub fn preload_for_stretch(
+        &mut self,
+        (group, acknowledged): (GroupId, Option<&Position>),
+        pages: &mut dyn Pages,
+    ) -> Result<(), Damage> {
+        let (Contents { journal, keys, .. }, mut pager) = self.parts(pages)?;
+        let Some(journal) = journal else { return Ok(()) };
+        let Some(from) = journal.position(group, acknowledged) else { return Ok(()) };
+        let Position { version, owed } = journal.past_gap(&from);
+        journal.records.preload_after(version, &mut pager)?;
+        let Owed::From(start) = &owed else { return Ok(()) };
+        let rest = KeyRange { start, end: None };
+        keys.preload_scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)
+    }
+
+    /// What the group is to be told next, if it has acknowledged that much besides what the log says.
+    /// `None` if the partition keeps nothing for it.
+    pub fn stretch(
+        &mut self,
+        (group, acknowledged): (GroupId, Option<&Position>),
+        pages: &mut dyn Pages,
+    ) -> Result<Option<Stretch>, Damage> {
+        let (Contents { journal, keys, stage, is_sealed, .. }, mut pager) = self.parts(pages)?;
+        let Some(journal) = journal else { return Ok(None) };
+        let Some(from) = journal.position(group, acknowledged) else { return Ok(None) };
+        let mut stretch = journal.after(&from, &mut pager)?;
+        // The keys are those of the last version, so a page must follow every change up to that.
+        // If a restore has just moved its start, it has not been loaded.
+        let is_due =
+            stretch.through == Position { version: journal.last(), ..journal.past_gap(&from) };
+        if let Owed::From(start) = stretch.through.owed.clone()
+            && is_due
+            && (*stage == Stage::Open || *is_sealed)
+        {
+            let rest = KeyRange { start: &start, end: None };
+            let (items, end) =
+                match keys.scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)? {
+                    Finding::Items { items, next } if !*is_sealed => (items, next),
+                    _ => (Vec::new(), None),
+                };
+            stretch.through.owed = end.clone().map_or(Owed::Nothing, Owed::From);
+            stretch.page = Some(Page { start, end, items });
+        }
+        Ok(Some(stretch))
+    }
+}
+
+impl Contents {
+    /// The key is about to be put, or else removed if it is there.
+    #[inline]
+    pub(super) fn note_old_value(
+        &mut self,
+        key: &[u8],
+        is_put: bool,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        if let Some(journal) = self.journal.as_mut().filter(|it| it.has_old_values()) {
+            let old = self.keys.record(key, pager)?.map(|it| it.value);
+            if is_put || old.is_some() {
+                journal.push_old_value(old);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records what has made the present version. After a seal, that concerns no consumer.
+    #[inline]
+    pub(super) fn feed(
+        &mut self,
+        kind: Kind,
+        edits: &Edits,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let Some(journal) = self.journal.as_mut().filter(|_| !self.is_sealed) else {
+            return Ok(());
+        };
+        // A seal makes no version, but the next edition's changes begin above the one after this.
+        let version = Version(self.version.0 + u64::from(matches!(kind, Kind::Replaced)));
+        journal.record((kind, version, self.now_ms), edits, pager)
+    }
+
+    pub(super) fn is_fed_in_full(&self) -> bool {
+        self.journal.as_ref().is_none_or(|it| it.backlog().is_none())
+    }
+}

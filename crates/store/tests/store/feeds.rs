@@ -1,0 +1,144 @@
+//! What a partition keeps for a feed, and gives its groups.
+
+use bytes::Bytes;
+use edgeward_store::feed::{Event, GroupId, OldValue, Owed, Position, Record, Terms, Update};
+use edgeward_store::*;
+
+use crate::replica::*;
+use crate::trade_records::restore;
+
+const FAST: GroupId = 1;
+const SLOW: GroupId = 2;
+
+fn terms(revision: u64, groups: &[GroupId]) -> Terms {
+    Terms { revision, groups: groups.into(), has_old_values: true }
+}
+
+impl Replica {
+    fn fed() -> Self {
+        let mut replica = Self::at(Level::FOURTH);
+        replica.act([put("old", "0")]);
+        replica.update(Update { terms: terms(5, &[FAST, SLOW]), ..Update::default() });
+        replica
+    }
+
+    fn update(&mut self, update: Update) {
+        self.apply(&Command::Feed(update));
+        self.reopen();
+    }
+
+    fn peek(&mut self, group: GroupId) -> (Vec<Record>, Position) {
+        let stretch = self
+            .state
+            .stretch((group, None), &mut self.pages)
+            .expect("it is sound")
+            .expect("it is kept");
+        let through = stretch.through.clone();
+        (stretch.records().expect("they are well formed"), through)
+    }
+
+    /// One stretch, which is acknowledged.
+    fn consume(&mut self, group: GroupId) -> Vec<(u64, Event)> {
+        let (records, through) = self.peek(group);
+        self.update(Update { positions: vec![(group, through)], ..Update::default() });
+        records.into_iter().map(|it| (it.version.0, it.event)).collect()
+    }
+}
+
+fn keys(event: &Event) -> Vec<Bytes> {
+    let Event::Page(page) = event else { panic!("{event:?} is no page") };
+    page.items.iter().map(|it| it.key.clone()).collect()
+}
+
+#[test]
+fn each_put_and_deleted_key_has_its_old_value_unless_that_is_large() {
+    let mut replica = Replica::fed();
+    replica.act([
+        put("large", vec![b'x'; 9000]),
+        delete("absent"),
+        add("old", 3),
+        put_for("lease", 10),
+    ]);
+    replica.act([delete("large")]);
+    replica.tick(20);
+    let old_values = replica.consume(FAST).into_iter().map(|(version, event)| match event {
+        Event::Change(_, old_values) => (version, old_values),
+        other => panic!("{other:?}"),
+    });
+    let mut old_values = Vec::from_iter(old_values);
+    old_values[0].1.retain(|it| *it != OldValue::Absent);
+    let value = |it| vec![OldValue::Value(text(it))];
+    assert_eq!(old_values, [(2, value("0")), (3, vec![OldValue::Omitted]), (4, value("1"))]);
+}
+
+#[test]
+fn changes_go_once_every_group_has_them_and_a_deleted_partition_waits_for_that() {
+    let mut replica = Replica::fed();
+    replica.write(&Write::DeletePartition).unwrap();
+    assert_eq!(replica.consume(FAST).len(), 1);
+    assert_eq!(replica.consume(FAST), []);
+    replica.tick(2 * RETENTION_MS);
+    replica.apply(&Command::Retire(replica.clock()));
+    assert_eq!((replica.state.stage(), replica.state.retirement_ms(0)), (Stage::Open, None));
+    assert_eq!(replica.consume(SLOW).len(), 1);
+    assert_eq!((replica.state.backlog(), replica.state.snapshot_bytes()), (None, 0));
+    replica.apply(&Command::Retire(replica.clock()));
+    assert_eq!(replica.state.stage(), Stage::Retired);
+}
+
+#[test]
+fn shedding_spares_the_group_that_keeps_up_and_gives_the_other_a_gap_and_all_keys() {
+    let mut replica = Replica::fed();
+    (0..3).for_each(|at| _ = replica.act([put(&format!("k{at}"), vec![b'x'; 600_000])]));
+    (0..3).for_each(|_| assert_eq!(replica.consume(FAST).len(), 1));
+    replica.act([put("new", "1")]);
+    replica.update(Update { sheds: true, ..Update::default() });
+    assert!(replica.state.backlog().unwrap().bytes < 100);
+    assert!(matches!(replica.consume(FAST)[..], [(5, Event::Change(..))]));
+
+    let first = replica.consume(SLOW);
+    assert!(matches!(first[..2], [(4, Event::Gap(Version(1))), (5, Event::Change(..))]));
+    assert_eq!((first[2].0, keys(&first[2].1)), (5, vec![text("k0")]));
+    replica.act([delete("k1")]);
+    let second = replica.consume(SLOW);
+    assert!(matches!(second[0], (6, Event::Change(..))), "a page follows the changes before it");
+    assert_eq!((second[1].0, keys(&second[1].1)), (6, ["k2", "new", "old"].map(text).into()));
+    assert_eq!(replica.consume(SLOW), []);
+}
+
+#[test]
+fn a_restore_follows_the_changes_before_it_and_is_followed_by_its_keys() {
+    let mut replica = Replica::fed();
+    let backup = replica.state.export(b"", &mut replica.pages).unwrap().unwrap();
+    replica.act([put("cheat", "1")]);
+    replica.write(&Write::Restore(restore(1, &backup, Guard::None).into())).unwrap();
+    assert!(matches!(replica.consume(FAST)[..], [(2, Event::Change(..)), (3, Event::Restored)]));
+    let state = replica.consume(FAST);
+    assert_eq!((state.len(), state[0].0, keys(&state[0].1)), (1, 3, vec![text("old")]));
+}
+
+#[test]
+fn a_seal_is_the_last_record_even_after_a_gap() {
+    let mut replica = Replica::fed();
+    for write in [Write::Seal, Write::Seal, Write::Drop] {
+        replica.write_as(RequestId::REPEATABLE, &write).unwrap();
+    }
+    assert_eq!(replica.consume(FAST), [(2, Event::Replaced)]);
+    replica.update(Update { sheds: true, ..Update::default() });
+    let late = replica.consume(SLOW);
+    assert_eq!((&late[0], keys(&late[1].1)), (&(2, Event::Gap(Version(1))), vec![]));
+    assert_eq!(replica.state.backlog(), None);
+}
+
+#[test]
+fn earlier_terms_and_positions_that_were_never_given_change_nothing() {
+    let mut replica = Replica::fed();
+    replica.act([put("a", "1")]);
+    let ahead = Position { version: Version(3), owed: Owed::Nothing };
+    replica.update(Update { terms: terms(4, &[]), positions: vec![(FAST, ahead)], sheds: false });
+    assert_eq!(replica.peek(FAST).0.len(), 1);
+    replica.update(Update { terms: terms(6, &[FAST, 3]), ..Update::default() });
+    assert_eq!((replica.peek(FAST).0.len(), replica.peek(3).0.len()), (1, 0));
+    replica.update(Update { terms: terms(7, &[]), ..Update::default() });
+    assert_eq!((replica.state.feed_revision(), replica.state.backlog()), (None, None));
+}

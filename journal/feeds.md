@@ -1,0 +1,38 @@
+# Feeds
+
+## The problem
+
+Analytics, anti-cheat, a continuous backup and a rewind all need every change of a keyspace. A watch needs a call for each partition, misses births, and keeps its changes for minutes.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Read the nodes' logs | A log has commands. It lacks what an add made, what expired, what a trade's commit applied and what a value replaced. It is cut at each checkpoint, and a move sends a snapshot. So a reader would need a replica of every partition. Not built, and so not measured |
+| Keep `History` on for every partition | It has the edits, but drops them by age whether or not anybody has them, and has no authors. It [doubles the time to apply a write](changes-and-expiry.md), and triples the bytes saved |
+| Ship each node's changes to a few partitions that are only a log | The changes must still wait in their partition until they are shipped. It adds a second replicated copy, gaps in two places, and partitions that need their own confinement and recovery. Not built |
+| **Each partition keeps its changes until every group has acknowledged them** | Built, on `History`'s chunks. Moves, elections, confinement and disks need nothing new |
+
+The rule is in [`store/feed`](../crates/store/src/feed.rs): a stretch holds all that lies between two positions of a group, and a position moves only to the end of an acknowledged stretch.
+
+Applying a write is a microsecond or two of its cost, so `History`'s price matters less than calls and commits do. A consumer therefore makes one call to each node, ten times a second, and not one to each partition.
+An acknowledgement is logged after 10 s or 64 KiB, which is why a new leader repeats some changes.
+
+## What it costs
+
+`peak` on 12 cores of a busy machine, optimised without LTO: 18 nodes, 7,500 partitions and 14,000 writes a second, for 20 s with seed 7. Each row is one run.
+
+| | CPU for a write, µs | write p99, ms | lag p50 and p99, ms | missed |
+|---|--:|--:|--:|--:|
+| no feed | 442 | 16.5 | | |
+| a feed on both keyspaces | 464 | 16.8 | 72, 151 | 0 |
+| the scenario `feed`, which loses a node | 473 | 15.9 | 75, 209 | 0 |
+
+That is 5% more. A write costs less at the full `peak`, so the share may be larger there, and has yet to be measured.
+With no feed, a write tests an empty map and an absent pointer a few times.
+
+## What it gives up
+
+- A whole restore does not wait for consumers, so the new edition's records may come before the old one's last.
+- A deleted partition retires only once every group has heard of it. A group that nobody reads keeps names and old editions.
+- A lost zone takes the changes that no consumer had yet.
