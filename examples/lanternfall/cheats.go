@@ -26,7 +26,7 @@ func goldGained(record edgeward.Record) (gained int) {
 // catchCheats reports gold that came from nowhere, and then the first trade that passes it on.
 func catchCheats(ctx context.Context, client *edgeward.Client) error {
 	suspects := map[string]bool{}
-	for batch, err := range client.Feed(ctx, "regional", "anti-cheat", edgeward.FeedOptions{}) {
+	for batch, err := range client.Feed(ctx, "bank", "anti-cheat", edgeward.FeedOptions{}) {
 		if err != nil {
 			return err
 		}
