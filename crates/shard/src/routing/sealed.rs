@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use edgeward_paxos::Floor;
 use edgeward_schema::issued::is_registry;
-use edgeward_schema::{Answer, Descriptor, Failure, Operation, Request};
-use edgeward_store::{Finding, Found, Item, Obstacle, Read, Rejection, Version};
+use edgeward_schema::{Answer, Descriptor, Failure, Operation, Request, marker};
+use edgeward_store::{Finding, Found, Item, Obstacle, Read, Rejection, Version, Written};
 
 use super::drops;
 
@@ -41,6 +41,15 @@ pub(super) fn answer(request: &Request, tombstone: Option<&Floor>, usual: Verdic
             let items = vec![Item { key, value: Bytes::new(), version, expires_at_ms: None }];
             let finding = Finding::Items { items, next: None };
             Some(Ok(Answer::Found(Found { version, finding })))
+        }
+        // The registry's creation may have been taken back since the restore listed it.
+        Operation::Write { body, .. }
+            if is_registry
+                && !was_lost
+                && *body == marker::put_for_good(request.address.keyspace()) =>
+        {
+            let (version, results) = (Version(0), Vec::new());
+            Some(Ok(Answer::Written(Written { version, failed_condition: None, results })))
         }
         Operation::Write { body, .. } if is_registry && body.only_reads() => usual,
         Operation::Read(_) if is_registry => usual,

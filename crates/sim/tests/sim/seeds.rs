@@ -127,3 +127,8 @@ fn reports_of_forgotten_matches_do_not_keep_a_seal_from_counting() {
         assert_eq!(run(Plan::draw(seed), None).violation, None, "seed {seed}");
     }
 }
+
+#[test]
+fn a_restore_seals_a_keyspace_whose_registry_is_taken_back_meanwhile() {
+    assert_eq!(run(Plan::draw(400_000_126), None).violation, None);
+}
