@@ -90,5 +90,26 @@ So the directory now begins on each site's first node, and spare nodes monitor e
 In `rush-hour`, spare nodes made 2,960 appends a second, against about 200 in `peak`. A move passed over a site's first node once that lacked room, at 525 µs, and such a node claims room again only after minutes.
 That margin is there so that balancing does not send leaders back and forth. A partition that comes to the site must move anyway, so it now goes to the first node until that is busy, at 700 µs.
 
-A probe of this rule made a third fewer spare appends. Together with one other switch it took the write p99 from 37.6 to 30.1 ms, in one run each. The rule as committed has not been measured in the city.
+A probe of this rule made a third fewer spare appends. Together with one other switch it took the write p99 from 37.6 to 30.1 ms, in one run each. 
 The probe also filled a node until it was crowded. We kept the margin for that, since a count that overshoots makes the node shed half of its leaders.
+
+**That rule made a site restless once it had split.** Arrivals filled the first node to the very wait at which it sheds. So it now holds only while the next node leads at most 32.
+A script with [the model of three nodes](leaders-at-rest.md#the-options), and 18 of the 1,000 leaders replaced each second, gave these handoffs a minute for balance, and this mean wait in µs, over four seeds:
+
+| the site's work | 0.7 | 0.85 | 1 | 1.3 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| arrivals need room, as in `871cc16f` | 0; 287 | 4; 275 | 14; 303 | 49; 320 | 119; 481 | 46; 837 |
+| they come until the node is busy | 28; 414 | 121; 413 | 181; 415 | 227; 450 | 285; 475 | 60; 827 |
+| **until it is busy, if the next is spare** | 12; 321 | 5; 278 | 14; 303 | 51; 319 | 112; 483 | 46; 837 |
+
+### What builds up in rush hour
+
+Five runs of 60 s, in a plain build on 32 cores, logged each handoff and each node's load. The hypervisor took 46, 12, 17, 2 and 21% of the cores, so only the fourth says anything of latency.
+It had probes that raised the limits on waits and on leaders. No node came near the usual limit on waits.
+
+- In that run nothing built up. No node shed, no spare held a replica, and the write p99 of each tenth was 23, 32, 22, 16, 20, 19, 17, 18, 17 and 17 ms. For the whole run it was 22.9, which misses the target.
+- The busiest first nodes waited 500 to 545 µs, and shed at 700. Stolen time counts as a thread's own, and took them there in each run that had the usual limit.
+- The rest follows from a spare that leads. After 30 s its partitions join its copyset, which wakes spares at other sites and in other zones. In the second run, 1,000 leaders were on spares after the set-up, whose nodes had been slow.
+  From 20 to 40 s, 680 changed their followers, and the spares' replicas doubled. That is the wave which shorter runs never see.
+
+We left the limit of 700 µs alone, since a starved host cannot show what it should be.

@@ -1,8 +1,7 @@
 //! Whether a node has room for more leaders.
 //!
 //! A site's leaders are packed onto its first nodes, because each frame and each sync then carries
-//! more writes. A node takes those that come to its site until it is busy, and its neighbours' while it
-//! has room. It sheds them only once it is busy or crowded.
+//! more writes. A node is given leaders while it has room, and sheds them only once it is busy or crowded.
 
 use edgeward_schema::{Load, Pauses};
 use edgeward_topology::NodeId;
@@ -18,17 +17,22 @@ pub const SATURATED_US: u16 = 5 * BUSY_US;
 /// This bounds the elections after a node's loss. A lower limit would shorten those, but would split a
 /// site of ordinary size, which costs every write more.
 const MOST_LEADERS: u32 = 2304;
+const MOST_LEADERS_OF_A_SPARE: u32 = 32;
 const FULL_CACHE_PERCENT: u8 = 90;
 
 pub(super) fn has_room(load: Load) -> bool {
-    load.busy_us < ROOMY_US && takes_arrivals(load)
+    load.busy_us < ROOMY_US && is_far_from_crowded(load)
 }
 
-/// Whether a partition that must come to the site anyway should go to this node, rather than wake a
-/// later one. Unlike a move for balance, it needs no margin against being sent back.
-pub(super) fn takes_arrivals(load: Load) -> bool {
-    !is_busy(load)
-        && is_well_under(load.partitions, MOST_LEADERS)
+/// Whether a partition that must come to the site anyway should go to this node, and not to the `next`.
+/// It is filled to its limit only to let a spare node sleep. There, each swing would make it shed.
+pub(super) fn takes_arrivals(load: Load, next: Option<Load>) -> bool {
+    let is_next_spare = next.is_some_and(|it| it.partitions <= MOST_LEADERS_OF_A_SPARE);
+    has_room(load) || is_next_spare && !is_busy(load) && is_far_from_crowded(load)
+}
+
+fn is_far_from_crowded(load: Load) -> bool {
+    is_well_under(load.partitions, MOST_LEADERS)
         && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
 }
 

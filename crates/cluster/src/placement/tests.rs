@@ -7,6 +7,7 @@ use edgeward_schema::{Address, Catalog, Failure, Header, Health, IncarnationReco
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
+use super::room::takes_arrivals;
 use super::{Busyness, Profile, Quota, Rule, Target, Wish, place};
 use crate::marks::Marks;
 use crate::peers::Route;
@@ -301,6 +302,7 @@ const CASES: &[(&[Given], &[Handoff])] = {
         // A site's first node with room gets its leaders.
         (&[Asked(3)], &[(Move, 9, [0, 3, 9]), (JoinCopyset, 9, [1, 4, 9])]),
         (&[Asked(3), Serves(9, 19_000)], &[(Move, 9, [0, 3, 9]), (JoinCopyset, 9, [1, 4, 9])]),
+        (&[Asked(3), Serves(9, 19_000), Leads(10, 100)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
         (&[Asked(3), Leads(9, 2000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
         (&[Asked(3), Serves(9, 21_000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
         (&[Members([2, 3, 6])], &[(Pack, 0, [0, 3, 6])]),
@@ -501,13 +503,15 @@ struct Site {
     /// What each node has led in each second.
     led: Vec<[u32; 3]>,
     threads: [(Busyness, f32); 3],
+    /// How many leaders leave the site in each second, and how many others come.
+    moves: u32,
     rng: SmallRng,
 }
 
 impl Site {
     fn new(seed: u64) -> Self {
         let (led, rng) = (vec![[1000, 0, 0]; 30], SmallRng::seed_from_u64(seed));
-        Self { led, threads: Default::default(), rng }
+        Self { led, threads: Default::default(), moves: 0, rng }
     }
 
     /// Counts the handoffs. A `work` of 1 is what makes one node busy.
@@ -537,6 +541,12 @@ impl Site {
                 handoffs += 1;
             }
         }
+        let loads = [0, 1, 2].map(|node| load(NodeId(node), &givens));
+        let taker = (0..3).find(|at| takes_arrivals(loads[*at], loads.get(at + 1).copied()));
+        for _ in 0..self.moves {
+            next[*[0, 1, 2].choose_weighted(&mut self.rng, |it| next[*it]).unwrap()] -= 1;
+            next[taker.unwrap_or_else(|| self.rng.random_range(0..3))] += 1;
+        }
         self.led.push(next);
         handoffs
     }
@@ -553,6 +563,17 @@ fn a_site_whose_threads_swing_rests_under_any_steady_load_and_is_packed_once_tha
         handoffs
     });
     assert!(handoffs.iter().all(|it| *it < 500), "{handoffs:?} handoffs in ten minutes");
+}
+
+/// The rate is rush hour's, in a zone with so many sites that few moves are to a member.
+#[test]
+fn a_site_that_has_split_seldom_sheds_while_players_come_and_go() {
+    let handoffs = [0.85, 1.0, 1.3].map(|work| {
+        let mut site = Site { moves: 18, ..Site::new(1) };
+        site.run(work, 180);
+        site.run(work, 600)
+    });
+    assert!(handoffs.iter().sum::<u32>() < 2000, "{handoffs:?} handoffs for 10,800 moves each");
 }
 
 mod known_issues {
