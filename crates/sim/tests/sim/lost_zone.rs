@@ -162,19 +162,31 @@ fn lose_handoff(cluster: &mut Cluster, transferee: NodeId) -> Result<(), Violati
     cluster.wait(3000)
 }
 
+/// It is chance where the new generation begins, and whether an election outruns the handoff.
 #[test]
 fn a_repeated_handoff_does_not_take_a_replaced_partition_past_the_fence() -> Result<(), Violation> {
-    let (mut cluster, inside) = settled_in_first_zone(0)?;
-    let other = cluster.zone(ZoneId(3));
-    lose_handoff(&mut cluster, first(other))?;
-    assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
-    cluster.heal();
-    // So the directory cannot tell either group of the new generation.
-    cluster.isolate(inside | other);
-    cluster.wait_until(|it| it.replica(first(other), 0).is_some_and(|it| it.leader().is_some()))?;
-    assert!(cluster.try_put(first(other), 0)?.is_err());
-    cluster.heal();
-    cluster.finish()
+    let mut taken_up = 0;
+    for seed in 0..12 {
+        let (mut cluster, inside) = settled_in_first_zone(seed)?;
+        let other = cluster.zone(ZoneId(3));
+        lose_handoff(&mut cluster, first(other))?;
+        assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+        let leads =
+            |it: &Cluster, node| it.replica(node, 0).is_some_and(|it| it.leader().is_some());
+        if !other.iter().any(|node| leads(&cluster, node)) {
+            cluster.heal();
+            // So the directory cannot tell either group of the new generation.
+            cluster.isolate(inside | other);
+            let end_ms = cluster.now_ms() + 5000;
+            cluster.wait_until(|it| leads(it, first(other)) || it.now_ms() >= end_ms)?;
+            taken_up += u32::from(leads(&cluster, first(other)));
+            assert!(cluster.try_put(first(other), 0)?.is_err(), "with seed {seed}");
+        }
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(taken_up > 0, "no handoff was taken up");
+    Ok(())
 }
 
 #[test]
