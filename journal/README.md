@@ -46,6 +46,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A `regional` move in one long round trip](one-round-trip-moves.md): a handoff to a member needs no declaration.
 - [Mending first](mending-first.md): moves wait for a lost disk to be replaced, and elections replace it on their way.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
+- [Far moves in one wait](early-declarations.md): declaring while the snapshot travels, tombstones that sent requests to the directory, and the limit.
 - [Moves that pay](moves-that-pay.md): the zone first, a price by size, and leaders that learn from each other.
 - [One placement function](one-placement-function.md): nine rules in one order, in place of six mechanisms.
 - [Hosts](hosts.md): keeping a quorum off one machine, and how a node learns which machine it is on.

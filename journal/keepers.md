@@ -93,6 +93,6 @@ From the request at the leader until the transferee leads, in the simulator:
 
 That is 0.6 to 1.25 round trips more, during which the old leader serves. `rush-hour` had 3.4 at p99 against a target of 3.5, so it will miss that.
 
-Declaring while the snapshot travels would win back up to one round trip to the target, and the model allows it. It was not built. The leader would need a gate that holds
+Declaring while the snapshot travels would win back up to one round trip to the target, and the model allows it. It was [built later](early-declarations.md). The leader would need a gate that holds
 the handoff until the transferee has caught up, and the intent would be live before its members had answered, which blocks elections if they vanish. So it suits only
 small partitions whose new members were heard from a moment ago.

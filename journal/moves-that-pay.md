@@ -71,6 +71,18 @@ The slow start guards against all the lost partitions coming back at once. Other
 
 A refused run used to be thrown away, but its requests had by then become the place's usual share. So the next run needed up to 24 writes, and stood in the way of any from a third site.
 
-The last few failures were not traced, and the last row is within the noise of the one before. Its test fails without it. The model's tables above are from before these changes, and its tests' limits still hold.
+The last row is within the noise of the one before. Its test fails without it. The model's tables above are from before these changes, and its tests' limits still hold.
 
 With no fault, on 9 nodes with 1,350 unasked moves a minute, `follow_p99_s` was 7.4, against 6.9 for the last release. That is one run of each.
+
+### The last few
+
+A later run, which logged each refusal, failed no follow. Five took over 12 s, or were cut short by the end of the run. Our guess had been that a partition waits for the slow start of a node that it did not come from. None did.
+
+| follows | cause | |
+|--:|---|---|
+| 2 | The node was still slow when they began | As it should be |
+| 1 | Its 20 s of refused writes had become that site's usual share, so the players' next visit needed a far longer run | Writes that wait for a refused move now add no weight |
+| 2 | The slow start ended just as the players left. The leader went where they had been, and was then on probation | Left. It takes twelve writes, and only after that coincidence |
+
+In the one quiet run of `rush-hour`, `follow_p99_s` was 6.75. It had 3 failed moves, which we did not trace.

@@ -108,7 +108,7 @@ Five runs of 60 s, in a plain build on 32 cores, logged each handoff and each no
 It had probes that raised the limits on waits and on leaders. No node came near the usual limit on waits.
 
 - In that run nothing built up. No node shed, no spare held a replica, and the write p99 of each tenth was 23, 32, 22, 16, 20, 19, 17, 18, 17 and 17 ms. For the whole run it was 22.9, which misses the target.
-- The busiest first nodes waited 500 to 545 µs, and shed at 700. Stolen time counts as a thread's own, and took them there in each run that had the usual limit.
+- The busiest first nodes waited 500 to 545 µs, and shed at 700. They passed that in each run with the usual limit. We take stolen time for the cause, since those runs had the most.
 - The rest follows from a spare that leads. After 30 s its partitions join its copyset, which wakes spares at other sites and in other zones. In the second run, 1,000 leaders were on spares after the set-up, whose nodes had been slow.
   From 20 to 40 s, 680 changed their followers, and the spares' replicas doubled. That is the wave which shorter runs never see.
 
