@@ -58,7 +58,8 @@ These runs alternated. They have the pace and the stock, and not yet the steps o
 | those, and a window held near 128 MiB | 13.4, 13.6 | 325, 328 | 37 | 66 | 27 | 350 |
 
 **No slow spell hit any of the seven, so the gain in a spell is not measured.** By the counts, the city would ask for about 250 MB a second in one, where it asked for 360.
-The stock made all but 2 MB a second of the blanks, so they can wait. We did not time the pace and the stock apart.
+The stock made all but 2 MB a second of the blanks, so they can wait. They do: in half the city, on a busier machine, three other writers took the disk for 6 s.
+Blanking fell from 83 MB a second to 7, no segment had to be made in a hurry, and the stock was refilled afterwards. That run had no control. We did not time the pace and the stock apart.
 The CPU differs because both old runs had those extra handoffs and no new one did. We do not know why, so we do not count it as a gain.
 
 In the new runs the set-up's saves ran two seconds into the warm-up, since the first flush after a pause took the saves for slow. It now measures them from their first write too.
