@@ -35,6 +35,16 @@ impl Cluster {
         remove: bool,
         meanwhile: impl FnOnce(&mut Self) -> Result<(), Violation>,
     ) -> Result<usize, Violation> {
+        self.give_up_first_zone_for(self.survivors(), remove, meanwhile)
+    }
+
+    /// The same, with each new generation begun at one of the `heirs`.
+    pub fn give_up_first_zone_for(
+        &mut self,
+        heirs: Nodes,
+        remove: bool,
+        meanwhile: impl FnOnce(&mut Self) -> Result<(), Violation>,
+    ) -> Result<usize, Violation> {
         let outside = self.survivors();
         self.fence_first_zone(false, remove)?;
         let mut lost = self.judge_lost(outside, 0..self.addresses.len())?;
@@ -47,7 +57,7 @@ impl Cluster {
         }
         self.fence_first_zone(true, remove)?;
         let replaced: Vec<_> = self.checks.replaced.versions.keys().copied().collect();
-        replaced.iter().try_for_each(|partition| self.restore_empty(*partition))?;
+        replaced.iter().try_for_each(|partition| self.restore_empty(*partition, heirs))?;
         Ok(replaced.len())
     }
 
@@ -152,7 +162,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn restore_empty(&mut self, partition: usize) -> Result<(), Violation> {
+    fn restore_empty(&mut self, partition: usize, heirs: Nodes) -> Result<(), Violation> {
         let address = self.addresses[partition].clone();
         for (number, is_last) in [(0, false), (1, true)] {
             let (replaces, source, items) = (Replaces::Unfinished, Summary::default(), Vec::new());
@@ -168,7 +178,7 @@ impl Cluster {
                 terms: None,
             };
             let write = Write::Restore(Box::new(part));
-            self.ask_system(&address, |cluster| cluster.identify(&write))?;
+            self.ask_one_of(heirs, &address, |cluster| cluster.identify(&write))?;
             self.wait(200)?;
         }
         Ok(())
@@ -210,10 +220,19 @@ impl Cluster {
         address: &Address,
         operation: impl Fn(&mut Self) -> Operation,
     ) -> Result<Option<Answer>, Violation> {
-        let (outside, limit) = (self.survivors(), self.agenda.now() + 20 * SECOND);
+        self.ask_one_of(self.survivors(), address, operation)
+    }
+
+    fn ask_one_of(
+        &mut self,
+        nodes: Nodes,
+        address: &Address,
+        operation: impl Fn(&mut Self) -> Operation,
+    ) -> Result<Option<Answer>, Violation> {
+        let limit = self.agenda.now() + 20 * SECOND;
         self.clients.unrecorded = address.clone();
         loop {
-            let node = self.dice.pick_from(outside.iter()).expect("there are survivors");
+            let node = self.dice.pick_from(nodes.iter()).expect("there are survivors");
             let operation = operation(self);
             match self.call(node, None, operation)? {
                 Ok(answer) => return Ok(Some(answer)),

@@ -162,7 +162,13 @@ fn lose_handoff(cluster: &mut Cluster, transferee: NodeId) -> Result<(), Violati
     cluster.wait(3000)
 }
 
-/// It is chance where the new generation begins, and whether an election outruns the handoff.
+/// A new generation in the transferee's zone would rightly take the writes that the old one must refuse.
+fn replace_in_second_zone(cluster: &mut Cluster) -> Result<(), Violation> {
+    assert_eq!(cluster.give_up_first_zone_for(cluster.zone(ZoneId(1)), false, |_| Ok(()))?, 1);
+    Ok(())
+}
+
+/// It is chance whether an election outruns the handoff.
 #[test]
 fn a_repeated_handoff_does_not_take_a_replaced_partition_past_the_fence() -> Result<(), Violation> {
     let mut taken_up = 0;
@@ -170,18 +176,16 @@ fn a_repeated_handoff_does_not_take_a_replaced_partition_past_the_fence() -> Res
         let (mut cluster, inside) = settled_in_first_zone(seed)?;
         let other = cluster.zone(ZoneId(3));
         lose_handoff(&mut cluster, first(other))?;
-        assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+        replace_in_second_zone(&mut cluster)?;
+        cluster.heal();
+        // So the directory cannot tell either group of the new generation.
+        cluster.isolate(inside | other);
         let leads =
-            |it: &Cluster, node| it.replica(node, 0).is_some_and(|it| it.leader().is_some());
-        if !other.iter().any(|node| leads(&cluster, node)) {
-            cluster.heal();
-            // So the directory cannot tell either group of the new generation.
-            cluster.isolate(inside | other);
-            let end_ms = cluster.now_ms() + 5000;
-            cluster.wait_until(|it| leads(it, first(other)) || it.now_ms() >= end_ms)?;
-            taken_up += u32::from(leads(&cluster, first(other)));
-            assert!(cluster.try_put(first(other), 0)?.is_err(), "with seed {seed}");
-        }
+            |it: &Cluster| it.replica(first(other), 0).is_some_and(|it| it.leader().is_some());
+        let end_ms = cluster.now_ms() + 5000;
+        cluster.wait_until(|it| leads(it) || it.now_ms() >= end_ms)?;
+        taken_up += u32::from(leads(&cluster));
+        assert!(cluster.try_put(first(other), 0)?.is_err(), "with seed {seed}");
         cluster.heal();
         cluster.finish()?;
     }
@@ -218,7 +222,7 @@ fn a_withdrawn_intent_does_not_take_a_replaced_partition_past_the_fence() -> Res
 fn hear_of_the_handoff_first(cluster: &mut Cluster, zone: Nodes) -> Result<(), Violation> {
     let (inside, transferee) = (cluster.zone(ZoneId(0)), first(zone));
     cluster.isolate(transferee);
-    assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+    replace_in_second_zone(cluster)?;
     cluster.heal();
     // The sender's followers would otherwise race its handoff with an election.
     cluster.isolate(Nodes::from_iter([first(inside), transferee]));
