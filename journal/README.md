@@ -26,6 +26,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 
 - [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
 - [One detector, and detours](detours.md): telling a dead zone from a bad link. It replaces the timeouts of the entry above.
+- [Each node says what pauses to expect of it](pauses.md): false alarms, leaders kept off machines that pause, and a quicker failover for steady ones.
 - [Election storms](election-storms.md): two feedback loops, and how 22,000 elections came to take under a second.
 - [Resending on evidence of loss](acknowledged-links.md): numbered frames in place of a timer for each partition, and what the timers had been hiding.
 - [Receivers pace snapshots](paced-snapshots.md): what that gives the bystanders of a lost zone, and what it does not. Its fixed limit for refills is overturned below.
@@ -160,6 +161,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One measure of pressure](pressure.md): a ration for clients that lost partitions in `chaos`, and the pace of expiry.
 - [Ranks of work](ranks-of-work.md): one place reads the pressure on a node, and what that leaves undone.
 - [Late with its own work](late-with-its-own-work.md): why a dense node refused its clients while it refilled a wiped disk.
+- [What clients keep while a lost disk is replaced](shares-under-repair.md): a ration on starved nodes, short turns on others, and `chaos` on one core beside `871cc16f`.
 - [Code that is kept but not shipped](paths-not-taken.md): where to find six designs in the history.
 
 ## Checking and measuring
