@@ -38,6 +38,38 @@ The gate was that the stripes run twice as fast on three threads. `write_cost`, 
 That is 1.8 times, just short. The same work costs a quarter more across cores, and eight stripes on three threads allow only 2.67 times. Hence twelve.
 We had guessed that keeping a stripe on one core would help. It did not, since 10,000 partitions fit no core's cache.
 
+Real nodes, with `capacity`'s uneven puts at a fixed rate and disks in memory. Each figure is one run of 5 or 6 s. Connections are apart in all of them.
+
+| writes a second offered | with no waves: p50 / p99 in ms; µs a write | with waves |
+|---|---|---|
+| four cores a node, quiet machine: 200,000 | 54 / 3,097; 24 | 11.3 / 34; 39 |
+| 300,000 | it took 203,000 | 22.5 / 58; 28.6. None failed |
+| three cores a node, busy host: 130,000, twice | 9.1 / 16.3; 31.8 and 9.3 / 17.7; 30.6 | 8.8 / 17.2; 35.5 and 8.8 / 16.5; 35.7 |
+| 175,000 | 10.8 / 43; 26.2 | 10.5 / 23; 30.7 |
+| the usual mix, 60,000 and as many reads | 11.1 / 139; 69 | 9.9 / 24; 80 |
+| the same at 90,000 | it took 78,000 | it took 80,000 |
+
+On the quiet machine the steps kept a p99 under 15 ms up to 148,000, and the most was 325,000 at 24.3 µs. **So 300,000 is taken, but not within 15 ms, and a write costs no less.**
+Below the knee, waves add about a sixth to the CPU and gain nothing.
+
+| tried | result |
+|---|---|
+| A wave only from 400 or 800 calls | At 130,000 that saves the extra CPU. At 175,000 the p99 was 47 and 62 ms, against 23. |
+| Three threads on three cores | More at saturation (228,000 against 194,000), and a worse p99 below it (20 and 23 ms against 17). So one core is left to the connections. |
+| Look-ups in a loop of their own, and prefetching the requests that the join answers | The samples moved to another function. It gained under 1%, and was dropped. |
+
+Saves in waves were not measured alone. They were 9% of the node's thread in `write_cost`.
+
+## What is left
+
+About a third of the work stays on the node's thread. No part of it is large: finding partitions by ID, removing requests and tickets, and waking other threads each take 2 to 4% of that thread.
+Most of them wait for memory that the stripes have pushed out of the cache. Copying the stripes' records into the log takes under 1%, so the log's thread was not given that.
+
+Writes were not made cheaper. In the stripes a quarter of the time is prefetching that stalls, and nothing else has a tenth. In `write_cost`, huge pages gave 18.5 and 19.1 µs against 21.5 and 21.7,
+but [they are off for their pauses](one-disk-for-many-logs.md).
+
+A node's thread that waits at a join does not count as running, so it could seem starved. It waits for one stripe at most, and a partition of over 1 MiB is saved on the node's thread itself.
+
 ## Checks
 
 One seed in three makes waves. Two mistakes are planted: a vote that does not wait for its wave's records, and a vote that is not admitted again. Seeds catch the first.
