@@ -14,6 +14,10 @@ const PERIODS_TO_PART: u8 = 2;
 const PERIODS_TO_REJOIN: u8 = 30;
 /// A write waits this long for a thread's work about four times on its way.
 const MOST_BUSY_US: u64 = 600;
+/// Below this rate of requests and messages, turns that long come of a crowded machine's cold caches,
+/// which a second thread makes worse. The wait must then be much longer.
+const HEAVY_PER_SECOND: u64 = 50_000;
+const MOST_BUSY_UNDER_LIGHT_LOAD_US: u64 = 2500;
 /// A thread that waits for a core for less of its time than the first has spare ones, and beyond the second none.
 const SPARE_CORES_PERCENT: u64 = 10;
 const NO_SPARE_CORES_PERCENT: u64 = 30;
@@ -83,8 +87,12 @@ impl Parting {
                 (is_crowded || 3 * per_second < 2 * then, PERIODS_TO_REJOIN)
             }
             None => {
+                let most_busy_us = match per_second {
+                    HEAVY_PER_SECOND.. => MOST_BUSY_US,
+                    _ => MOST_BUSY_UNDER_LIGHT_LOAD_US,
+                };
                 let would_gain = |it: Load| {
-                    it.busy_us > MOST_BUSY_US && it.waiting_percent < SPARE_CORES_PERCENT
+                    it.busy_us > most_busy_us && it.waiting_percent < SPARE_CORES_PERCENT
                 };
                 (load.is_some_and(would_gain) && has_cores(), PERIODS_TO_PART)
             }
@@ -133,6 +141,7 @@ mod tests {
             [false, false, false, true]
         );
         assert_eq!(apart_after(&[full], || false), [false]);
+        assert_eq!(apart_after(&[[99, 30, 1500, 1], [2, 30, 5000, 1]], || true), [false, true]);
     }
 
     #[test]
