@@ -15,6 +15,15 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 240m
         exp_samples: [{ labels: '{alertname="EdgewardBackupsNotRunning"}', value: 1 }]
+  - name: a recorder that dies is reported
+    interval: 1m
+    input_series:
+      - { series: 'edgeward_trail_saved_until_seconds{keyspace="local"}', values: 0+60x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="EdgewardTrailBehind"})', eval_time: 11m, exp_samples: [] }
+      - expr: 'count(ALERTS{alertname="EdgewardTrailBehind", alertstate="firing"})'
+        eval_time: 20m
+        exp_samples: [{ labels: "{}", value: 1 }]
   - name: a nearly full partition is reported although its leader moves
     interval: 1m
     input_series:

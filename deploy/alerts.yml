@@ -229,3 +229,11 @@ groups:
         annotations:
           summary: "No backup schedule is being scraped"
           description: "Start `edgeward backup schedule`, and scrape its --metrics address."
+      # This needs the metrics of `edgeward backup follow`. It also fires for a day after that has stopped.
+      - alert: EdgewardTrailBehind
+        expr: time() - max by (keyspace) (max_over_time(edgeward_trail_saved_until_seconds[1d])) > 120
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The continuous backup of {{ $labels.keyspace }} is over two minutes behind"
+          description: "The log of `edgeward backup follow` and `edgeward status` say why. A zone that is lost now takes those writes with it."

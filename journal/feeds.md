@@ -20,15 +20,15 @@ An acknowledgement is logged after 10 s or 64 KiB, which is why a new leader rep
 
 ## What it costs
 
-`peak` on 12 cores of a busy machine, optimised without LTO: 18 nodes, 7,500 partitions and 14,000 writes a second, for 20 s with seed 7. Each row is one run.
+`peak` on 12 cores of a busy machine, optimised without LTO: 18 nodes, 7,500 partitions and 14,000 writes a second, for 20 s with seed 7. Each figure is of one run.
 
 | | CPU for a write, µs | write p99, ms | lag p50 and p99, ms | missed |
 |---|--:|--:|--:|--:|
-| no feed | 442 | 16.5 | | |
-| a feed on both keyspaces | 464 | 16.8 | 72, 151 | 0 |
+| no feed | 442; 443 | 16.5; 17.9 | | |
+| a feed on both keyspaces | 464; 480 | 16.8; 17.0 | 72, 151; 73, 151 | 0; 0 |
 | the scenario `feed`, which loses a node | 473 | 15.9 | 75, 209 | 0 |
 
-That is 5% more. A write costs less at the full `peak`, so the share may be larger there, and has yet to be measured.
+That is 5 and 8.5% more. A write costs less at the full `peak`, so the share may be larger there, and has yet to be measured.
 With no feed, a write tests an empty map and an absent pointer a few times.
 
 ## What it gives up
@@ -36,3 +36,17 @@ With no feed, a write tests an empty map and an absent pointer a few times.
 - A whole restore does not wait for consumers, so the new edition's records may come before the old one's last.
 - A deleted partition retires only once every group has heard of it. A group that nobody reads keeps names and old editions.
 - A lost zone takes the changes that no consumer had yet.
+
+## A continuous backup
+
+`backup follow` is one more consumer, and nodes know nothing of it. Each location has its own group, since two that shared one would each get half.
+
+| how a lost zone could use its trail | verdict |
+|---|---|
+| Keep a standby copy of every partition up to date | It needs a store with random writes, and S3 has none. Not built |
+| Trust the trail from a starting time, with an index of its files | A file that is lost, a second reader of the group or a wrong clock would silently skip a write. Not built |
+| **Take only versions that follow a known state with none missing, and write the result as a salvage** | Built. The [rule](../crates/backup/src/roll.rs) needs no clock and no index, and `lost restore` already ranks, resumes and reports salvages |
+
+A partition that is born after the backup has no known state, so each record says whether its write found no keys.
+The price is that a recovery reads the keyspace's whole trail since the backup.
+A test with eight writers loses under 2 s of writes with its zone. That has not been measured at peak, or with a bucket.

@@ -129,6 +129,7 @@ struct Sealed<T> {
 }
 
 /// A finished backup, whose manifest is sound.
+#[derive(Clone)]
 pub struct Backup {
     /// Where it is.
     pub place: Place,

@@ -13,7 +13,7 @@ use crate::evidence::{Rank, rank};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Image {
     pub(crate) name: Bytes,
-    /// It has every write that was acknowledged before this. Zero for one that was salvaged.
+    /// It has every write that was acknowledged before this. Zero for one that was salvaged from a node.
     pub(crate) read_at_ms: u64,
     pub(crate) generation: u32,
     pub(crate) version: u64,

@@ -6,6 +6,7 @@
 //! is `room`, into hidden `editions`, with the `transfers` that have tickets ended. `lost` restores the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
+//! `follow` appends a feed to a `trail`, along which `roll` takes lost partitions forward.
 //! `partners` names the trades that this may cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
@@ -23,6 +24,7 @@ mod editions;
 mod ends;
 mod epitaphs;
 mod evidence;
+mod follow;
 mod forks;
 mod format;
 mod image;
@@ -38,6 +40,7 @@ mod partners;
 mod place;
 mod registry;
 mod restore;
+mod roll;
 mod room;
 mod salvage;
 mod saved;
@@ -48,6 +51,7 @@ mod supply;
 mod survey;
 mod take;
 mod target;
+mod trail;
 mod transfers;
 mod vanished;
 mod whole;
@@ -58,6 +62,7 @@ pub use damage::Damaged;
 pub use dropping::drop_keyspace;
 pub use editions::{Editions, Publication, Stage, is_unused};
 pub use evidence::{Cause, Copies, Remnant};
+pub use follow::{Recorder, TRAIL_GROUP};
 pub use forks::Forks;
 pub use format::{Backup, Crossing, Fragment, Manifest};
 pub use import::{check_import, import};
@@ -66,6 +71,7 @@ pub use loader::Tally;
 pub use lost::{Recovery, Replacement, foresee, replace};
 pub use place::Place;
 pub use restore::restore;
+pub use roll::{Rolled, roll};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};
 pub use schedule::Series;
@@ -73,4 +79,5 @@ pub use sites::Unpinned;
 pub use survey::{Loss, Survey, survey};
 pub use take::take;
 pub use target::{Restored, Target};
+pub use trail::Trail;
 pub use vanished::find_vanished;

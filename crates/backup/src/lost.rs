@@ -406,7 +406,12 @@ async fn mend<'a>(
         };
         for number in 0..backup.manifest.segments.len() {
             let images = backup.segment(number).await?.into_iter().filter(is_best);
-            load(images.inspect(|it| partners.note(it)).collect()).await?;
+            load(
+                images
+                    .inspect(|it| partners.note(it, backup.manifest.salvaged.is_some()))
+                    .collect(),
+            )
+            .await?;
         }
     }
     let blank = |name: &Bytes| {

@@ -26,6 +26,8 @@ pub(crate) struct Partners<'a> {
     keyspace: &'a str,
     /// Each with the time until which its image is complete.
     saved: BTreeMap<Bytes, (u64, Trades)>,
+    /// Those that were rolled along a trail. They make no cut with each other.
+    rolled: Vec<Name>,
     risks: BTreeSet<String>,
 }
 
@@ -33,20 +35,24 @@ impl<'a> Partners<'a> {
     /// One that has no image has made no trade.
     pub(crate) fn new(edition: &'a str, lost: &BTreeSet<Bytes>) -> Self {
         let saved = lost.iter().map(|name| (name.clone(), <_>::default())).collect();
-        Self { keyspace: public_name(edition), saved, risks: BTreeSet::new() }
+        Self { keyspace: public_name(edition), saved, rolled: Vec::new(), risks: BTreeSet::new() }
     }
 
-    pub(crate) fn note(&mut self, image: &Image) {
+    pub(crate) fn note(&mut self, image: &Image, is_salvaged: bool) {
         let trades = image.moment.trades.clone().unwrap_or_default();
         self.saved.insert(image.name.clone(), (image.read_at_ms, trades));
         let name = Name { keyspace: self.keyspace.into(), partition: image.name.clone() };
         let mut records = Records::default();
         records.note(&name, &image.keys);
         self.risks.extend(records.of(&name).map(|it| in_doubt(&it)));
+        self.rolled.extend((is_salvaged && image.read_at_ms > 0).then_some(name));
     }
 
     /// Asks every partition that is not lost, and has a member outside a zone that is `gone`.
     pub(crate) async fn ask(mut self, admin: &Admin, gone: Option<&str>) -> Vec<String> {
+        for name in std::mem::take(&mut self.rolled) {
+            self.compare(&name, &self.saved[&name.partition].1.clone());
+        }
         let keyspaces =
             if self.saved.is_empty() { Ok(Vec::new()) } else { admin.client.keyspaces().await };
         let mut is_whole = keyspaces.is_ok();

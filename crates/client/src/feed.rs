@@ -9,6 +9,7 @@ use edgeward_api::call::Request;
 use edgeward_api::{Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Topology};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::watch::{STEP_TIMEOUT, pause};
 use crate::{Client, Operation};
@@ -28,8 +29,8 @@ pub struct Feed {
     /// The nodes that it asks, each with the receipt that it may have yet to get.
     receipts: BTreeMap<u32, Bytes>,
     polls: FuturesUnordered<BoxFuture<'static, (u32, Result<FeedResponse, Error>)>>,
-    /// The node and the receipt of the batch that the caller has.
-    given: Option<(u32, Bytes)>,
+    /// The node and the receipt of each batch that the caller has.
+    given: Vec<(u32, Bytes)>,
 }
 
 impl Client {
@@ -57,15 +58,31 @@ impl Feed {
     /// The next batch, which is never empty. The last one comes again, unless [`Self::ack`] was called.
     /// It waits out every passing failure, and is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<FeedRecord>, Error> {
-        self.given.take().into_iter().for_each(|(node, _)| self.poll(node, false));
+        std::mem::take(&mut self.given).into_iter().for_each(|(node, _)| self.poll(node, false));
+        self.take().await
+    }
+
+    /// Like [`Self::next`], with the batches that other nodes give within this time of the first.
+    pub async fn gather(&mut self, time: Duration) -> Result<Vec<FeedRecord>, Error> {
+        let (mut records, deadline) = (self.next().await?, Instant::now() + time);
+        while let Ok(more) = timeout_at(deadline, self.take()).await {
+            records.extend(more?);
+        }
+        Ok(records)
+    }
+
+    async fn take(&mut self) -> Result<Vec<FeedRecord>, Error> {
         loop {
             self.follow_topology()?;
-            let (node, result) = self.polls.next().await.expect("each node has a poll");
+            let Some((node, result)) = self.polls.next().await else {
+                assert!(!self.given.is_empty(), "each node has a poll, or has given a batch");
+                return std::future::pending().await;
+            };
             match result {
                 Ok(FeedResponse { records, receipt, .. }) => {
                     self.receipts.insert(node, Bytes::new());
                     if !records.is_empty() {
-                        self.given = Some((node, receipt));
+                        self.given.push((node, receipt));
                         return Ok(records);
                     }
                     self.poll(node, false);
@@ -82,7 +99,7 @@ impl Feed {
 
     /// Says that the last batch has been dealt with. It does not wait: [`Self::close`] does.
     pub fn ack(&mut self) {
-        if let Some((node, receipt)) = self.given.take() {
+        for (node, receipt) in std::mem::take(&mut self.given) {
             self.receipts.insert(node, receipt);
             self.poll(node, false);
         }
@@ -108,6 +125,29 @@ impl Feed {
             async move { Ok((node, answer.await?)) }
         };
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
+    }
+
+    /// For how long the oldest change has waited that the group has yet to acknowledge.
+    /// It fails if a whole zone gives no answer, since that may go on with its own writes.
+    pub async fn lag(&self) -> Result<Duration, Error> {
+        let (topology, mut answers) = (self.client.topology(), self.backlogs().await?);
+        answers.retain(|(_, it)| it.waiting_partitions.is_some());
+        for zone in topology
+            .zones
+            .iter()
+            .filter(|it| self.zones.is_empty() || self.zones.contains(&it.name))
+        {
+            let mut nodes = zone.sites.iter().flat_map(|it| &it.nodes).peekable();
+            if nodes.peek().is_some()
+                && !nodes.any(|it| answers.iter().any(|(node, _)| *node == it.id))
+            {
+                return Err(Error::new(
+                    Reason::Unreachable,
+                    format!("zone {} gives no answer", zone.name),
+                ));
+            }
+        }
+        Ok(Duration::from_millis(answers.iter().map(|(_, it)| it.lag_ms).max().unwrap_or(0)))
     }
 
     fn follow_topology(&mut self) -> Result<(), Error> {

@@ -16,6 +16,7 @@ use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{Error, ListResult, ObjectStore, ObjectStoreExt};
 
@@ -51,6 +52,16 @@ impl Place {
         let path = Path::from_absolute_path(resolve(&std::path::absolute(location)?))?;
         let store = Arc::new(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true));
         Ok(Self { store, bucket: None, path, name })
+    }
+
+    /// For a backup that is to leave no trace. It cannot be listed.
+    pub(crate) fn in_memory() -> Self {
+        Self {
+            store: Arc::new(InMemory::new()),
+            bucket: None,
+            path: Path::default(),
+            name: "(memory)".into(),
+        }
     }
 
     fn in_bucket(location: &str, variables: BTreeMap<String, String>, link: Link) -> Result<Self> {
@@ -114,12 +125,25 @@ impl Place {
 
     /// The places in the same folder, this one among them.
     pub(crate) async fn siblings(&self) -> Result<Vec<Self>> {
-        let Some(path) = self.path.parent() else { return Ok(Vec::new()) };
+        let Some(parent) = self.parent() else { return Ok(Vec::new()) };
+        parent.children().await
+    }
+
+    pub(crate) fn parent(&self) -> Option<Self> {
         let name = match self.name.strip_suffix(&format!("/{}", self.file_name())) {
             Some(folder) => folder.into(),
             None => format!("{self}/.."),
         };
-        Self { path, name, ..self.clone() }.children().await
+        Some(Self { path: self.path.parent()?, name, ..self.clone() })
+    }
+
+    /// The names of the files directly inside, in order.
+    pub(crate) async fn files(&self) -> Result<Vec<String>> {
+        let files = self.list().await.with_context(|| format!("cannot list {self}"))?.objects;
+        let mut names =
+            Vec::from_iter(files.iter().filter_map(|it| it.location.filename()).map(String::from));
+        names.sort();
+        Ok(names)
     }
 
     /// The last part of its path.

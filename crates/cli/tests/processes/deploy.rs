@@ -18,9 +18,9 @@ fn alerts_and_the_dashboard_use_only_metrics_that_exist() {
     serde_json::from_str::<serde_json::Value>(dashboard).unwrap();
     let known: Vec<_> = words_starting(&metrics, "edgeward_").collect();
     for text in [dashboard, include_str!("../../../../deploy/alerts.yml")] {
-        // The test of the schedule looks for the metrics of backups.
-        let names =
-            words_starting(text, "edgeward_").filter(|it| !it.starts_with("edgeward_backup_"));
+        // The tests of the schedule and of the recorder look for theirs.
+        let names = words_starting(text, "edgeward_")
+            .filter(|it| !it.starts_with("edgeward_backup_") && !it.starts_with("edgeward_trail_"));
         names.for_each(|name| assert!(known.contains(&name), "{name}"));
     }
 }

@@ -3,9 +3,10 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Restored, Tally, Target};
+use edgeward_backup::{Backup, Place, Restored, Tally, Target, Trail};
 use serde_json::json;
 
+use super::follow::Follow;
 use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use super::schedule::Schedule;
@@ -38,6 +39,8 @@ enum Action {
     },
     /// Keep running, back up keyspaces at an interval, and delete old backups
     Schedule(Schedule),
+    /// Keep running, and save every change of keyspaces beside their backups, for `lost restore`
+    Follow(Follow),
     /// List the backups in a location
     List { location: String },
     /// Read a whole backup, and check every checksum. It needs no cluster
@@ -92,7 +95,18 @@ impl Run for Args {
                 Ok(backups.iter().all(|it| it.manifest.is_complete()))
             }
             Action::Schedule(schedule) => schedule.run(options).await,
+            Action::Follow(follow) => follow.run(options).await,
             Action::List { location } => list(&Place::open(&location)?, output).await,
+            Action::Verify { backup } if let Some(trail) = Trail::at(&Place::open(&backup)?) => {
+                let records = trail.verify().await?;
+                match output.is_json {
+                    true => output.line(
+                        json!({ "backup": backup, "state": "verified", "records": records }),
+                    )?,
+                    false => output.line(format!("{backup} has {records} sound records."))?,
+                }
+                Ok(true)
+            }
             Action::Verify { backup } => {
                 let backup = open(&backup).await?;
                 backup.verify().await?;
@@ -184,6 +198,15 @@ pub(super) async fn open(location: &str) -> Result<Backup> {
 async fn list(root: &Place, output: &mut Output) -> Result<bool> {
     let (mut rows, mut objects) = (HEADING.to_owned(), Vec::new());
     for place in root.children().await? {
+        if let Some(trail) = Trail::at(&place) {
+            let end_ms = trail.end_ms().await?;
+            let last = end_ms.map_or("none yet".into(), relative_time);
+            rows += &format!("{place}\t\t\t\t\tfollowed; last change {last}\n");
+            objects.push(
+                json!({ "backup": place.to_string(), "state": "followed", "end_ms": end_ms }),
+            );
+            continue;
+        }
         let state = match Backup::find(place.clone()).await {
             Ok(Some(backup)) => {
                 rows += &row(&backup, "complete");

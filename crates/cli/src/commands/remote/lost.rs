@@ -1,11 +1,13 @@
 //! `edgeward lost`: what to do when a zone, or too many of its disks, are gone for good.
 
+use std::cell::OnceCell;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use edgeward_backup::{
-    Backup, Cause, Copies, Fragment, Holdings, Place, Recovery, Replacement, Saved, Survey,
+    Admin, Backup, Cause, Copies, Fragment, Holdings, Place, Recovery, Replacement, Rolled, Saved,
+    Survey,
 };
 use edgeward_client::api::{is_registry, registry_of};
 use futures_util::future::try_join_all;
@@ -13,7 +15,7 @@ use serde_json::{Value as Json, json};
 
 use super::Run;
 use super::backup::{open, show};
-use super::output::{Output, printable};
+use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use crate::connection::Options;
 
@@ -58,7 +60,7 @@ struct Subject {
     #[arg(long, default_value = "local")]
     keyspace: String,
     /// A backup of the keyspace, as `edgeward backup list` shows it. Of several, each partition
-    /// comes from the one that has it newest. A later salvage in the same folder is used too
+    /// comes from the one that has it newest. What `backup follow` and later salvages have put in the same folder is used too
     #[arg(long, value_name = "BACKUP")]
     from: Vec<String>,
     #[command(flatten)]
@@ -80,8 +82,17 @@ impl Run for Args {
         }
         let admin = pacing.connect(options).await?;
         let edition = &admin.edition(keyspace).await?;
-        let holdings = &Holdings::read(&admin, edition, &backups).await?;
-        let survey = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
+        let (with_rolled, mut holdings) =
+            (OnceCell::new(), Holdings::read(&admin, edition, &backups).await?);
+        let mut survey = edgeward_backup::survey(&admin, edition, zone, &holdings).await?;
+        let is_confirmed =
+            matches!(&self.action, Action::Restore { confirm: Some(it), .. } if it == zone);
+        if let Some(salvage) = roll(&admin, &holdings, &survey, is_confirmed).await? {
+            let all = with_rolled.get_or_init(|| [&backups[..], &[salvage]].concat());
+            holdings = Holdings::read(&admin, edition, all).await?;
+            survey = edgeward_backup::survey(&admin, edition, zone, &holdings).await?;
+        }
+        let holdings = &holdings;
         warn_of_directory(&survey);
         let mut is_whole = survey.unread.is_empty();
         match &self.action {
@@ -93,7 +104,7 @@ impl Run for Args {
                 backup.manifest.fragments.iter().for_each(|it| warn_of_fragment(&backup, it));
                 warn_of_unread(keyspace, &names(&survey.unread));
             }
-            Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
+            Action::Restore { .. } if !is_confirmed => {
                 list(&survey, holdings, output)?;
                 warn_of_risks(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
                 bail!(
@@ -124,6 +135,28 @@ impl Run for Args {
         }
         Ok(is_whole)
     }
+}
+
+/// What the trails beside the backups have beyond them.
+async fn roll(
+    admin: &Admin,
+    holdings: &Holdings<'_>,
+    survey: &Survey,
+    is_kept: bool,
+) -> Result<Option<Backup>> {
+    let Rolled { salvage, trails, broken } =
+        edgeward_backup::roll(admin, holdings, survey, is_kept).await?;
+    for (place, end_ms) in trails {
+        let last = end_ms.map_or("never".into(), relative_time);
+        eprintln!("note: {place} is used too. It was last written {last}.");
+    }
+    let keyspace = survey.keyspace().split('@').next().unwrap_or_default();
+    for name in names(&broken) {
+        eprintln!(
+            "warning: the trail lacks some changes of {keyspace}/{name}, so its later ones are not used."
+        );
+    }
+    Ok(salvage)
 }
 
 /// What a report needs of the survey that came before the recovery.

@@ -4,6 +4,8 @@ mod accept_time;
 mod backup;
 mod cluster;
 mod feed;
+mod feed_lags;
+mod follow;
 mod forks;
 mod grant;
 mod host_notes;

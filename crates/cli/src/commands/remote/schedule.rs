@@ -65,10 +65,6 @@ impl Schedule {
         let keyspaces: BTreeSet<_> = self.keyspaces.iter().collect();
         let jobs: Vec<_> =
             keyspaces.into_iter().map(|it| self.register(it, &mut registry)).collect();
-        let cannot_listen =
-            || format!("cannot listen on {} (--metrics picks another)", self.metrics);
-        let listener = TcpListener::bind(self.metrics).await.with_context(cannot_listen)?;
-        eprintln!("Metrics are at http://{}/metrics", listener.local_addr()?);
         let keep_up = async {
             loop {
                 let (apart, together): (Vec<_>, Vec<_>) =
@@ -79,11 +75,7 @@ impl Schedule {
                 tokio::time::sleep(pauses.into_iter().min().unwrap_or(self.every)).await;
             }
         };
-        tokio::select! {
-            () = keep_up => {}
-            served = axum::serve(listener, routes(registry)) => served?,
-        }
-        Ok(true)
+        serve_metrics(self.metrics, registry, keep_up).await.map(|()| true)
     }
 
     /// Keyspaces that fail together are tried apart at once, so that one cannot stop the others' backups.
@@ -154,6 +146,21 @@ impl Schedule {
 impl Job {
     fn note(&self, series: &Series) {
         self.last_complete.set((series.newest_complete_ms().unwrap_or(0) / 1000) as i64);
+    }
+}
+
+/// For as long as the `work` goes on, which begins only once it listens.
+pub(super) async fn serve_metrics(
+    address: SocketAddr,
+    registry: Registry,
+    work: impl Future<Output = ()>,
+) -> Result<()> {
+    let cannot_listen = || format!("cannot listen on {address} (--metrics picks another)");
+    let listener = TcpListener::bind(address).await.with_context(cannot_listen)?;
+    eprintln!("Metrics are at http://{}/metrics", listener.local_addr()?);
+    tokio::select! {
+        () = work => Ok(()),
+        served = axum::serve(listener, routes(registry)) => Ok(served?),
     }
 }
 

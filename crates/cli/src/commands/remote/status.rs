@@ -13,6 +13,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 
 use super::Run;
+use super::feed_lags::feed_lags;
 use super::host_notes::host_notes;
 use super::outage::refusing_partitions;
 use super::output::{Output, relative_time};
@@ -57,6 +58,7 @@ impl Run for Args {
             false => Vec::new(),
         };
         let mut problems = problems(&reports, refusing);
+        let lags = if serving > 0 { feed_lags(&client, PATIENCE).await } else { Vec::new() };
         if problems.is_empty() {
             problems.extend(match client.keyspaces().await {
                 Ok(keyspaces) => weak_directory(&topology, keyspaces),
@@ -67,6 +69,9 @@ impl Run for Args {
         problems.extend(ending_certificates(&reports));
         let mut notes = host_notes(&topology);
         notes.extend(unrenewable_certificates(&reports));
+        for (line, is_problem) in lags {
+            if is_problem { problems.push(line) } else { notes.push(line) }
+        }
         if output.is_json {
             let nodes: Vec<_> = reports.iter().map(Report::to_json).collect();
             output.line(json!({

@@ -7,6 +7,7 @@ mod damaged;
 mod drawn;
 mod editions;
 mod feeds;
+mod follow;
 mod forks;
 mod game;
 mod given_up;

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use crate::deploy::words_starting;
 use crate::support::{TestCluster, until};
 
-fn scrape(address: &str) -> String {
+pub(super) fn scrape(address: &str) -> String {
     let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut text).unwrap();
