@@ -95,8 +95,11 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
 - [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
 - [Using a host's cores](every-core.md): a second thread under load, and what a node for each core needs.
+- [When the connections get a thread of their own](parting.md): the signal for that, and what `capacity` and `stadium` then do.
+- [A start on many cores](a-start-on-many-cores.md): a million replicas in half the time.
 - [Overload](overload.md): refusing early, and taking turns.
 - [One flow control](flow-control.md): credit for each stream in place of that, and telling a stall from excess load.
+- [A hot partition's own limit](hot-partition.md): why its refusals were late, and the lock that stopped a Go client.
 - [Credit for each destination](credit-for-each-destination.md): calls for a dark zone or a dead leader hold up no others.
 - [Replies that nobody reads](unread-replies.md): why they close a connection, and refuse nobody.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
