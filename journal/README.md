@@ -115,6 +115,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.
 - [The beat](the-beat.md): turns a fixed time apart, so that savings are not spent on more turns.
+- [Quiet spare nodes](quiet-spares.md): calls for distant leaders go through the site's own, and what a slow watch would add.
 - [Steady replication in batches](batches.md): one message and one vote for many partitions, and what was left unbuilt.
 - [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.

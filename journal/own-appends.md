@@ -38,6 +38,7 @@ So the gain is not from who submits. It is from `RWF_DSYNC`, with which nobody i
 
 The log's thread submits both copies with `RWF_DSYNC`, and waits once. That is one flag, where the last row needs a log that two threads share. It is allowed in Docker, `strace` can see it, and no write outlives a killed process.
 
+- **We did not time it alone in the city.** It wakes the thread once more than the last row, so we expect about 6 µs more.
 - **Part of the saving only moves.** A kernel thread does the flush, and the lab does not count it. The machine saved 11 and 28 µs where the nodes saved 19 and 25.
 - **A disk with a volatile cache and no FUA is asked for two flushes.** The second finds nothing to write, and the kernel merges those of the city: 5,200 a second against 5,300. A disk with FUA needs none.
 - Either copy may be durable before the other, as it could before the one sync. So [recovery's argument](torn-or-damaged.md) is unchanged.
