@@ -31,6 +31,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Resending on evidence of loss](acknowledged-links.md): numbered frames in place of a timer for each partition, and what the timers had been hiding.
 - [Receivers pace snapshots](paced-snapshots.md): what that gives the bystanders of a lost zone, and what it does not. Its fixed limit for refills is overturned below.
 - [The receiver grants all snapshots](granted-snapshots.md), and a refill is written once: why a lost zone failed the others' requests. It overturns the exceptions for urgent ones.
+- [Nothing at once for a partition that nobody uses](idle-partitions.md): a wave of elections, witnesses that stay, and requests that went astray.
 - [A census by cohort, and repairs that copy last](cohort-repairs.md): what a lost disk costs, and why its messages are not sent in bulk.
 - [Failing over by cohort](cohorts.md): one pre-vote and one Prepare for thousands, and no election for a partition that nobody is using. It replaces most of the entry above.
 - [More survivors](more-survivors.md): spreading the second zone's copies doubled the p99 of `peak`, and lost.

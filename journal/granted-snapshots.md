@@ -59,7 +59,7 @@ They had one more change, below, so they do not measure that either.
 
 - **A grant for the sender's own output,** by the same rule, gained nothing that we could measure: 49 ms against 52. We dropped it.
 - **Beginning no handoff while an election's new members wait for their snapshots** should spare the busiest threads their planning every 40 ms. It passes the simulator's stories,
-  but ran only on the starved host, so it is not merged.
+  but ran only on the starved host, so it was [merged only later](idle-partitions.md).
 - **A busy partition never caught up** on a receiver whose syncs had become slow, since it took writes faster than the floor. A snapshot that follows one which came too late
   now counts for a quarter as much, each time. It stands in for Accepts, which need no grant.
 - **Holding refills for 250 ms after any backlog** slowed a wiped disk's refill. They now wait only for a lost zone's elections.

@@ -7,10 +7,9 @@ These designs were built, and are not in the product. Their commits are in main'
 | `7cb2c57b`, and `d4d416bb` with switches | [A second thread under load](every-core.md#a-second-thread-under-load) | It doubles `capacity` on four cores, but starts too early, and loses on two |
 | `135f7397` | [A node for each core](every-core.md) | It is not whole: each core takes the whole memory budget, and the SDKs cannot address one |
 | `54432db2` | [One measure of pressure](pressure.md), with fixed shares | It lost partitions in `chaos`, and was not tried again after the later changes to starved nodes |
-| `14bf0eb8` | [Short turns in an outage, and an earlier cohort](one-promise.md) | It gains in the simulator, and was never timed on real nodes |
+| `14bf0eb8` | [Short turns in an outage, and an earlier cohort](one-promise.md) | It gains in the simulator, but [lost later](idle-partitions.md#what-failed) |
 | `db324ea8` | No hints for a new disk | It was never timed |
 | `ccba71db` | Sharing a busy partition's configurations | It was never merged, and has no figures on today's code |
 | `2a321483` | [A sender that grants itself what it sends](granted-snapshots.md), and a switch for fewer handoffs | The first gained nothing. The second gave the best later p99, in one run |
-| `9f473b0f` | No handoff while an election's new members wait for their snapshots | It was never timed |
 | `ba6b54f1` | Joining all nodes' revocations when the directory is rebuilt | A rebuild already needs every node, and takes the newest catalog |
 | `78460845` | [Three mistakes in restores](editions.md) | They are there to be caught |
