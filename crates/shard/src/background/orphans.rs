@@ -3,7 +3,8 @@
 //! **Nothing is done at once for a partition that nobody uses.** Each is only given a timer, and until that fires it
 //! stays at rest in its cohort. A request does not wait for the timer: it begins the election itself.
 
-use edgeward_cluster::{Instant, View, timeouts};
+use edgeward_cluster::{Instant, TICK, View, timeouts};
+use edgeward_partition::{Partition, is_endangered};
 
 use crate::partitions::{Index, Partitions, set_timer};
 
@@ -39,4 +40,13 @@ impl Orphans {
         }
         left > 0
     }
+}
+
+/// Whether a partition that must act is such a follower. A timer may be a tick late, which one that has lost a disk
+/// does not bear if its whole wave would be shorter.
+pub(super) fn may_await_timer(partition: &Partition, view: View) -> bool {
+    let is_wave_short = timeouts::wave(view.load(view.me().node).replicas, true) < TICK;
+    let is_pressing =
+        is_wave_short && is_endangered(partition.replica().acceptor().intents(), view);
+    !partition.is_leading() && !is_pressing
 }
