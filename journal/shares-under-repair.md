@@ -33,6 +33,20 @@ The 1,228 only missed the lab's minute after the faults, and were all read back.
 **Our wrong guess** was the grant. One such build lost 2,810 where the optimised `871cc16f` lost none, and a starved node's sync waits measure its CPU. So we granted each sender 16 MiB/s there. That gained nothing, and is not merged.
 In the one slow spell that we probed, most of the waiting replicas were `regional`, had no leader, and abstained for want of reports.
 
+## A longer quantum on a starved node
+
+The story of a zone with one turn a second lost 14 partitions of 1,500 once this work and others' had met. It had been at the edge. Partitions lost, by the time between turns:
+
+| | 1,000 ms | 1,050 | 1,100 | 1,200 |
+|---|--:|--:|--:|--:|
+| a quantum of at most 300 ms | 14 | 30 | 17 | 41 |
+| half as much again for the backlog, or twice as many handoffs | 14 | 30 | 17 | 41 |
+| twice the share for placement | 0 | 25 | 17 | 41 |
+| twice the share for elections | 0 | 0 | 2 | 30 |
+| **at most 400 ms** | 0 | 0 | 6 | 6 |
+
+With work in every class, repairs can now take 1.5 s of a turn, where the longest margin is 2 s. `chaos` has not run with that.
+
 ## Short turns on a node that has a core
 
 A quantum was as long as the time between two quanta. A repair's own messages fill that time, so turns grew until they met the limit. Three nodes with 100,000 partitions had eight cores, and one was wiped beside 1,000 other writes a second. Each row is one run.

@@ -14,7 +14,7 @@ use super::{Class, Left};
 const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
 /// The most for the work of repairs, while those come first. A starved node's input alone takes so long
 /// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
-const LONGEST_FOR_REPAIRS: Duration = ms(300);
+const LONGEST_FOR_REPAIRS: Duration = ms(400);
 /// The most for work that gives way to clients. The messages that it sends cost this node and its peers
 /// several times as much again.
 const LONGEST_FOR_UNAWAITED: Duration = ms(8);
