@@ -38,24 +38,33 @@ The gate was that the stripes run twice as fast on three threads. `write_cost`, 
 That is 1.8 times, just short. The same work costs a quarter more across cores, and eight stripes on three threads allow only 2.67 times. Hence twelve.
 We had guessed that keeping a stripe on one core would help. It did not, since 10,000 partitions fit no core's cache.
 
-Real nodes, with `capacity`'s uneven puts at a fixed rate and disks in memory. Each figure is one run of 5 or 6 s. Connections are apart in all of them.
+Three nodes of four cores, with `capacity`'s uneven puts at a fixed rate for 5 s, and disks in memory. A plain release build on a quiet machine, three rounds in turn:
 
-| writes a second offered | with no waves: p50 / p99 in ms; µs a write | with waves |
+| offered a second | with no waves: p99 in ms | µs a write | with waves: p99 | µs a write |
+|---|---|---|---|---|
+| 150,000 | 19.7, 19.2, 45.3 | 32 to 35 | 13.4, 18.1, 20.1 | 40 to 46 |
+| 200,000 | 1,352, 1,958, 146 | 23 to 27 | 25.7, 34.6, 26.8 | 37 to 39 |
+| 300,000 | it took 249,000, 262,000 and 228,000, and failed many | 19 to 21 | 49, 143, 82. In the second, 2,576 requests failed | 29 |
+
+In one earlier run of the steps, the p99 stayed under 15 ms up to 148,000, and the most was 325,000 at 24.3 µs. **So 300,000 is taken, but not within 15 ms, and each write costs a quarter to a half more CPU.**
+Part of that is the helpers, and part is that shorter turns share less.
+
+With three cores a node on a busy host, in single runs of 6 s:
+
+| offered a second | with no waves: p50 / p99 in ms; µs a write | with waves |
 |---|---|---|
-| four cores a node, quiet machine: 200,000 | 54 / 3,097; 24 | 11.3 / 34; 39 |
-| 300,000 | it took 203,000 | 22.5 / 58; 28.6. None failed |
-| three cores a node, busy host: 130,000, twice | 9.1 / 16.3; 31.8 and 9.3 / 17.7; 30.6 | 8.8 / 17.2; 35.5 and 8.8 / 16.5; 35.7 |
+| 130,000, twice | 9.1 / 16.3; 31.8 and 9.3 / 17.7; 30.6 | 8.8 / 17.2; 35.5 and 8.8 / 16.5; 35.7 |
 | 175,000 | 10.8 / 43; 26.2 | 10.5 / 23; 30.7 |
 | the usual mix, 60,000 and as many reads | 11.1 / 139; 69 | 9.9 / 24; 80 |
 | the same at 90,000 | it took 78,000 | it took 80,000 |
 
-On the quiet machine the steps kept a p99 under 15 ms up to 148,000, and the most was 325,000 at 24.3 µs. **So 300,000 is taken, but not within 15 ms, and a write costs no less.**
-Below the knee, waves add about a sixth to the CPU and gain nothing.
+Below the knee, waves only cost CPU.
 
 | tried | result |
 |---|---|
 | A wave only from 400 or 800 calls | At 130,000 that saves the extra CPU. At 175,000 the p99 was 47 and 62 ms, against 23. |
 | Three threads on three cores | More at saturation (228,000 against 194,000), and a worse p99 below it (20 and 23 ms against 17). So one core is left to the connections. |
+| Four locks for each of the allocator's sizes, or larger caches for each thread | At 300,000 the p99 was 60, 385 and 47 ms, or 35, 121 and 89. Neither stands out. |
 | Look-ups in a loop of their own, and prefetching the requests that the join answers | The samples moved to another function. It gained under 1%, and was dropped. |
 
 Saves in waves were not measured alone. They were 9% of the node's thread in `write_cost`.
