@@ -75,3 +75,4 @@ The new timing also showed an old stall of 5 s. A starved candidate's Prepare ar
 - An idle leader that has lost its second zone is still rescued at once.
 - With one more step in each pass of the census, `a_long_dip_leaves_no_request_unanswered` left 105 requests unanswered. The step is gone, but the weakness that it showed is not traced.
 - `a_node_that_is_late_with_its_own_work_serves_its_clients_while_it_repairs` depends on timing: it loses each frame that has a Declare, which can be all of a starved leader's. Elections that came a tick later showed that.
+- `a_former_group_that_has_gone_back_never_serves_and_learns_of_the_move` failed under one timing. A deleted name was written again through the zone whose three disks were all old. It was created there, could not elect, was cancelled, and was created there again. That is not mended.
