@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,13 +64,15 @@ func (l *ledger) bounds(item *pb.Item) provisional {
 	return l.provisional[revision{string(item.GetKey()), item.GetVersion()}]
 }
 
+// isDue holds a provisional deadline to its time to live, since the clock that gave it may have been fast or slow.
 func (l *ledger) isDue(item *pb.Item, now time.Duration) bool {
-	return item.GetExpiresAtMs() != 0 && max(item.GetExpiresAtMs(), l.bounds(item).earliest) <= record.UnixMs(now+Skew)
+	return item.GetExpiresAtMs() != 0 && cmp.Or(l.bounds(item).earliest, item.GetExpiresAtMs()) <= record.UnixMs(now+Skew)
 }
 
-// keepsDeadline allows a provisional deadline to have moved later, within its bounds.
+// keepsDeadline allows a provisional deadline to have moved within its bounds.
 func (l *ledger) keepsDeadline(was *pb.Item, atMs uint64) bool {
-	return atMs == was.GetExpiresAtMs() || atMs > was.GetExpiresAtMs() && atMs <= l.bounds(was).latest
+	bounds := l.bounds(was)
+	return atMs == was.GetExpiresAtMs() || bounds.ttl != 0 && bounds.earliest <= atMs && atMs <= bounds.latest
 }
 
 // same compares an item that was read with what the watcher was told.

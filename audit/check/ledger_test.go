@@ -58,10 +58,18 @@ func TestLedgers(t *testing.T) {
 		item.ExpiresAtMs = proto.Uint64(uint64(int64(*item.ExpiresAtMs) + ms))
 	}
 	unagreed := Clocks{{End: time.Second}}
+	fast := func(s *ledgerStory) {
+		s.clocks = unagreed
+		s.changes[0].Edits[1].ExpiresAtMs = proto.Uint64(*s.changes[0].Edits[1].ExpiresAtMs + 590_000)
+		s.changes[1].Edits[1].ExpiresAtMs = s.changes[0].Edits[1].ExpiresAtMs
+	}
 	plant(t, newLedgerStory, func(v *Verdict, s *ledgerStory) { Ledger(v, s.Partition, s.clocks) }, []spoiled[ledgerStory]{
 		{"a provisional deadline moves later", sound, func(s *ledgerStory) { s.clocks = unagreed; move(s, 1000) }},
 		{"it moves an hour later", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, 3_600_000) }},
 		{"it moves earlier", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, -1000) }},
+		{"a fast clock's deadline moves back to its time to live", sound, fast},
+		{"it moves back further", OneValue, func(s *ledgerStory) { fast(s); move(s, -1000) }},
+		{"its key expires before its time to live", Expiry, func(s *ledgerStory) { fast(s); early(s) }},
 		{"a final one moves later", OneValue, func(s *ledgerStory) { move(s, 1000) }},
 		{"a slow clock's deadline is acted on", Expiry, func(s *ledgerStory) {
 			early(s)
