@@ -4,7 +4,6 @@ These designs were built, and are not in the product. Their commits are in main'
 
 | last commit | design | why it is not shipped |
 |---|---|---|
-| `7cb2c57b`, and `d4d416bb` with switches | [A second thread under load](every-core.md#a-second-thread-under-load) | It doubles `capacity` on four cores, but starts too early, and loses on two |
 | `135f7397` | [A node for each core](every-core.md) | It is not whole: each core takes the whole memory budget, and the SDKs cannot address one |
 | `54432db2` | [One measure of pressure](pressure.md), with fixed shares | It lost partitions in `chaos`, and was not tried again after the later changes to starved nodes |
 | `14bf0eb8` | [Short turns in an outage, and an earlier cohort](one-promise.md) | It gains in the simulator, but [lost later](idle-partitions.md#what-failed) |
@@ -13,3 +12,8 @@ These designs were built, and are not in the product. Their commits are in main'
 | `2a321483` | [A sender that grants itself what it sends](granted-snapshots.md), and a switch for fewer handoffs | The first gained nothing. The second gave the best later p99, in one run |
 | `ba6b54f1` | Joining all nodes' revocations when the directory is rebuilt | A rebuild already needs every node, and takes the newest catalog |
 | `78460845` | [Three mistakes in restores](editions.md) | They are there to be caught |
+| `08e51c4e`, `d036625d` | Switches for [parting](parting.md) and for [waves](waves.md) | They are for measuring |
+| `4cff5549` | A thread that submits what the node reaps, and switches for appends | A ring blocks its caller on ext4 with a journal |
+| `0aa2eaa5` | Watching spare nodes closely only while their zone has trouble | It has not met the whole suite |
+| `8df02395`, and `e641e0a2` with switches | [A window that grows slowly](slow-spells.md) | A stock of blank segments took its place |
+| `c566cda5`, `210b5ada`, `78227a56` | Probes for [idle partitions](idle-partitions.md#what-failed) | They are for measuring |
