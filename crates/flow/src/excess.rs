@@ -173,6 +173,9 @@ impl Excess {
         if !is_behind {
             self.kept_up_us = now_us;
         }
+        if is_hot && !has_slowed && !stood_still {
+            self.excused_until_us = self.excused_until_us.min(now_us - 1);
+        }
         let is_excused =
             now_us <= self.excused_until_us && now_us - self.kept_up_us <= LONGEST_STALL_US;
         let is_outrun = is_behind && !is_excused;
@@ -282,6 +285,7 @@ mod tests {
     #[test]
     fn a_recovery_is_no_excuse_for_a_hot_partition() {
         assert_eq!(flood(1, true, &[(60, 20); 4]), "..xx");
+        assert_eq!(flood(1, true, &[(60, 2), (60, 20), (60, 20), (60, 20)]), "..xx");
         assert_eq!(flood(2, true, &[(60, 20); 4]), "....");
         assert_eq!(flood(1, true, &[(6, 2); 4]), "....");
     }
