@@ -69,6 +69,11 @@ impl Parting {
                 None
             }
         };
+        if APART.swap(self.are_apart(), std::sync::atomic::Ordering::Relaxed) != self.are_apart() {
+            use std::io::Write;
+            let mut file = std::fs::OpenOptions::new().append(true).create(true).open("/dev/shm/plog").unwrap();
+            file.write_all(format!("{} {}\n", std::process::id(), u8::from(self.are_apart())).as_bytes()).ok();
+        }
         match self.setting {
             Threads::ByLoad => self.judge(per_second, load, has_spare_cores),
             Threads::Apart => {}
@@ -84,7 +89,7 @@ impl Parting {
             }
             None => {
                 let would_gain = |it: Load| {
-                    it.busy_us > MOST_BUSY_US && it.waiting_percent < SPARE_CORES_PERCENT
+                    it.busy_us > knob("BUSY", MOST_BUSY_US) && it.waiting_percent < SPARE_CORES_PERCENT
                 };
                 (load.is_some_and(would_gain) && has_cores(), PERIODS_TO_PART)
             }
@@ -95,6 +100,11 @@ impl Parting {
             self.parted_at_per_second = (!self.are_apart()).then_some(per_second);
         }
     }
+}
+
+pub(super) static APART: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+pub(super) fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 impl Load {
