@@ -245,15 +245,19 @@ func (d *dispatcher) route(now time.Time, c *call) {
 }
 
 // approach gives the way to the leader of the call's partition, and the node to ask: that leader, or
-// else its successor. A backlog is left to spread over the nearest nodes, since the successor has
-// elections to win. The link is nil then, and for a node in another zone.
+// else a stand-in. That is its successor, or for a distant leader the site's own, which is awake
+// anyway. A backlog is left to spread over the nearest nodes, and the link is nil then.
 func (d *dispatcher) approach(c *call) (way, *link) {
 	leader, successor, known := d.leaders.get(c.hash)
 	if l := d.routes.home[leader]; known && l != nil && l.standing() <= slow {
 		return wayDirect, l
 	}
 	if zone, exists := d.routes.zones[leader]; known && exists {
-		if l := d.routes.home[successor]; l != nil && l.stream != nil && l.stream.isClear() {
+		l := d.routes.home[successor]
+		if l == nil && d.routes.home[leader] == nil {
+			l = d.routes.siteLeader
+		}
+		if l != nil && l.stream != nil && l.stream.isClear() {
 			return zone, l
 		}
 		return zone, nil

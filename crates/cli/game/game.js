@@ -2,7 +2,7 @@
 var at=new TextEncoder,Cs=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),ht=56320,ct=/([\udc80-\udcff])/u;function E(s){
 if(typeof s=="string")return s;try{return Cs.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:ht+t)).join(
 "")}}function dt(s){if(typeof s!="string")return s;if(!ct.test(s))return at.encode(s);let e=s.split(ct);return Uint8Array.
-from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-ht:[...at.encode(t)]))}var G=new Uint8Array;var R={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},ft={unknown:0,retry:1,refused:2},Q={put:0,
+from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-ht:[...at.encode(t)]))}var G=new Uint8Array;var T={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},ft={unknown:0,retry:1,refused:2},Q={put:0,
 deleted:1,partition_deleted:2},q={unspecified:0,overloaded:1,not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,
 unreachable:6,too_many_connections:7,not_placed:8,bad_token:10,token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,
 no_such_partition:21,no_such_site:22,no_such_route:23,keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,
@@ -117,9 +117,9 @@ timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){r
 abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placement")){let t=e.fate==="unknown"?"":
 "; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+t,requestId:n}}else e.fate===
 "unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(new l(e))}get#o(){return this.
-serial*$e+this.#i%$e}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Y=s=>({test:"exists",key:s,exists:!0}),T=s=>({test:"exists",key:s,exists:!1});function _t(s,e,t){return{test:"versio\
+serial*$e+this.#i%$e}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var Y=s=>({test:"exists",key:s,exists:!0}),I=s=>({test:"exists",key:s,exists:!1});function _t(s,e,t){return{test:"versio\
 n",key:s,is:e,operand:t}}function O(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var W=s=>({kind:"remove",key:s}),kt=(s,e)=>({kind:"add",
-key:s,delta:e});var re=0,bn=1,V=2,vn=5,An=10,bt=4096,Rn=1<<18,Tn=/[\ud800-\udfff]/u,I=class{#e=new Uint8Array(bt);#t=0;get length(){return this.#t}uint(e,t){
+key:s,delta:e});var re=0,bn=1,V=2,vn=5,An=10,bt=4096,Rn=1<<18,Tn=/[\ud800-\udfff]/u,C=class{#e=new Uint8Array(bt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
 ore`);return this.#i(e,re),this.#n(t),this}uint32(e,t){return t===void 0?this:this.uint(e,Math.min(t,4294967295))}bool(e,t){
 return t===void 0?this:this.uint(e,t?1:0)}uint64(e,t){if(t===void 0)return this;if(BigInt.asUintN(64,t)!==t)throw new RangeError(
@@ -137,7 +137,7 @@ e}clear(){this.#t=0,this.#e.length>Rn&&(this.#e=new Uint8Array(bt))}#s(e,t){if(t
 e,V),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
 this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*An),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},De=new I;function X(s){return De.clear(),s(De),De.take()}var $=class{#e;#t=0;#s;#i=-1;#n=re;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},De=new C;function X(s){return De.clear(),s(De),De.take()}var $=class{#e;#t=0;#s;#i=-1;#n=re;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
 e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
@@ -150,7 +150,7 @@ uint();else if(this.#n===V)this.#o(this.uint());else if(this.#n===bn)this.#o(8);
 "a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
 e,this.#t-e}};function vt({name:s,...e}){return X(t=>gt(t,{...e,partition:s}))}function At(s){let{partition:e,...t}=xt(new $(s));return{
 ...t,name:e}}var ce="~transfer/out/",oe="~transfer/in/";async function Rt(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[Y(oe+n),
-T(e)],c=await ae(r.transact([W(oe+n),O(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await ae(
+I(e)],c=await ae(r.transact([W(oe+n),O(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await ae(
 i.delete(ce+n,t)),c?void 0:"destination_finished")}async function Tt(s,e){let t=0;for await(let{id:n,record:i}of Ue(s,oe,
 e)){let r=s.sibling(i);if((await ae(r.get(i.key,e)))?.version===i.version)continue;let a=r.get(ce+n,e).then(c=>!c);await ae(
 a)&&(await s.delete(oe+n,e),t++)}return t}async function*Ue(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
@@ -171,10 +171,10 @@ l nor its receipt";throw new l({reason:"request_id_expired",fate:"unknown",messa
 {ttlMs:Cn}),o={when:[Y(B+this.id)],do:[W(B+this.id),r]};return $t(this.source,o,e,Nt(t,this.value),i)}};async function It(s,e,t,n){
 let i=await s.get(e,n).catch(ze("not_begun"));if(!i)throw new D("missing");await Ot(s,Pt(i),t,Nt(n.as??i.key,i.value),n)}
 async function Ct(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:E(n.as??e.key),value:Uint8Array.
-from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=Pt(e);return o.when.push(T(B+i),T(He+i)),o.do.push(O(B+i,vt(r))),
-await Ot(s,o,t,{when:[T(r.key)],do:[]},n),new he(i,s,r)}async function Lt(s,e){let[t,n]=[[],de(e)];for(let i of[ce,B])for await(let{
+from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=Pt(e);return o.when.push(I(B+i),I(He+i)),o.do.push(O(B+i,vt(r))),
+await Ot(s,o,t,{when:[I(r.key)],do:[]},n),new he(i,s,r)}async function Lt(s,e){let[t,n]=[[],de(e)];for(let i of[ce,B])for await(let{
 id:r,record:o}of Ue(s,i,n))t.push(new he(r,s,o));return t}function qt(s,e){return Tt(s,de(e))}function Pt({key:s,version:e}){
-return{when:[Y(s),_t(s,"==",e)],do:[W(s)]}}function Nt(s,e){return{when:[T(s)],do:[O(s,e)]}}async function Ot(s,e,t,n,i){
+return{when:[Y(s),_t(s,"==",e)],do:[W(s)]}}function Nt(s,e){return{when:[I(s)],do:[O(s,e)]}}async function Ot(s,e,t,n,i){
 let r=await $t(s,e,t,n,de(i)).catch(o=>ze(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new D(r.
 failedCondition<e.when.length?"missing":"occupied")}function $t(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
 [{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var de=({signal:s,
@@ -187,7 +187,7 @@ try{let i=await Ge(s,e,r=>Ut(s,t,r));n=0,yield i;for await(let{through:r,changes
 0&&(i={version:r,items:Dt(new Map(i.items),o)},yield i)}catch(i){if(!P(i,"changes_gone")||n===$n)throw i}}function Dt(s,e){
 for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="deleted"?s.delete(t.key):s.clear();return s}
 async function Ut(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof l&&n.fate!=="refused")||n.reason==="abo\
-rted")throw n}await s.pause(Nn,e)}}var Dn=(8<<20)-128,Un=65472,Hn={"==":R.equal,"!=":R.not_equal,"<":R.less,"<=":R.less_or_equal,">":R.greater,">=":R.greater_or_equal};
+rted")throw n}await s.pause(Nn,e)}}var Dn=(8<<20)-128,Un=65472,Hn={"==":T.equal,"!=":T.not_equal,"<":T.less,"<=":T.less_or_equal,">":T.greater,">=":T.greater_or_equal};
 function x(s){let e=X(t=>ee(t,s));if(e.length>Dn)throw new l(M("request_too_large",`${e.length} bytes are too many`));return e}
 var Ht=({keyspace:s,name:e},t)=>x({get:{keyspace:s,partition:e,key:t}}),Ke=({keyspace:s,name:e},t,n,i)=>x({scan:{keyspace:s,
 partition:e,limit:n,reverse:i,...Ye(t)}}),zt=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,...Ye(t)}}),Ft=({
@@ -278,7 +278,7 @@ e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},!0)}judge(e,
 Math.min(t,e-this.#n.since);let i=this.#d(e),r=n?3e3:0,o=_.None;return i>=2e3+r?o=_.Dead:i>=120+r?o=_.Silent:i>=4+this.#e/
 2&&(o=_.Stalled),o>this.#t?this.#t=o:void 0}#d(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#u(e,t){if(t===
 "part")return 100;let{least:n,most:i}=Jn[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var ei=16<<20;function gs(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var ti=gs(q),si=gs(ft),we=class{#e;read(e){
-let t=ps(e);if(!t.part)return t;let n=(this.#e??=new I).raw(t.part.bytes);if(n.length>ei)throw new RangeError("a batch i\
+let t=ps(e);if(!t.part)return t;let n=(this.#e??=new C).raw(t.part.bytes);if(n.length>ei)throw new RangeError("a batch i\
 s too large");return t.part.isLast?ps(n.take()):void 0}};function ps(s){let e=yt(new $(s)),{callLimit:t,destinationLimit:n,
 maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:h}=e,u={callLimit:t,destinationLimit:n,maxWaitMs:i,
 minTimeMs:r,avoid:o,slow:a},f={replies:e.replies.map(ni),advice:u,catalogVersion:c,pong:d,receiving:h};return e.part.length>
@@ -315,7 +315,7 @@ t}countAwaited(e,t){let n=this.#s(e)+t;n>0?this.#e.set(e,n):this.#e.delete(e)}ho
 new z(n=>n.route.name);this.#t.set(e.destination,t),t.push(e)}release(e){for(let[t,n]of this.#t)if(!(this.#s(t)>=e))return this.#t.
 delete(t),n.size>1&&this.#t.set(t,n),n.shift()}delete(e){let t=this.#t.get(e.destination);t?.delete(e),t?.size===0&&this.#t.
 delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var di=65536,ui=262144,fi=20,ms={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},S={Good:0,Slow:1,
-Avoided:2,Unreachable:3},Ee=class{node;keepalive;#e;#t;#s=new I;#i=new Me;#n=new z(e=>e.route.name);#r=new Set;#o=0;#a=ms;#h=0;#c=0;#d=-1/0;constructor(e,t,n,i){
+Avoided:2,Unreachable:3},Ee=class{node;keepalive;#e;#t;#s=new C;#i=new Me;#n=new z(e=>e.route.name);#r=new Set;#o=0;#a=ms;#h=0;#c=0;#d=-1/0;constructor(e,t,n,i){
 this.node=e,this.keepalive=n,this.#e=t,this.#t=i}get standing(){return this.#a===ms||this.keepalive.suspicion>=_.Silent?
 S.Unreachable:this.#a.avoid?S.Avoided:this.#a.slow?S.Slow:S.Good}get isStalled(){return this.keepalive.suspicion!==_.None}get isInExcess(){
 return this.#a.maxWaitMs>0}get hasRoom(){return this.#i.holdsNone&&this.#u}get isIdle(){return this.#r.size===0&&!this.#l}get awaited(){
@@ -334,31 +334,32 @@ minTimeMs===0||t.hasTimeLeft(e,this.#a.minTimeMs)}#g(e){return this.#n.leading(e
 beginAttempt(e,this.node,this.keepalive.roundTripMs);ns(this.#S(n.request.length),n),this.#h++,this.#r.add(t),this.#i.countAwaited(
 t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.length,this.#w),this.#t.set(t,t.overdueAt(
 e+this.keepalive.uploadMs))}#S(e){return this.#s.length+e>di&&this.#M(),this.#s.length===0&&queueMicrotask(()=>this.#M()),
-this.#s}#M(){this.#s.length>0&&this.#e.send(rs(this.#s,this.#c).take())}};var C=2,li=3,pi=3e3,gi=20,mi=500,wi=100,ws=3,Qe=s=>s.stream?.standing??S.Unreachable,_e=s=>Qe(s)<=S.Slow,ke=class{#e;#t;#s=new Map;#i=[];#n=C;#r=[];#o=0;#a;#h=new Map;constructor(e,t){
+this.#s}#M(){this.#s.length>0&&this.#e.send(rs(this.#s,this.#c).take())}};var R=2,li=3,pi=3e3,gi=20,mi=500,wi=100,ws=3,Qe=s=>s.stream?.standing??S.Unreachable,_e=s=>Qe(s)<=S.Slow,ke=class{#e;#t;#s=new Map;#i=[];#n=R;#r=[];#o=0;#a;#h=new Map;constructor(e,t){
 this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=yi(t,n,c=>r(c)?-1:this.#e.random());
 this.#s=new Map,this.#h=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},h)=>({links:c.map(f=>{let g=r(f)?i.get(f.id):{node:f,
 tier:h,since:e,failures:0};return g.tier=h,this.#s.set(f.id,g),g}),roundTripMs:d})),this.#c(Math.min(this.#n,o.length)),
-this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#l(e,c))}closeAll(e){return this.#c(C),
+this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#l(e,c))}closeAll(e){return this.#c(R),
 this.#o=e,this.#a=void 0,[...this.#s.values()].flatMap(t=>this.#l(e,t))}close(e,t,n){let i=this.#s.get(t),{failures:r}=i,
 [o]=this.#l(e,i),a=Math.min(gi*2**r,mi);i.since=e+A(this.#e,a),i.failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.
 get(e)?.stream}get streams(){return this.#r.map(e=>e.stream).filter(e=>e!==void 0)}get bestStanding(){return Math.min(S.
 Unreachable,...this.#r.map(Qe))}get isSettled(){let e=this.#r;return e.some(_e)&&!e.some(t=>t.socket&&!t.stream)}get siteLeader(){
-return this.#a}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<C&&_e(t))return"direct";let n=this.#h.get(e);return n?`zone ${n.
-zone}`:"unknown"}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#a=e)}isZoneStarved(e){let t=this.#r.filter(n=>n.tier<C);
-return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){let r=n===void 0?void 0:this.#s.get(
-n)?.node.site,o,a=1/0,c=h=>{if(!_e(h)||i?.(h.stream)===!1)return!1;let u=(h.node.id===n?8:0)+(h.tier>=C?4:0)+(Qe(h)===S.
-Slow?2:0)+(h.node.site===r?1:0);return u<a&&(o=h.stream,a=u),u===0},d=t===void 0?void 0:this.#s.get(t);if(d&&d.tier<C&&c(
-d))return o;for(let{links:h}of this.#i.slice(0,this.#n))if(h.some((u,f)=>c(h[(e+f)%h.length])))break;return o}maintain(e,t){
-this.#d(e);for(let n of this.#r)if(!n.socket)e>=n.since&&this.#u(e,n);else if(!n.stream){if(n.since=Math.min(e,n.since+t),
-e-n.since<pi)continue;this.close(e,n.node.id,y("unreachable",`${n.node.url} did not answer`))}}#c(e){this.#n=e,this.#r=this.#i.
-slice(0,e).flatMap(t=>t.links)}#d(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(_e));if(n<0){let i=wi+
-ws*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#c(this.#n+1),this.#o=
-e)}else if(this.#n>Math.max(C,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#l(e,i);this.#c(this.#n-
-1)}}#u(e,t){let{id:n,url:i}=t.node,r=f=>this.close(this.#e.now(),n,f),o=f=>r(y("unreachable",`${i}: ${f}`)),a=f=>(...g)=>{
-t.socket===u&&f(...g)},c=new we,d=()=>t.stream&&this.#t.onHeard(t.stream),h=f=>{let g;try{g=c.read(f)}catch(m){return o(
-m)}if(!g)return d();if(g.error)return r(g.error);this.#t.onHeard(t.stream??=this.#f(t,u),g)},u;try{u=this.#e.open(`${i.replace(
-/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>u.send(this.#t.hello())),onBytes:a(d),onMessage:a(h),onClose:a(o)})}catch(f){
-return o(f)}t.socket=u,t.since=e}#f(e,t){let n=this.#e.now(),i=(n-e.since)/(2*ws),r=new me(n,Math.max(this.#i[e.tier].roundTripMs,
+return this.#a}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<R&&_e(t))return"direct";let n=this.#h.get(e);return n?`zone ${n.
+zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.tier??1/0)<R,i=n(e)||n(t)?t:this.#a;return i===void 0?void 0:this.
+stream(i)}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#a=e)}isZoneStarved(e){let t=this.#r.filter(n=>n.tier<R);return 2*
+t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){let r=n===void 0?void 0:this.#s.get(n)?.node.
+site,o,a=1/0,c=h=>{if(!_e(h)||i?.(h.stream)===!1)return!1;let u=(h.node.id===n?8:0)+(h.tier>=R?4:0)+(Qe(h)===S.Slow?2:0)+
+(h.node.site===r?1:0);return u<a&&(o=h.stream,a=u),u===0},d=t===void 0?void 0:this.#s.get(t);if(d&&d.tier<R&&c(d))return o;
+for(let{links:h}of this.#i.slice(0,this.#n))if(h.some((u,f)=>c(h[(e+f)%h.length])))break;return o}maintain(e,t){this.#d(
+e);for(let n of this.#r)if(!n.socket)e>=n.since&&this.#u(e,n);else if(!n.stream){if(n.since=Math.min(e,n.since+t),e-n.since<
+pi)continue;this.close(e,n.node.id,y("unreachable",`${n.node.url} did not answer`))}}#c(e){this.#n=e,this.#r=this.#i.slice(
+0,e).flatMap(t=>t.links)}#d(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(_e));if(n<0){let i=wi+ws*t.roundTripMs,
+r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#c(this.#n+1),this.#o=e)}else if(this.#n>
+Math.max(R,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#l(e,i);this.#c(this.#n-1)}}#u(e,t){let{
+id:n,url:i}=t.node,r=f=>this.close(this.#e.now(),n,f),o=f=>r(y("unreachable",`${i}: ${f}`)),a=f=>(...g)=>{t.socket===u&&
+f(...g)},c=new we,d=()=>t.stream&&this.#t.onHeard(t.stream),h=f=>{let g;try{g=c.read(f)}catch(m){return o(m)}if(!g)return d();
+if(g.error)return r(g.error);this.#t.onHeard(t.stream??=this.#f(t,u),g)},u;try{u=this.#e.open(`${i.replace(/^http/,"ws")}\
+/v1/stream`,"edgeward.v1",{onOpen:a(()=>u.send(this.#t.hello())),onBytes:a(d),onMessage:a(h),onClose:a(o)})}catch(f){return o(
+f)}t.socket=u,t.since=e}#f(e,t){let n=this.#e.now(),i=(n-e.since)/(2*ws),r=new me(n,Math.max(this.#i[e.tier].roundTripMs,
 i));return e.failures=0,new Ee(e.node.id,t,r,this.#t.timers)}#l(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
 stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function yi(s,e,t){let n=s.zones.find(a=>a.sites.includes(
 e));if(!n)throw new l(M("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
@@ -384,7 +385,7 @@ g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing
 now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,xs);this.#s.closeAll(this.#e.now())}#l(e,t,n){
 if(this.#r.onTick(e),n)for(let r of this.#i.takeDue(e))this.#v(e,r);let i=e<this.#f||this.#s.isZoneStarved(e);for(let r of this.#s.
 streams)this.#I(e,r,t,i);this.#s.maintain(e,t)}#w(e){let t=this.#h.get(e.route.name);if(t===void 0)return;let n=t&65535;
-if(this.#s.wayTo(n)==="direct")return n;let i=this.#s.stream(t>>>16);return i?.hasRoom&&!i.isStalled?i.node:n}#y(e){if(e.
+if(this.#s.wayTo(n)==="direct")return n;let i=this.#s.standIn(n,t>>>16);return i?.hasRoom&&!i.isStalled?i.node:n}#y(e){if(e.
 kind==="watch")return"watch";let t=this.#h.get(e.route.name);return t===void 0?"unknown":this.#s.wayTo(t&65535)}#g(e,t){
 t.destination=`${this.#y(t)}/${t.route.keyspace}`;let n=this.#w(t)??this.#s.siteLeader,i=this.#s.choose(t.route.hash,n,t.
 leaving);if(!i){t.place="parked",this.#a.add(t),this.#i.set(t,t.cutoff);return}return i.isStalled&&i.hasRoom&&(i=this.#S(

@@ -92,11 +92,12 @@ namespace Edgeward.Dispatch
             if (_links.TryGetValue(node, out Link link) && link.Tier == 0) _siteLeader = node;
         }
 
-        /// <summary>A lost leader's successor has elections to win, so a backlog is left to the nearest nodes.</summary>
+        /// <summary>A successor stands in for a lost leader, and the site's for a distant one. A backlog is left to the nearest nodes.</summary>
         public int LikelyLeader(int leader, int successor)
         {
-            if (WayTo(leader) == Destinations.Direct || !_links.TryGetValue(successor, out Link link)) return leader;
-            return link.IsUsable && !link.Stream.IsStalled && link.Stream.HasRoom ? successor : leader;
+            int standIn = IsHome(leader) || IsHome(successor) ? successor : _siteLeader ?? -1;
+            if (WayTo(leader) == Destinations.Direct || !_links.TryGetValue(standIn, out Link link)) return leader;
+            return link.IsUsable && !link.Stream.IsStalled && link.Stream.HasRoom ? standIn : leader;
         }
 
         public int WayTo(int leader)
@@ -161,6 +162,8 @@ namespace Edgeward.Dispatch
 
         private static List<NodeStream> Reset(IEnumerable<Link> links) =>
             links.Select(link => link.Reset()).Where(stream => stream != null).ToList();
+
+        private bool IsHome(int node) => _links.TryGetValue(node, out Link link) && link.Tier < HomeTiers;
 
         private void SetReach(double now, int reach)
         {

@@ -171,8 +171,8 @@ export class Dispatcher {
     if (hint === undefined) return undefined;
     const leader = hint & 0xffff;
     if (this.#links.wayTo(leader) === "direct") return leader;
-    const successor = this.#links.stream(hint >>> 16);
-    return successor?.hasRoom && !successor.isStalled ? successor.node : leader;
+    const standIn = this.#links.standIn(leader, hint >>> 16);
+    return standIn?.hasRoom && !standIn.isStalled ? standIn.node : leader;
   }
 
   #wayOf(call: Call): string {

@@ -139,6 +139,13 @@ export class Links {
     return node ? `zone ${node.zone}` : "unknown";
   }
 
+  /** The successor's stream, or for a distant leader the site leader's, which is awake anyway. */
+  standIn(leader: number, successor: number): Stream | undefined {
+    const isHome = (node: number) => (this.#links.get(node)?.tier ?? Infinity) < HOME_TIERS;
+    const node = isHome(leader) || isHome(successor) ? successor : this.#siteLeader;
+    return node === undefined ? undefined : this.stream(node);
+  }
+
   noteLeader(node: number): void {
     if (this.#links.get(node)?.tier === 0) this.#siteLeader = node;
   }
