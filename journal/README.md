@@ -72,7 +72,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Direct or buffered writes](log-direct-io.md): what one append to the log costs.
 - [Cold code](cold-code.md): a profile-guided release, and six changes that gained nothing we could measure.
 - [The tail at peak](the-tail-at-peak.md): what makes it, how much each part could give at most, and the changes that gained too little.
-- [Both copies at once](both-copies-at-once.md): where the write got slower, and why the log keeps its thread and uses no io_uring.
+- [Both copies at once](both-copies-at-once.md): where the write got slower, and why the log then kept its thread.
+- [Own appends](own-appends.md): the node's thread submits to io_uring, and what that, a beat and quiet spare nodes each gain.
 - [Torn or damaged](torn-or-damaged.md): telling a power cut from rot in the last batch.
 - [An engine without a journal](engine-without-journal.md): why the state engine has no log of its own.
 - [Testing that syncs happen](testing-syncs.md): a power cut on a loop device, and the order of system calls.

@@ -4,6 +4,9 @@
 //! So whatever had been synced when a write was acknowledged is in the traces by then, and the check
 //! compares no clocks. It holds the calls to what POSIX promises, whatever the file system forgives:
 //! bytes are durable once their file is synced, and so is every directory that names it or a parent.
+//!
+//! `strace` cannot see into a ring, so the nodes are refused one, as in many containers. [`crate::power_cut`]
+//! watches a ring's appends at the device.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -76,7 +79,8 @@ for argument; do
 done
 [ -n "$data" ] || exec '{BINARY}' "$@"
 exec strace -D -f -qq -y -s 16777216 -A -o "$data.trace" -e signal=none \
-  -e 'trace=/^(openat|mkdir(at)?|rename(at2?)?|pwrite(64|v)|io_submit|io_getevents|f(data)?sync)$' \
+  -e 'trace=/^(openat|mkdir(at)?|rename(at2?)?|pwrite(64|v)|io_submit|io_getevents|io_uring_setup|f(data)?sync)$' \
+  -e inject=io_uring_setup:error=EPERM \
   -e 'inject=/^(pwrite(64|v)|io_submit|f(data)?sync)$:delay_enter=20000' '{BINARY}' "$@"
 "#
     );
