@@ -52,3 +52,9 @@ We have no such minute without the ring to compare it with, so the ring is not c
 
 Own appends alone gain 0.3 ms at p50 and nothing at p99, which is less than the probe did. Our guess is that most writes change the file's time, and so go through a kernel thread after all.
 They save about 40 µs in the guided build. `quiet-zone` is about 0.1 ms slower, at a sixth less CPU.
+
+## The beat
+
+A nap counted from the end of its turn, or from half a nap after its start. It now counts from the start, under the same feedback as [before](batching-by-need.md), so a quiet node has none.
+**That gained nothing that we could measure,** and is kept as the simpler rule. The probe that saved 15 µs always beat, and set no second timer, which could starve a node whose thread never parks.
+A limit of 750 µs saves 10 to 30 µs in the plain build, but costs up to 0.8 ms at p50, so it stays at 500.
