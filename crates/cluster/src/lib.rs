@@ -83,3 +83,5 @@ pub use view::{
     RoomFor, View, facts, is_crowding_repairs, is_shut_out, may_find_detours_late,
     may_lack_catalog, puts_repairs_first, zone_disks,
 };
+#[path = "../../link/src/knob.rs"]
+pub mod knob;

@@ -71,6 +71,7 @@ impl SharedLog {
 /// The node's end. Dropping it waits for an append that is in the ring, and only then lets go of the log.
 pub(super) struct Appends {
     ring: Option<(Ring, AsyncFd<OwnedFd>)>,
+    aio_bell: Option<AsyncFd<OwnedFd>>,
     log: SharedLog,
     jobs: mpsc::Sender<LogJob>,
     around: Surroundings,
@@ -84,7 +85,9 @@ impl Appends {
     pub(super) fn new(log: SharedLog, jobs: mpsc::Sender<LogJob>, around: Surroundings) -> Self {
         let ring = open_ring()
             .inspect_err(|error| tracing::info!(%error, "no io_uring, so a thread writes the log"));
-        Self { ring: ring.ok(), log, jobs, around, newest: (0, 0), unmeasured_bytes: 0 }
+        #[allow(unsafe_code)]
+        let aio_bell = ring.as_ref().ok().map(|it| unsafe { AsyncFd::register_with_interest(it.0.aio_bell(), Interest::READABLE) }.unwrap());
+        Self { aio_bell, ring: ring.ok(), log, jobs, around, newest: (0, 0), unmeasured_bytes: 0 }
     }
 
     pub(super) fn append(&mut self, batch: Batch) -> Result<(), Error> {
@@ -105,6 +108,9 @@ impl Appends {
         };
         let ((since_us, size), metrics) = (self.newest, &self.around.shared.metrics);
         metrics.sync.observe_us(now_us() - since_us);
+        let me = self.around.shared.me.index();
+        for (i, v) in [(12, 1), (13, now_us() - since_us), (14, size as u64)] { edgeward_link::knob::add(me, i, v); }
+        edgeward_link::knob::time(3, now_us() - since_us, 1);
         metrics.log_bytes.inc_by(size as u64);
         if self.unmeasured_bytes >= ROOM_PERIOD_BYTES {
             self.unmeasured_bytes = 0;
@@ -119,6 +125,7 @@ impl Appends {
         while let Poll::Ready(Ok(mut rung)) = bell.poll_read_ready(cx) {
             rung.clear_ready();
         }
+        while let Poll::Ready(Ok(mut rung)) = self.aio_bell.as_ref().unwrap().poll_read_ready(cx) { rung.clear_ready(); }
         self.reap()
     }
 
@@ -136,7 +143,7 @@ impl Appends {
     }
 
     fn submit(&mut self, mut batch: Batch) -> Result<(), Error> {
-        if let Some((ring, _)) = &mut self.ring {
+        if let Some((ring, _)) = &mut self.ring && edgeward_link::knob::knob(19) > 0 {
             match self.log.lock()?.begin_append(batch) {
                 Ok(append) => return ring.submit(append),
                 Err(unusual) => batch = unusual,

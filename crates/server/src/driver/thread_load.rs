@@ -37,7 +37,7 @@ impl ThreadTimes {
         (self.thread == earlier.thread).then(|| {
             let running_us = self.running_us.saturating_sub(earlier.running_us);
             let waiting_us = self.waiting_us.saturating_sub(earlier.waiting_us);
-            let lacks_slack = 100 * running_us > MOST_RUNNING_PERCENT * elapsed_us;
+            let lacks_slack = 100 * running_us > (MOST_RUNNING_PERCENT - edgeward_link::knob::knob(6)) * elapsed_us;
             let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
             elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
         })

@@ -3,6 +3,7 @@
 //! **An append comes back only when the kernel has finished with both of its copies.** Whatever would
 //! block, such as a frozen file system or a full journal, the kernel leaves to a thread of its own.
 
+#![allow(unsafe_code, missing_docs)]
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
@@ -17,6 +18,8 @@ const COPIES: usize = crate::log::COPIES as usize;
 pub struct Ring {
     ring: IoUring,
     append: Option<Append>,
+    mode: u64,
+    aio: (libc::c_ulong, i32, usize),
 }
 
 /// An append that the kernel has finished with.
@@ -39,11 +42,15 @@ impl Ring {
     /// Fails before Linux 5.19, and where io_uring is forbidden.
     pub fn new() -> io::Result<Self> {
         // A completion need not interrupt a thread that runs, since that looks only between turns.
-        let ring = IoUring::builder().setup_coop_taskrun().build(COPIES as u32)?;
+        let ring = IoUring::builder().setup_coop_taskrun().build(4)?;
         // A filter may allow the one system call and forbid the other.
         ring.submit()?;
-        Ok(Self { ring, append: None })
+        let mut id: libc::c_ulong = 0;
+        unsafe { libc::syscall(libc::SYS_io_setup, 2, &raw mut id) };
+        Ok(Self { ring, append: None, mode: 0, aio: (id, unsafe { libc::eventfd(0, libc::EFD_NONBLOCK) }, 0) })
     }
+
+    pub fn aio_bell(&self) -> OwnedFd { unsafe { std::os::fd::FromRawFd::from_raw_fd(self.aio.1) } }
 
     /// A descriptor that becomes readable whenever [`Ring::reap`] may have news.
     #[allow(unsafe_code, reason = "the crate lends only a raw descriptor")]
@@ -62,9 +69,31 @@ impl Ring {
         let append = self.append.insert(append);
         let (file, offsets) = (types::Fd(append.file.as_raw_fd()), append.offsets);
         let blocks = append.blocks();
+        self.mode = crate::knob::knob(19);
+        if self.mode == 6 {
+            let mut requests = offsets.map(|offset| {
+                let mut it: libc::iocb = unsafe { std::mem::zeroed() };
+                (it.aio_lio_opcode, it.aio_fildes) = (1, file.0 as u32);
+                (it.aio_buf, it.aio_nbytes, it.aio_offset) = (blocks.as_ptr() as u64, blocks.len() as u64, offset.cast_signed());
+                (it.aio_rw_flags, it.aio_flags, it.aio_resfd) = (libc::RWF_DSYNC, 1, self.aio.1 as u32);
+                it
+            });
+            let list = requests.each_mut().map(std::ptr::from_mut);
+            assert_eq!(unsafe { libc::syscall(libc::SYS_io_submit, self.aio.0, 2, list.as_ptr()) }, 2);
+            self.aio.2 = 2;
+            return Ok(());
+        }
+        if self.mode == 2 {
+            let [a, b] = offsets.map(|offset| opcode::Write::new(file, blocks.as_ptr(), blocks.len() as u32).offset(offset).build());
+            let sync = opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build().flags(io_uring::squeue::Flags::IO_DRAIN).user_data(1);
+            unsafe { self.ring.submission().push_multiple(&[a, b, sync]) }.unwrap();
+            assert_eq!(self.ring.submit().unwrap(), 3);
+            return Ok(());
+        }
+        let flags = if self.mode == 3 { io_uring::squeue::Flags::ASYNC } else { io_uring::squeue::Flags::empty() };
         let writes = offsets.map(|offset| {
             let write = opcode::Write::new(file, blocks.as_ptr(), blocks.len() as u32);
-            write.offset(offset).rw_flags(libc::RWF_DSYNC).build()
+            write.offset(offset).rw_flags(libc::RWF_DSYNC).build().flags(flags)
         });
         // SAFETY: `self.append` keeps the file and the blocks until both writes have ended, even in `drop`.
         unsafe { self.ring.submission().push_multiple(&writes) }.expect("the queue is empty");
@@ -77,8 +106,16 @@ impl Ring {
 
     /// Makes no system call.
     pub fn reap(&mut self) -> Option<Reaped> {
+        if self.aio.2 > 0 {
+            let head = self.aio.0 as *const std::sync::atomic::AtomicU32;
+            if unsafe { (*head.add(2)).load(std::sync::atomic::Ordering::Acquire) == (*head.add(3)).load(std::sync::atomic::Ordering::Acquire) } { return None; }
+            let (mut events, at_once) = ([[0i64; 4]; 2], [0u64; 2]);
+            self.aio.2 -= unsafe { libc::syscall(libc::SYS_io_getevents, self.aio.0, 0, 2, events.as_mut_ptr(), &at_once) }.max(0) as usize;
+            return self.append.take_if(|_| self.aio.2 == 0).map(|it| Reaped::Ended(it, Ok(())));
+        }
         let completions = self.ring.completion();
-        let mut append = self.append.take_if(|_| completions.len() == COPIES)?;
+        let mut append = self.append.take_if(|_| completions.len() == COPIES + usize::from(self.mode == 2))?;
+        let completions = completions.filter(|it| it.user_data() == 0);
         let (size, mut is_whole, mut failure) = (append.blocks().len(), true, None);
         for result in completions.map(|it| it.result()) {
             is_whole &= usize::try_from(result) == Ok(size);
