@@ -70,7 +70,7 @@ impl Ring {
         let (file, offsets) = (types::Fd(append.file.as_raw_fd()), append.offsets);
         let blocks = append.blocks();
         self.mode = crate::knob::knob(19);
-        if self.mode == 6 {
+        if self.mode >= 6 {
             let mut requests = offsets.map(|offset| {
                 let mut it: libc::iocb = unsafe { std::mem::zeroed() };
                 (it.aio_lio_opcode, it.aio_fildes) = (1, file.0 as u32);
@@ -78,6 +78,19 @@ impl Ring {
                 (it.aio_rw_flags, it.aio_flags, it.aio_resfd) = (libc::RWF_DSYNC, 1, self.aio.1 as u32);
                 it
             });
+            if self.mode >= 7 {
+                static HELPER: std::sync::LazyLock<std::sync::mpsc::Sender<(libc::c_ulong, [libc::iocb; 2])>> = std::sync::LazyLock::new(|| {
+                    let (jobs, queue) = std::sync::mpsc::channel::<(libc::c_ulong, [libc::iocb; 2])>();
+                    std::thread::Builder::new().name("log".into()).spawn(move || for (id, mut requests) in queue {
+                        let list = requests.each_mut().map(std::ptr::from_mut);
+                        assert_eq!(unsafe { libc::syscall(libc::SYS_io_submit, id, 2, list.as_ptr()) }, 2);
+                    }).unwrap();
+                    jobs
+                });
+                self.aio.2 = 2;
+                HELPER.send((self.aio.0, requests)).unwrap();
+                return Ok(());
+            }
             let list = requests.each_mut().map(std::ptr::from_mut);
             assert_eq!(unsafe { libc::syscall(libc::SYS_io_submit, self.aio.0, 2, list.as_ptr()) }, 2);
             self.aio.2 = 2;
