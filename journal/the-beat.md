@@ -33,9 +33,11 @@ A round is longer than its beat, since the sockets are read before the turn begi
 - **The sleep itself wakes the node's task.** A nap used to set a `timerfd` for the same moment, which cost 14 µs a write on a virtual machine. The timer is now a backstop 2 ms later, for a thread whose connections never let it sleep. One setting serves several naps.
 - **The beat grows while the thread would be busy without it.** A lower limit such as 45% would give `quiet-zone` a beat, since its threads run for about that long with none. So the limit is still 60% with no beat, and falls to 35% at the longest, by what such a beat saves.
   The city's leaders need 78% with no naps, and go to the longest beat. A node that can do without has none.
+- **That holds only while other threads want the core.** Our first rule slowed `quiet-zone` from 5.53 to 5.92 ms, in seven slots each on twelve cores of a busy machine. Its nodes have the city's load, so one that passed 60% went on to a long beat. Counting no saving for the first 150 µs gave 5.83.
+  The running share cannot tell the two apart, but the wait for a core can: about 30 µs a turn in the city, and under 1 µs there. Under 10 µs the limit stays at 60%.
 
 We did not keep the ticks or the unread sockets. They change only a node that injects delay, and gain no more than a longer beat does.
 
 ## What it costs
 
-A node that would run for just over 60% now gets the whole beat, where it had short naps. That is up to half a millisecond for a write.
+On a shared machine, a node that would run for just over 60% now gets the whole beat, where it had short naps. That is up to half a millisecond for a write.

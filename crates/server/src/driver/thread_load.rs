@@ -13,6 +13,8 @@ const MOST_RUNNING_PERCENT: u64 = 60;
 /// A thread that waits longer than this for a core in each turn is on a machine that is short of
 /// cores. Waking an idle core of a virtual machine takes up to 60 µs by itself.
 const MOST_WAIT_PER_TURN_US: u64 = 100;
+/// A thread that waits less than this in each turn has a core that nobody else wants.
+const LEAST_WAIT_PER_TURN_US: u64 = 10;
 /// Turns that are further apart than this have no input to share, however crowded the machine is.
 const MOST_TURN_GAP_US: u64 = 3000;
 
@@ -68,8 +70,8 @@ impl ThreadTimes {
     }
 
     /// Whether the thread was busy during the `turns` that it has made in the `elapsed_us` since
-    /// `earlier`, or would have been if naps had not saved it some of that time. `None` if the node has
-    /// moved to another thread, as it does when a read blocks.
+    /// `earlier`, or would have been if naps had not saved some of that time for other threads. `None` if the
+    /// node has moved to another thread, as it does when a read blocks.
     pub(super) fn was_busy_since(
         self,
         earlier: Self,
@@ -80,6 +82,8 @@ impl ThreadTimes {
         (self.thread == earlier.thread).then(|| {
             let running_us = self.running_us.saturating_sub(earlier.running_us);
             let waiting_us = self.waiting_us.saturating_sub(earlier.waiting_us);
+            let is_wanted = waiting_us > LEAST_WAIT_PER_TURN_US * turns;
+            let saved_percent = if is_wanted { saved_percent } else { 0 };
             let lacks_slack =
                 100 * running_us > (MOST_RUNNING_PERCENT - saved_percent) * elapsed_us;
             let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
@@ -129,11 +133,13 @@ mod tests {
     }
 
     #[test]
-    fn what_naps_have_saved_counts_as_work() {
+    fn what_naps_have_saved_counts_as_work_only_if_others_want_the_core() {
         let start = ThreadTimes { thread: thread::current().id(), running_us: 0, waiting_us: 0 };
-        let end = ThreadTimes { running_us: 450_000, ..start };
-        let was_busy = |saved| end.was_busy_since(start, 1_000_000, 1500, saved).unwrap();
-        assert_eq!([10, 20].map(was_busy), [false, true]);
+        let was_busy = |(saved, waiting_us)| {
+            let end = ThreadTimes { running_us: 450_000, waiting_us, ..start };
+            end.was_busy_since(start, 1_000_000, 1500, saved).unwrap()
+        };
+        assert_eq!([(10, 45_000), (20, 45_000), (20, 1500)].map(was_busy), [false, true, false]);
     }
 
     #[test]
