@@ -1,72 +1,74 @@
 //! The one pace of a disk's background writes, which the log's own latency sets.
 //!
-//! A sync of the log waits for everything that the disk was given before it. So **a background write is
-//! given to the disk in pieces, and after each the log has the disk to itself for several appends,
-//! unless that would make the write late.** The slower the appends, the longer that is. A writer
-//! knows only how fast it must go to be in time, and asks here how fast it may.
+//! A sync of the log waits for everything that the disk was given before it, and a disk's speed can
+//! fall to a quarter for seconds at a time. So **background writes go in small pieces while appends are
+//! as quick as usual, and all but stop while they are slower,** unless that would make them late. A
+//! writer knows only how fast it must go to be in time, and asks here how fast it may.
+//!
+//! Like LEDBAT, this compares a delay with its own past, so it needs no figure for any kind of disk.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// How much the disk is given at a time.
 pub(crate) const PIECE_BYTES: u64 = 64 << 10;
-/// A piece is followed by a rest of this many appends.
-const APPENDS_PER_PIECE: u64 = 8;
-/// The rate beside a log that is quick or still, in bytes a second. Other logs may share the disk.
+/// The rate beside a log that is still, in bytes a second. Other logs may share the disk.
 pub(crate) const FULL_RATE: u64 = 32 << 20;
-/// The rate beside the slowest log. It bounds how long a writer takes to notice that it is late.
-const LEAST_RATE: u64 = 4 << 20;
+/// The rate beside a log whose appends are as quick as usual.
+const USUAL_RATE: u64 = 16 << 20;
+/// The rate once they take [`SLOW`] times as long.
+const LEAST_RATE: u64 = 1 << 20;
+const SLOW: f64 = 1.5;
 /// A log is still once it has ended no append for this long. So is one that has stalled, which no
 /// rest would help.
-const STILL_AFTER: Duration = Duration::from_millis(100);
-/// The latency is a moving mean of about this many appends.
-const MEAN_OF: u64 = 16;
+const STILL_AFTER: Duration = Duration::from_millis(250);
+/// The recent latency is a moving mean of so many appends, which is a twentieth of a second in a busy log.
+const RECENT_APPENDS: f64 = 32.0;
+/// The usual one outlasts a slow spell. A disk that stays slow becomes the usual.
+const USUAL_APPENDS: f64 = 16_384.0;
 
 /// Clones share it.
-#[derive(Clone)]
-pub(crate) struct Pace(Arc<Appends>);
+#[derive(Clone, Default)]
+pub(crate) struct Pace(Arc<Mutex<Appends>>);
 
-/// Only the log writes these.
+#[derive(Clone, Copy, Default)]
 struct Appends {
-    origin: Instant,
-    /// When the last one ended, from `origin`.
-    ended_us: AtomicU64,
-    latency_ns: AtomicU64,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        let [ended_us, latency_ns] = <_>::default();
-        Self(Arc::new(Appends { origin: Instant::now(), ended_us, latency_ns }))
-    }
+    count: f64,
+    last_ended: Option<Instant>,
+    recent_s: f64,
+    usual_s: f64,
 }
 
 impl Pace {
     /// Says that an append has just ended.
     pub(crate) fn note_append(&self, began: Instant) {
-        self.note(began, Instant::now());
+        // The log must not wait for a background thread that lost its core, and one sample is no loss.
+        if let Ok(mut appends) = self.0.try_lock() {
+            appends.note(began, Instant::now());
+        }
     }
 
     /// How many bytes a second a background writer may write now, if it need not hurry.
     pub(crate) fn rate(&self) -> u64 {
-        self.rate_at(Instant::now())
+        let appends = *self.0.lock().expect("it is never held in a panic");
+        appends.rate(Instant::now())
+    }
+}
+
+impl Appends {
+    fn note(&mut self, began: Instant, ended: Instant) {
+        let took_s = (ended - began).min(STILL_AFTER).as_secs_f64();
+        (self.count, self.last_ended) = (self.count + 1.0, Some(ended));
+        self.recent_s += (took_s - self.recent_s) / self.count.min(RECENT_APPENDS);
+        self.usual_s += (took_s - self.usual_s) / self.count.min(USUAL_APPENDS);
     }
 
-    fn note(&self, began: Instant, ended: Instant) {
-        let Appends { origin, ended_us, latency_ns } = &*self.0;
-        let took_ns = (ended - began).min(STILL_AFTER).as_nanos() as u64;
-        latency_ns.store((latency_ns.load(Relaxed) * (MEAN_OF - 1) + took_ns) / MEAN_OF, Relaxed);
-        ended_us.store((ended - *origin).as_micros() as u64, Relaxed);
-    }
-
-    fn rate_at(&self, now: Instant) -> u64 {
-        let Appends { origin, ended_us, latency_ns } = &*self.0;
-        if now > *origin + Duration::from_micros(ended_us.load(Relaxed)) + STILL_AFTER {
+    fn rate(&self, now: Instant) -> u64 {
+        if self.last_ended.is_none_or(|ended| now > ended + STILL_AFTER) {
             return FULL_RATE;
         }
-        let rest_ns = APPENDS_PER_PIECE * latency_ns.load(Relaxed);
-        (PIECE_BYTES * 1_000_000_000 / rest_ns.max(1)).clamp(LEAST_RATE, FULL_RATE)
+        let share = (SLOW - self.recent_s / self.usual_s) / (SLOW - 1.0);
+        ((share * USUAL_RATE as f64) as u64).clamp(LEAST_RATE, USUAL_RATE)
     }
 }
 
@@ -80,20 +82,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_rate_falls_as_appends_slow_down_and_is_full_beside_a_still_log() {
-        let (pace, mut now) = (Pace::default(), Instant::now());
-        assert_eq!(pace.rate_at(now), FULL_RATE);
-        let mut rate_after = |took_us| {
-            for _ in 0..200 {
-                let began = now;
-                now += Duration::from_micros(took_us);
-                pace.note(began, now);
-            }
-            pace.rate_at(now)
-        };
-        assert_eq!(rate_after(100), FULL_RATE);
-        assert_eq!(rate_after(1000) / 100_000, PIECE_BYTES * 125 / 100_000);
-        assert_eq!(rate_after(20_000), LEAST_RATE);
-        assert_eq!(pace.rate_at(now + 2 * STILL_AFTER), FULL_RATE);
+    fn background_writes_wait_out_a_slow_spell_but_not_a_slow_disk_or_a_still_log() {
+        for usual_us in [50, 800, 10_000] {
+            let (mut appends, mut now) = (Appends::default(), Instant::now());
+            assert_eq!(appends.rate(now), FULL_RATE);
+            let mut rate_after = |count, times: u64| {
+                for _ in 0..count {
+                    let began = now;
+                    now += Duration::from_micros(times * usual_us);
+                    appends.note(began, now);
+                }
+                appends.rate(now)
+            };
+            assert_eq!(rate_after(20_000, 1), USUAL_RATE);
+            assert_eq!([rate_after(20, 3), rate_after(4000, 3)], [LEAST_RATE; 2]);
+            assert_eq!(rate_after(200, 1), USUAL_RATE);
+            assert!(rate_after(50_000, 3) > USUAL_RATE / 4 * 3);
+            assert_eq!(appends.rate(now + 2 * STILL_AFTER), FULL_RATE);
+        }
     }
 }

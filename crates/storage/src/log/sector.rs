@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::files::SECTOR;
 use crate::label::Salt;
 
+/// How many times a segment's file holds each sector.
+pub(crate) const COPIES: u64 = 2;
 const PAYLOAD: usize = SECTOR - 16;
 const CHECKED: usize = SECTOR - 8;
 
