@@ -148,7 +148,7 @@ impl Verified {
             last: scan.last,
             mended,
         };
-        let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;
+        let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress), tables.pace())?;
         Ok(Disk { log, saver: Saver::new(tables, stamp, large, progress, damage), recovered })
     }
 }

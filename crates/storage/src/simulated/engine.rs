@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 
 use super::Process;
+use crate::pace::Pace;
 use crate::state::{Engine, Visitor};
 use crate::{Error, Table};
 
@@ -88,6 +89,10 @@ impl Engine for Process {
     }
 
     /// It has no files.
+    fn pace(&self) -> Pace {
+        Pace::default()
+    }
+
     fn written_bytes(&self) -> u64 {
         0
     }

@@ -11,6 +11,7 @@ pub use saver::{Checkpoint, Save, Saver};
 pub(crate) use tables::{BETWEEN_COPIES, LargeEntries, SEPARATE_FROM_BYTES, Stamp, Tables};
 
 use crate::Error;
+use crate::pace::Pace;
 
 /// A space of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,4 +62,7 @@ pub(crate) trait Engine: Send + Sync {
 
     /// How much it has written to its files since it was opened, compactions included.
     fn written_bytes(&self) -> u64;
+
+    /// The pace that it keeps to, which the log is to set.
+    fn pace(&self) -> Pace;
 }

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Engine, Reader, Table};
 use crate::label::Salt;
+use crate::pace::Pace;
 use crate::{Error, Lsn};
 
 /// The one key that is in no table.
@@ -87,6 +88,10 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
+    pub(crate) fn pace(&self) -> Pace {
+        self.engine.pace()
+    }
+
     pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt) -> Self {
         Self { engine, salt, side: Side::First }
     }
