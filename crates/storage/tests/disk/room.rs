@@ -64,6 +64,21 @@ fn a_disk_that_is_short_of_room_collects_the_garbage_of_an_earlier_run() {
 }
 
 #[test]
+fn deleting_under_half_of_the_values_gives_their_room_back_with_no_further_save() {
+    let home = TempDir::new().unwrap();
+    let options = Options { engine_buffer_bytes: 1 << 20, ..Options::default() };
+    let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, options).unwrap();
+    for file in 0..3 {
+        save(&mut disk, 200 * file..200 * (file + 1), Some(&[7; 10_000]));
+    }
+    assert!(value_bytes(home.path()) > 6_000_000);
+    save(&mut disk, 0..200, None);
+    until("the room", || value_bytes(home.path()) < 4_100_000);
+    drop(disk);
+    assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 400);
+}
+
+#[test]
 fn the_names_of_moved_values_are_synced_before_the_manifest_names_them() {
     let home = TempDir::new().unwrap();
     let mut strace = Command::new("strace");
