@@ -53,7 +53,7 @@ struct Sender {
 impl Grant {
     /// The bytes a second that each sender may use.
     pub(crate) fn rate(&self) -> u32 {
-        if self.rate == 0 { UNTRIED } else { self.rate }
+        (if self.rate == 0 { UNTRIED } else { self.rate }).min(self.share_of((edgeward_cluster::probe::num("grant", 4000) << 20) as u32))
     }
 
     pub(crate) fn on_mark(&mut self, from: NodeId, mark: StreamMark, now: Instant) {

@@ -48,6 +48,7 @@ const CROWDED_GAP: Duration = ms(1000);
 pub(crate) struct Allowance {
     pressure: Pressure,
     holds_moves: bool,
+    cap: Duration,
 }
 
 impl Allowance {
@@ -55,7 +56,7 @@ impl Allowance {
         let pressure = gauge.read(view);
         // What a stopping node does not hand off needs an election, which costs more.
         let rank = if *view.phase() == Phase::Leaving { Rank::Awaited } else { Rank::Routine };
-        Self { pressure, holds_moves: pressure.storm == Storm::Breaking || !admits(rank, view) }
+        Self { pressure, cap: Duration::from_micros(edgeward_cluster::probe::num("q", 0)), holds_moves: pressure.storm == Storm::Breaking || !admits(rank, view) }
     }
 
     /// Handoffs of this priority start while fewer than so many of any are under way.
@@ -66,7 +67,7 @@ impl Allowance {
             Priority::Routine => self.pressure.routine_limit.get(),
             Priority::Drain => self.pressure.routine_limit.for_drains(),
             Priority::DiskLost => MAX_DISK_LOST * stretch,
-            Priority::Critical => MAX_CRITICAL * stretch,
+            Priority::Critical => edgeward_cluster::probe::num("crit", MAX_CRITICAL.into()) as u32 * stretch,
         }
     }
 
@@ -157,6 +158,7 @@ impl Allowance {
             (_, Left::Work(Rank::Routine)) if is_stormy && are_clients_held => {
                 LONGEST_FOR_DEFERRABLE
             }
+            _ if self.cap > Duration::ZERO => self.cap,
             // These are a storm's sources.
             (Class::Sweep | Class::Timers, Left::Work(Rank::Routine) | Left::Due) if is_stormy => {
                 LONGEST_FOR_UNAWAITED
