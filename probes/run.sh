@@ -6,7 +6,7 @@ flags=(); step=2
 case $size in
  small) step=1; flags=(--set warm_up_s=4 --set cluster.zones=4 --set 'cluster.nodes_per_site=[1]' --set partitions.big=0 --set partitions.count=3000 --set partitions.doomed=7000 --set load.writes_per_s=8000 --set load.hot_writes_per_s=800 --set moves.per_min=200 --set 'faults=[{kind="kill-one-per-other-zone",from=0,until=1},{kind="zone-outage",from=0.15,until=1}]');;
  short) step=1; flags=(--set 'faults=[{kind="kill-one-per-other-zone",from=0,until=1},{kind="zone-outage",from=0.3,until=1}]');;
- wipe) step=1; flags=(--set warm_up_s=5 --set partitions.count=100000 --set 'faults=[{kind="wipe",from=0.15,until=0.15}]');;
+ wipe) step=1; flags=(--set warm_up_s=5 --set partitions.count=100000 --set 'faults=[{kind="wipe",from=0.1,until=1,down_s=0.3}]');;
  node) step=1;;
 esac
 began=$SECONDS
