@@ -6,6 +6,7 @@ mod checkpoint_schedule;
 mod evict;
 mod idleness;
 mod lost_disks;
+mod orphans;
 mod placements;
 mod scrub;
 mod tally;

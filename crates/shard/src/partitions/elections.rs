@@ -101,6 +101,8 @@ impl Elections {
         });
     }
 
+    pub(crate) fn lens(&self) -> [usize; 3] { [self.turns[0].len(), self.turns[1].len(), self.pre_votes.iter().map(|it| it.partitions.len()).sum()] }
+
     pub(crate) fn held_mut(&mut self) -> &mut HeldQuestions {
         &mut self.held
     }

@@ -48,6 +48,7 @@ const CROWDED_GAP: Duration = ms(1000);
 pub(crate) struct Allowance {
     pressure: Pressure,
     holds_moves: bool,
+    cap: Duration,
 }
 
 impl Allowance {
@@ -55,7 +56,7 @@ impl Allowance {
         let pressure = gauge.read(view);
         // What a stopping node does not hand off needs an election, which costs more.
         let rank = if *view.phase() == Phase::Leaving { Rank::Awaited } else { Rank::Routine };
-        Self { pressure, holds_moves: pressure.storm == Storm::Breaking || !admits(rank, view) }
+        Self { pressure, cap: Duration::from_micros(edgeward_cluster::probe::num("q", 0)), holds_moves: pressure.storm == Storm::Breaking || !admits(rank, view) }
     }
 
     /// Handoffs of this priority start while fewer than so many of any are under way.
@@ -66,7 +67,7 @@ impl Allowance {
             Priority::Routine => self.pressure.routine_limit.get(),
             Priority::Drain => self.pressure.routine_limit.for_drains(),
             Priority::DiskLost => MAX_DISK_LOST * stretch,
-            Priority::Critical => MAX_CRITICAL * stretch,
+            Priority::Critical => edgeward_cluster::probe::num("crit", MAX_CRITICAL.into()) as u32 * stretch,
         }
     }
 
@@ -93,6 +94,12 @@ impl Allowance {
     /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections.
     pub(crate) fn may_refill(&self) -> bool {
         self.pressure.storm < Storm::Breaking || !self.pressure.is_outage
+    }
+
+    /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
+    pub(crate) fn spreads_elections(&self) -> bool {
+        if !edgeward_cluster::probe::on("lazy") { return false; } //PROBE
+        self.pressure.lateness.is_none() && !self.is_scarce()
     }
 
     pub(crate) fn may_scrub(&self) -> bool {
@@ -141,6 +148,7 @@ impl Allowance {
 
     /// A class's percentage of its quantum.
     pub(super) fn share(&self, class: Class, usual: u32) -> u32 {
+        let usual = match class { Class::Backlog => edgeward_cluster::probe::num("bs", 50) as u32, Class::Sweep if self.pressure.storm == Storm::Breaking => edgeward_cluster::probe::num("ss", 20) as u32, _ => usual }; //PROBE
         // The slowest of these sets the pace of repairs.
         let makes_repairs = matches!(class, Class::Backlog | Class::Placement | Class::Elections);
         if makes_repairs && self.is_scarce() { FOR_REPAIRS } else { usual }
@@ -157,6 +165,9 @@ impl Allowance {
             (_, Left::Work(Rank::Routine)) if is_stormy && are_clients_held => {
                 LONGEST_FOR_DEFERRABLE
             }
+            (Class::Backlog, Left::Work(Rank::Endangered)) if self.cap > Duration::ZERO => self.cap,
+            (Class::Sweep | Class::Timers | Class::Placement | Class::Snapshots | Class::Elections, Left::Work(Rank::Endangered)) if edgeward_cluster::probe::num("sq", 0) > 0 => Duration::from_micros(edgeward_cluster::probe::num("sq", 0)),
+            (Class::Checkpoint | Class::Eviction, Left::Work(Rank::Endangered)) if edgeward_cluster::probe::num("cq", 0) > 0 => Duration::from_micros(edgeward_cluster::probe::num("cq", 0)),
             // These are a storm's sources.
             (Class::Sweep | Class::Timers, Left::Work(Rank::Routine) | Left::Due) if is_stormy => {
                 LONGEST_FOR_UNAWAITED

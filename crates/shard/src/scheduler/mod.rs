@@ -91,6 +91,7 @@ impl Scheduler {
         let mut now = stopwatch();
         let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
         let mut is_behind = false;
+        edgeward_cluster::probe::add(0, 1);
         for (class, share) in SHARES {
             let (share, began) = (allowance.share(class, share), now);
             loop {
@@ -99,11 +100,13 @@ impl Scheduler {
                     left => allowance.quantum(class, left),
                 };
                 now = stopwatch();
-                if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
+                if now >= began + elsewhere.clamp((*QUANTUM.start()).min(longest), longest) * share / 100 {
                     is_behind = true;
                     break;
                 }
             }
+            now = stopwatch();
+            edgeward_cluster::probe::add(class as usize + 1, (now - began).as_micros() as u64);
         }
         self.behind_since = is_behind.then_some(now);
     }
