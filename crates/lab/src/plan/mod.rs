@@ -101,6 +101,14 @@ impl Plan {
         0..self.partitions.len() as u32
     }
 
+    /// Whether it is written to as an outage hits it. Those that are in use always are.
+    pub(crate) fn is_probed(&self, number: u32) -> bool {
+        let probed_before =
+            |number: u32| (f64::from(number) * self.scenario.load.probed_idle_share) as u32;
+        self.partition(number).writes_per_s > 0.0
+            || probed_before(number + 1) > probed_before(number)
+    }
+
     pub(crate) fn zone_of(&self, site: SiteId) -> ZoneId {
         self.topology.site(site).zone
     }

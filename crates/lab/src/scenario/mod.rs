@@ -104,6 +104,8 @@ pub(crate) struct Load {
     pub(crate) visitor_share: f64,
     /// The share of the partitions that get any requests.
     pub(crate) used_share: f64,
+    /// The share of the others that are written to as an outage begins, to time their recovery.
+    pub(crate) probed_idle_share: f64,
     /// The share of the game's requests for a key that go to one which the partition did not begin
     /// with. Most of those are absent, so puts to them make the state grow.
     pub(crate) new_key_share: f64,
@@ -231,7 +233,7 @@ impl Scenario {
         let shares =
             [partitions.regional_share, load.visitor_share, load.ramp_from, load.used_share];
         let shares = shares.into_iter().chain([load.new_key_share, load.largest_value_share]);
-        let shares = shares.chain([moves.far_share, moves.racing_share]);
+        let shares = shares.chain([moves.far_share, moves.racing_share, load.probed_idle_share]);
         ensure!(
             shares
                 .chain([moves.unasked_share, load.swap_share])
@@ -335,6 +337,7 @@ impl Default for Load {
             hot_writes_per_s: 5000.0,
             visitor_share: 0.02,
             used_share: 1.0,
+            probed_idle_share: 1.0,
             new_key_share: 0.0,
             largest_value_share: 0.0,
             ramp_from: 1.0,
