@@ -8,7 +8,7 @@ use edgeward_topology::NodeId;
 use crate::carrying::{is_able, is_filled, last_members};
 use crate::core::Core;
 use crate::describe::Shortfall;
-use crate::election::{Situation, Trouble};
+use crate::election::{Situation, Trouble, place_in_wave};
 use crate::leading::LeaderSummary;
 use crate::marks::Mark;
 use crate::offload;
@@ -100,6 +100,11 @@ impl<'a> Survey<'a> {
             Some(leading) => leading.needs_review(self.core, view),
             None => Situation::of(self.core, view).trouble() != Trouble::None,
         }
+    }
+
+    /// From 0 to 1: how far through a wave of elections that nobody waits for its own comes.
+    pub fn place_in_wave(self) -> f32 {
+        place_in_wave(self.core)
     }
 
     /// Gives `add` the nodes that it cannot spare, as far as this member knows.

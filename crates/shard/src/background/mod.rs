@@ -6,6 +6,7 @@ mod checkpoint_schedule;
 mod evict;
 mod idleness;
 mod lost_disks;
+mod orphans;
 mod placements;
 mod scrub;
 mod tally;
@@ -117,6 +118,8 @@ impl Background {
             {
                 return Left::Due;
             }
+            // They wake the idle partitions of a dark zone.
+            Class::Timers if is_in_time(Instant::default()) => return Left::Due,
             Class::Placement if partitions.usage().quota().is_for_saturation() => Rank::Clients,
             Class::Backlog | Class::Elections | Class::Eviction => Rank::Awaited,
             Class::Sweep

@@ -423,6 +423,10 @@ impl Router {
         let pending = &mut traffic.requests_mut()[key];
         let (id, searches) = (pending.partition(), pending.searches());
         let (targets, hints) = (targets(id, hint, view), self.locator.hints());
+        // Those that missed knew only of an earlier leader.
+        if hint.ballot > pending.heard_of() && hint.fresh && hint.leader.is_some() {
+            pending.clear_misses();
+        }
         pending.set_heard_of(hint.ballot);
         if let Some(to) = targets.get(pending.misses() as usize) {
             // There is one relay at most, so that two nodes cannot pass a request to and fro.
@@ -618,10 +622,13 @@ fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     targets.retain(|node| *node != view.me().node);
     // A distant leader may have failed with its whole zone, and finding that out would take a second
     // timeout. The members in other zones know already, and pass the request on.
+    // A member is about to know too, and until then would only pass it to and fro with the others.
+    let is_member = hint.configuration.holds_data(view.me());
     let is_doubtful = |node: NodeId| {
         let is_with_it = failed.is_some_and(|it| view.zone_of(it) == view.zone_of(node));
         is_with_it && !view.is_near(node) && !view.was_just_heard(node)
             || view.zone_of(node).is_none_or(|zone| view.is_dark(zone))
+                && !(is_member && Some(node) == hint.leader && failed.is_none())
     };
     targets.sort_by_cached_key(|node| is_doubtful(*node));
     targets

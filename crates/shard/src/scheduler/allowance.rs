@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use edgeward_cluster::timeouts::PACED_ELECTIONS;
+use edgeward_cluster::timeouts::{IDLE_ELECTION, PACED_ELECTIONS};
 use edgeward_cluster::{Instant, Phase, Rank, Supply, View, admits, ms};
 use edgeward_partition::Priority;
 
@@ -95,6 +95,11 @@ impl Allowance {
         self.pressure.storm < Storm::Breaking || !self.pressure.is_outage
     }
 
+    /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
+    pub(crate) fn spreads_elections(&self) -> bool {
+        self.pressure.lateness.is_none() && !self.is_scarce()
+    }
+
     pub(crate) fn may_scrub(&self) -> bool {
         self.pressure.lateness.is_none()
     }
@@ -118,9 +123,10 @@ impl Allowance {
     }
 
     /// When elections that have queued `since` then count as awaited. A zone that returns brings its
-    /// leaders back, and a storm of its own.
+    /// leaders back, and a storm of its own. Those of an outage may have joined the queue seconds after it began.
     pub(crate) fn elections_due_at(&self, since: Instant) -> Instant {
-        since.max(self.pressure.outage_at) + PACED_ELECTIONS
+        let outage_at = self.pressure.outage_at;
+        (if since < outage_at + IDLE_ELECTION { outage_at } else { since }) + PACED_ELECTIONS
     }
 
     /// The bounds of the log's window, given its `usual` length.
