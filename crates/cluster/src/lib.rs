@@ -37,6 +37,7 @@ mod output;
 mod past;
 mod peers;
 mod placement;
+pub mod probe;
 mod report;
 mod rollback;
 mod runs;

@@ -17,6 +17,7 @@ pub(crate) struct SlowStart {
     /// How far the ceiling is above [`LEAST`].
     extra: f32,
     recent_cost: f32,
+    is_open: bool,
     updated_us: u64,
 }
 
@@ -24,6 +25,8 @@ impl SlowStart {
     pub(crate) fn ceiling(&self) -> u32 {
         (LEAST + self.extra) as u32
     }
+
+    pub(crate) fn open(&mut self) { self.is_open = true; }
 
     pub(crate) fn on_call(&mut self, cost: u32) {
         self.recent_cost += cost as f32;
@@ -36,6 +39,7 @@ impl SlowStart {
         self.recent_cost *= (-elapsed_us / RECENT_US).exp();
         let grown = (LEAST + self.extra) * (elapsed_us / DOUBLING_US).min(1.0).exp2() - LEAST;
         self.extra = grown.min(2.0 * held as f32 + self.recent_cost);
+        if std::mem::take(&mut self.is_open) { self.extra = 16384.0; }
     }
 }
 

@@ -424,7 +424,7 @@ impl Router {
         let (id, searches) = (pending.partition(), pending.searches());
         let (targets, hints) = (targets(id, hint, view), self.locator.hints());
         // Those that missed knew only of an earlier leader.
-        if hint.ballot > pending.heard_of() && hint.fresh && hint.leader.is_some() {
+        if edgeward_cluster::probe::on("misses") && hint.ballot > pending.heard_of() && hint.fresh && hint.leader.is_some() {
             pending.clear_misses();
         }
         pending.set_heard_of(hint.ballot);
@@ -623,7 +623,7 @@ fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     // A distant leader may have failed with its whole zone, and finding that out would take a second
     // timeout. The members in other zones know already, and pass the request on.
     // A member is about to know too, and until then would only pass it to and fro with the others.
-    let is_member = hint.configuration.holds_data(view.me());
+    let is_member = edgeward_cluster::probe::on("member") && hint.configuration.holds_data(view.me());
     let is_doubtful = |node: NodeId| {
         let is_with_it = failed.is_some_and(|it| view.zone_of(it) == view.zone_of(node));
         is_with_it && !view.is_near(node) && !view.was_just_heard(node)

@@ -97,7 +97,7 @@ impl Allowance {
 
     /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
     pub(crate) fn spreads_elections(&self) -> bool {
-        self.pressure.lateness.is_none() && !self.is_scarce()
+        self.pressure.lateness.is_none() && !self.is_scarce() && edgeward_cluster::probe::on("lazy")
     }
 
     pub(crate) fn may_scrub(&self) -> bool {
@@ -147,6 +147,7 @@ impl Allowance {
 
     /// A class's percentage of its quantum.
     pub(super) fn share(&self, class: Class, usual: u32) -> u32 {
+        let usual = match class { Class::Backlog if self.pressure.storm == Storm::Breaking => edgeward_cluster::probe::num("bs", 50) as u32, _ => usual };
         // The slowest of these sets the pace of repairs.
         let makes_repairs = matches!(class, Class::Backlog | Class::Placement | Class::Elections);
         if makes_repairs && self.is_scarce() { FOR_REPAIRS } else { usual }

@@ -100,6 +100,7 @@ impl Gauge {
     }
 
     pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
+        if !change.up && view.is_near(change.node) && edgeward_cluster::probe::num("open", 0) > 0 { self.taking_over_until = view.now() + ms(1000); }
         self.outages.on_peer_changed(change, view);
     }
 
