@@ -18,7 +18,7 @@ const MOST_THREADS: usize = 6;
 thread_local! {
     /// A thread stays in a pool for life, and the node may come to run on another.
     static POOL: Option<ThreadPool> = {
-        let pool = ThreadPoolBuilder::new().num_threads(size().max(2)).use_current_thread();
+        let pool = ThreadPoolBuilder::new().num_threads(knob("WT", size().max(2))).use_current_thread();
         let pool = pool.thread_name(|_| "wave".into()).build();
         pool.inspect_err(|error| tracing::warn!(%error, "no thread can help the node's")).ok()
     };
@@ -32,10 +32,17 @@ struct Helpers {
 pub(super) fn helpers(setting: Threads) -> Option<Arc<dyn Crew>> {
     let least_calls = match setting {
         Threads::ByLoad => (size() > 1).then_some(LEAST_CALLS)?,
-        // Only tests choose these.
         Threads::Apart | Threads::Restless => 1,
     };
+    let least_calls = knob("WL", least_calls);
+    if least_calls == 0 {
+        return None;
+    }
     Some(Arc::new(Helpers { least_calls }))
+}
+
+fn knob(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |it| it.parse().expect("number"))
 }
 
 impl Crew for Helpers {
