@@ -105,12 +105,13 @@ pub(crate) fn run_wave(
     traffic: &mut Traffic,
     view: View,
 ) -> Vec<Outcome> {
+    // A loop that does nothing else waits for many of the table's lines at once.
+    let indexes = Vec::from_iter(calls.iter().map(|(id, _)| partitions.table.guess(*id)));
+    let turn = |(at, index): (u32, Option<Index>)| {
+        Some((index.filter(|_| !is_held(calls[at as usize].0))?, at))
+    };
     let mut turns = Vec::with_capacity(calls.len());
-    let mut places = 0..;
-    for same in calls.chunk_by(|a, b| a.0 == b.0) {
-        let index = partitions.table.guess(same[0].0).filter(|_| !is_held(same[0].0));
-        turns.extend(same.iter().zip(&mut places).filter_map(|(_, at)| Some((index?, at))));
-    }
+    turns.extend((0..).zip(indexes).filter_map(turn));
     turns.sort_unstable_by_key(|(index, at)| u64::from(index.0) << 32 | u64::from(*at));
     let stripes = fork(partitions, crew, calls, &turns, traffic, view);
 
@@ -128,6 +129,7 @@ pub(crate) fn run_wave(
         all_deeds.push((deeds, shift));
     }
     for (deeds, shift) in all_deeds {
+        deeds.iter().for_each(|deed| prefetch(deed, traffic));
         deeds.into_iter().for_each(|deed| act(partitions, deed, shift, traffic, view));
     }
     outcomes
@@ -211,6 +213,14 @@ fn fork(
     let count = jobs.len();
     crew.run(jobs);
     results.into_iter().take(count).map(|it| it.expect("the crew does every job")).collect()
+}
+
+/// A request that is answered was last touched a round trip ago.
+#[inline]
+fn prefetch(deed: &Deed, traffic: &Traffic) {
+    if let Deed::Answer(key, _) = deed {
+        traffic.requests().get(*key).inspect(|pending| edgeward_prefetch::value(*pending));
+    }
 }
 
 #[inline]
