@@ -236,20 +236,28 @@ async fn finish_in_z1(cluster: &TestCluster, game: &Partition) {
 
 /// Like [`one_unretired`], for a story that takes two zones. The directory may go with them, so z0 has
 /// a copy of the epitaph, and the other keyspaces have backups. Returns the flags that give those too.
-async fn one_unretired_that_z0_knows_of(cluster: &TestCluster) -> ([Partition; 2], String, String) {
-    cluster.run("keyspace create game --result-ttl 10m");
-    let others = ["local", "regional"].map(|it| format!("--from {}", cluster.back_up(it, "")));
-    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
-    let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
-    let (mut game, live) = (born_inside().await, born_inside().await);
-    while !has_home_in_z0(&outside, &game).await {
-        game.delete_partition().await.unwrap();
-        game = born_inside().await;
+async fn one_unretired_that_z0_knows_of() -> (TestCluster, [Partition; 2], String, String) {
+    // A pause of z0 can take all of the directory's data to other zones. The story then needs another cluster.
+    'clusters: for _ in 0..5 {
+        let cluster = TestCluster::running(3, &[]);
+        cluster.run("keyspace create game --result-ttl 10m");
+        let others = ["local", "regional"].map(|it| format!("--from {}", cluster.back_up(it, "")));
+        let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+        let born_inside = async || seen_by(&outside, &issue(&inside, "game", HOUR).await);
+        let (mut game, live, mut tries) = (born_inside().await, born_inside().await, 0..100);
+        while !has_home_in_z0(&outside, &game).await {
+            if tries.next().is_none() {
+                continue 'clusters;
+            }
+            game.delete_partition().await.unwrap();
+            game = born_inside().await;
+        }
+        let backup = cluster.back_up("game", "");
+        finish_in_z1(&cluster, &game).await;
+        let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
+        return (cluster, [game, live], restore, others.join(" ") + " --empty-if-missing");
     }
-    let backup = cluster.back_up("game", "");
-    finish_in_z1(cluster, &game).await;
-    let restore = format!("lost restore z2 --keyspace game --from {backup} --confirm z2");
-    ([game, live], restore, others.join(" ") + " --empty-if-missing")
+    panic!("z0 never has data of the directory");
 }
 
 /// Whether z0 has the data of the directory's partition that takes this match's epitaph.
@@ -267,8 +275,7 @@ async fn has_home_in_z0(client: &Client, game: &Partition) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_has_yet_to_retire_stays_finished_without_its_disks_and_its_birth_zone() {
-    let cluster = TestCluster::running(3, &[]);
-    let (matches, restore, others) = one_unretired_that_z0_knows_of(&cluster).await;
+    let (cluster, matches, restore, others) = one_unretired_that_z0_knows_of().await;
     wipe(&cluster, &cluster.zone("z1"));
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     check_only_live_is_restored(&cluster, &matches, &format!("{restore} {others}")).await;
@@ -276,8 +283,7 @@ async fn a_match_that_has_yet_to_retire_stays_finished_without_its_disks_and_its
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn it_stays_finished_if_both_zones_go_at_once_and_the_directory_with_them() {
-    let cluster = TestCluster::running(3, &[]);
-    let (matches, restore, others) = one_unretired_that_z0_knows_of(&cluster).await;
+    let (cluster, matches, restore, others) = one_unretired_that_z0_knows_of().await;
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     wipe(&cluster, &cluster.zone("z1"));
     cluster.refused(&restore, "no backup is of local");
