@@ -39,3 +39,6 @@ or after a neighbour's loss, for a disk that is all of a group or that a birth n
 - Two old disks in a zone that has lost none still wait for an operator.
 - A sound disk counts as old too if five of its six keepers have lost their marks, since nothing then shows that it is current. Beside f_d lost mates, too few can clear it, and its groups need it,
   so it waits for an operator as it did before. Seed 83002014 did that on `5bf97465`, with eight disks of fifteen lost in nine seconds.
+  Seed 1745 did it on `932bdc7c` with f_d = 1: five keepers lost their disks in four seconds, while the node was down. Its keepers would have passed its mark on only after 50 s.
+  They now offer it to a new disk at once, under the same rule as before. That saves a node whose keepers go one after another, and not one whose keepers go together.
+  The new messages also changed that seed's course, so its passing proves nothing. `a_sound_disk_stays_current_while_its_keepers_lose_theirs_in_quick_succession` is the test.

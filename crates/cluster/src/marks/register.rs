@@ -22,6 +22,16 @@ const MAX_UNSENT: usize = 1024;
 const ROUND: Duration = ms(10_000);
 /// A disk is silent once it has asked nothing for more rounds than this. An idle one asks in every third.
 const SILENT_AFTER: u64 = 4;
+/// For a round after news of a lost disk, a keeper's new disk is offered those marks this often. The next may go soon.
+const REFILL_EVERY: Duration = ms(500);
+
+#[derive(Default)]
+struct Refill {
+    /// The checksum of the incarnations that it knows of.
+    known: u32,
+    next: Instant,
+    until: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct Register {
@@ -33,6 +43,7 @@ pub(super) struct Register {
     round: u64,
     round_ends: Instant,
     offers: Offers,
+    refill: Refill,
     /// Each answer waits for the record that was the log's last at the end of its turn.
     unsent: VecDeque<(Option<Lsn>, NodeId, Keeping)>,
 }
@@ -127,6 +138,16 @@ impl Register {
         now: Instant,
         outputs: &mut Outputs,
     ) {
+        let known = peers.incarnations().checksum();
+        if std::mem::replace(&mut self.refill.known, known) != known {
+            (self.refill.next, self.refill.until) = (now, now + ROUND);
+        }
+        if (self.refill.next..self.refill.until).contains(&now) {
+            self.refill.next = now + REFILL_EVERY;
+            let is_new = |fellow| peers.incarnations().previous(fellow).is_some();
+            let is_down = |disk: Member| disk.node != me && !peers.is_node_up(disk.node);
+            self.offer((is_down, is_new), me, (catalog, peers), outputs);
+        }
         if now < self.round_ends {
             return;
         }
@@ -135,6 +156,16 @@ impl Register {
         self.asked_in.retain(|_, round| self.round - *round <= SILENT_AFTER);
         // At a start, the disks that are up get a round in which to ask.
         let is_silent = |disk| self.round > 1 && !self.asked_in.contains_key(&disk);
+        self.offer((is_silent, |_| true), me, (catalog, peers), outputs);
+    }
+
+    fn offer(
+        &self,
+        (is_silent, may_lack): (impl Fn(Member) -> bool, impl Fn(NodeId) -> bool),
+        me: NodeId,
+        (catalog, peers): (&Catalog, &Detector),
+        outputs: &mut Outputs,
+    ) {
         let may_return = |disk: Member| {
             peers.member(disk.node) == disk && !catalog.topology.is_removed(disk.node)
         };
@@ -142,7 +173,8 @@ impl Register {
             self.all().filter(|it| !it.1.has_lapsed && is_silent(it.0) && may_return(it.0))
         {
             let keepers = keepers(catalog, disk.node);
-            for fellow in keepers.iter().filter(|it| **it != me && keepers.contains(&me)) {
+            let fellows = keepers.iter().filter(|it| **it != me && keepers.contains(&me));
+            for fellow in fellows.filter(|it| may_lack(**it)) {
                 outputs
                     .send(*fellow, PeerMessage::Keeping(Box::new(Keeping::Offer { disk, mark })));
             }

@@ -614,6 +614,26 @@ fn a_pin_whose_move_cannot_be_listed_is_not_tried_for_ever() -> Result<(), Viola
     cluster.await_leader(0, home).map(drop)
 }
 
+#[test]
+fn a_sound_disk_stays_current_while_its_keepers_lose_theirs_in_quick_succession()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([7, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.wait(5000)?;
+    let keepers = keepers_of(A, &cluster);
+    cluster.inflict(Harm::Kill.on(A));
+    for keeper in keepers.iter().take(5) {
+        cluster.wipe(keeper);
+        cluster.wait(2000)?;
+    }
+    cluster.heal();
+    cluster
+        .wait_until(|it| it.node(A).is_some_and(|it| it.view().standing() != Standing::Unknown))?;
+    assert!(cluster.old_nodes().is_empty());
+    cluster.finish()
+}
+
 mod known_issues {
     use super::*;
 
