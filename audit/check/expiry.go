@@ -2,7 +2,6 @@ package check
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +34,19 @@ func (c Clocks) agreedBy(at time.Duration) time.Duration {
 const mostAhead, mostDelay = 10 * time.Minute, time.Minute
 
 // provisional is the bounds of a deadline that may have been set with no agreed time.
-type provisional struct{ earliest, latest, ttl uint64 }
+type provisional struct {
+	earliest, latest, ttl uint64
+	// isFast is whether a fast clock gave it, and it has not been seen to move since. Only then may it move earlier.
+	isFast bool
+}
+
+// soonest is the least that an item's deadline may be by now.
+func (p provisional) soonest(item *pb.Item) uint64 {
+	if p.isFast {
+		return p.earliest
+	}
+	return max(item.GetExpiresAtMs(), p.earliest)
+}
 
 // replay takes a change that a watcher received at a time. It is one write, or one step of expiry.
 func (l *ledger) replay(change *pb.Change, arrival time.Duration) {
@@ -64,15 +75,14 @@ func (l *ledger) bounds(item *pb.Item) provisional {
 	return l.provisional[revision{string(item.GetKey()), item.GetVersion()}]
 }
 
-// isDue holds a provisional deadline to its time to live, since the clock that gave it may have been fast or slow.
 func (l *ledger) isDue(item *pb.Item, now time.Duration) bool {
-	return item.GetExpiresAtMs() != 0 && cmp.Or(l.bounds(item).earliest, item.GetExpiresAtMs()) <= record.UnixMs(now+Skew)
+	return item.GetExpiresAtMs() != 0 && l.bounds(item).soonest(item) <= record.UnixMs(now+Skew)
 }
 
 // keepsDeadline allows a provisional deadline to have moved within its bounds.
 func (l *ledger) keepsDeadline(was *pb.Item, atMs uint64) bool {
 	bounds := l.bounds(was)
-	return atMs == was.GetExpiresAtMs() || bounds.ttl != 0 && bounds.earliest <= atMs && atMs <= bounds.latest
+	return atMs == was.GetExpiresAtMs() || bounds.ttl != 0 && bounds.soonest(was) <= atMs && atMs <= bounds.latest
 }
 
 // same compares an item that was read with what the watcher was told.
@@ -94,13 +104,15 @@ func (l *ledger) deadline(w *write, action *pb.Action, edit *pb.Edit, before con
 	case action.GetAdd() != nil:
 		was := before[string(edit.Key)]
 		l.require(Expiry, l.keepsDeadline(was, at), "%v changed an expiry from %d to %d", w.attempts, was.GetExpiresAtMs(), at)
-		l.provisional[made] = l.bounds(was)
+		bounds := l.bounds(was)
+		bounds.isFast = bounds.isFast && at == was.GetExpiresAtMs()
+		l.provisional[made] = bounds
 	case ttl == 0:
 		l.require(Expiry, at == 0, "%v expires at %d", w.attempts, at)
 	case !l.clocks.Agreed(w.start, min(w.end, arrival)):
 		applied := min(w.end, arrival)
 		l.require(Expiry, at != 0 && at <= record.UnixMs(applied+mostAhead+Skew)+ttl, "%v expires at %d", w.attempts, at)
-		l.provisional[made] = provisional{earliest, max(at, record.UnixMs(l.clocks.agreedBy(applied)+mostDelay)+ttl), ttl}
+		l.provisional[made] = provisional{earliest, max(at, record.UnixMs(l.clocks.agreedBy(applied)+mostDelay)+ttl), ttl, at > record.UnixMs(applied+Skew)+ttl}
 	default:
 		latest := record.UnixMs(min(w.end, arrival)+Skew) + ttl
 		l.require(Expiry, earliest <= at && at <= latest, "%v expires at %d, not from %d to %d", w.attempts, at, earliest, latest)

@@ -70,6 +70,12 @@ func TestLedgers(t *testing.T) {
 		{"a fast clock's deadline moves back to its time to live", sound, fast},
 		{"it moves back further", OneValue, func(s *ledgerStory) { fast(s); move(s, -1000) }},
 		{"its key expires before its time to live", Expiry, func(s *ledgerStory) { fast(s); early(s) }},
+		{"it expires before the deadline that it was seen to move to", Expiry, func(s *ledgerStory) {
+			fast(s)
+			s.changes[1].Edits[1].ExpiresAtMs = proto.Uint64(record.UnixMs(9 * time.Second))
+			move(s, 4000)
+		}},
+		{"a right clock's moves a little earlier", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, -100) }},
 		{"a final one moves later", OneValue, func(s *ledgerStory) { move(s, 1000) }},
 		{"a slow clock's deadline is acted on", Expiry, func(s *ledgerStory) {
 			early(s)
