@@ -30,3 +30,11 @@ The first form of the model excused only that one start. It found that the next 
 ## What is left
 
 A host that dies in the power cut itself still stops the nodes that it keeps. That is the history in which the wait is needed. `status` then names every node that waits for its report, which is more than need to be vouched for.
+
+A second model read the change, and found two defects. Neither is mended.
+
+- The 4 s run from the node's start, and not from the others' answers. Once they have passed, five keepers let it claim, and a gone keeper that then answers against the disk is outvoted. The model's start is one step, which hides that.
+  The wait should begin when the others have answered, and one keeper against the disk should decide while such a start is unjudged.
+- A keeper that has not been asked counts as answering. So an idle node that is cut off can log up to two live keepers as gone.
+
+The model never has six keepers with two gone. The fault model, the page on keepers and the module still say that no timer ends the wait.
