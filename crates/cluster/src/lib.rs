@@ -89,3 +89,5 @@ pub use time::{Instant, Now, TICK, ms};
 pub use view::{
     RoomFor, View, facts, is_shut_out, may_find_detours_late, may_lack_catalog, zone_disks,
 };
+#[path = "../../link/src/knob.rs"]
+pub mod knob;

@@ -46,7 +46,7 @@ fn watched_closely(nodes: &[NodeId], view: View) -> Vec<NodeId> {
         let first = view.site_of(node).and_then(|site| view.topology().site(site).nodes.first());
         first != Some(&node) && view.load(node).replicas == 0
     };
-    let has_trouble = nodes.iter().any(|&node| {
+    let has_trouble = crate::knob::knob(20) > 0 || nodes.iter().any(|&node| {
         matches!(view.peers().liveness(node).0, Liveness::Down | Liveness::Slow)
             || stalls_often(view.peers(), node, view.now())
     });
