@@ -12,6 +12,8 @@ pub enum Mistake {
     HandingOffUndeclared,
     /// A leader skips the declaration for the configuration of any live intent, not only for its own.
     TrustingAnyLiveIntent,
+    /// A leader gives the votes for a hop that it declared early to whichever hop it declares next.
+    ConfirmingAnotherHop,
     /// An acceptor takes a declaration despite a higher promise.
     DeclaringDespitePromise,
     /// A past member drops its data even if that is newer than the floor.

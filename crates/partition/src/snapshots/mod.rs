@@ -343,8 +343,10 @@ pub(crate) fn repairs(snapshot: &Snapshot, content: &Content, replica: &Replica)
 /// Whether an election or a handoff may be waiting for a snapshot that is quick, so that a flush would hold it up.
 /// Nothing waits for a member that holds nothing, since it votes meanwhile.
 fn is_pressing(snapshot: &Snapshot, state: &State, replica: &Replica, env: &Env) -> bool {
+    // A hop that was declared early has no members yet, and its handoff does wait.
+    let mut begun = snapshot.intents.below(snapshot.ballot.next_hop());
     let is_refill = replica.acceptor().log().commit() == Slot(0)
-        && snapshot.intents.live().any(|live| live.holds_data(env.view().me()));
+        && begun.any(|it| it.holds_data(env.view().me()));
     let is_large = state.snapshot_bytes() > env.limits().unlogged_bytes as u64;
     replica.is_candidate() || !(is_refill || is_large)
 }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use edgeward_prefetch::{self as prefetch, Step};
 
-pub(crate) use handoff::inherit;
+pub(crate) use handoff::{Timing, inherit};
 use stall::Stall;
 
 use crate::heritage::Heritage;

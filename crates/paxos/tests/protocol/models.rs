@@ -6,6 +6,7 @@
 //!
 //! `EDGEWARD_MODELS=whole` lifts each model's limit on which packets may arrive.
 
+mod early;
 mod forks;
 mod former;
 mod overlap;

@@ -92,6 +92,10 @@ impl Story {
             ("declare", [transferee, place]) => {
                 Action::Declare(members(transferee)[0], configuration(place))
             }
+            ("declare-early", [transferee, place]) => {
+                Action::DeclareEarly(members(transferee)[0], configuration(place))
+            }
+            ("flush", []) => Action::Flush,
             ("issue", []) => Action::Issue,
             ("lead-first", []) => Action::LeadFirst,
             ("read", []) => Action::Read,

@@ -129,6 +129,66 @@ fn a_regional_move_to_a_member_takes_one_long_round_trip() -> Result<(), Violati
     Ok(())
 }
 
+/// Partition 0 is `local`, and has settled in the first of three zones.
+fn settled_at_home() -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.settle()?;
+    cluster.wait(5000)?;
+    Ok(cluster)
+}
+
+/// The snapshot and the keepers each take 40 ms, and the handoff 20.
+#[test]
+fn a_far_move_waits_for_its_snapshot_and_its_keepers_at_once() -> Result<(), Violation> {
+    let mut cluster = settled_at_home()?;
+    let away = first_of(&cluster, 1);
+    cluster.start_move(0, away);
+    cluster.wait(80)?;
+    assert_eq!(cluster.leader(0), Some(away));
+    cluster.finish()
+}
+
+#[test]
+fn an_early_hop_whose_snapshot_stalls_is_given_up_and_not_repeated() -> Result<(), Violation> {
+    let mut cluster = settled_at_home()?;
+    let (home, away) = (cluster.zone(ZoneId(0)), cluster.zone(ZoneId(1)));
+    let live_intents =
+        |it: &Cluster| it.replica(NodeId(0), 0).map(|it| it.acceptor().intents().live().count());
+    cluster.inflict(Harm::StalledDisk.on(away));
+    cluster.start_move(0, first_of(&cluster, 1));
+    cluster.wait(500)?;
+    assert_eq!((cluster.leader(0), live_intents(&cluster)), (Some(NodeId(0)), Some(2)));
+    assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
+    cluster.wait(800)?;
+    for _ in 0..10 {
+        assert_eq!(live_intents(&cluster), Some(1));
+        cluster.wait(200)?;
+    }
+
+    // So an election needs nothing of the zone that it was going to.
+    cluster.inflict(Harm::PowerCut.on(away | NodeId(0)));
+    cluster.put(0)?;
+    assert!(cluster.leader(0).is_some_and(|it| home.contains(it)));
+    cluster.heal();
+    cluster.move_to(0, first_of(&cluster, 1))?;
+    cluster.finish()
+}
+
+/// Nothing else would show that the zone is still there, and an intent in a dark zone blocks elections.
+#[test]
+fn a_move_to_a_zone_that_did_not_ask_is_not_declared_until_that_answers() -> Result<(), Violation> {
+    let mut cluster = settled_at_home()?;
+    cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(1))));
+    cluster.start_asking(NodeId(0), 0, Operation::Move { site: "z1-s0".into(), id: None });
+    cluster.wait(20)?;
+    cluster.inflict(Harm::PowerCut.on(NodeId(0)));
+    cluster.put(0)?;
+    cluster.heal();
+    cluster.finish()
+}
+
 #[test]
 fn a_repeated_move_or_pin_does_not_undo_a_later_one() -> Result<(), Violation> {
     let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;

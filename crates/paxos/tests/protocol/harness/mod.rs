@@ -37,6 +37,8 @@ pub(crate) enum Action {
     Read,
     CatchUp(Vec<Member>),
     Declare(Member, Configuration),
+    DeclareEarly(Member, Configuration),
+    Flush,
     Resend,
     /// Resends while this member seems to be gone.
     ResendWithout(Member),

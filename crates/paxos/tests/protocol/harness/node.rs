@@ -409,6 +409,10 @@ impl Node {
             (Action::Declare(transferee, next), Some(_)) => {
                 replica.declare(transferee, next, outbox);
             }
+            (Action::DeclareEarly(transferee, next), Some(_)) => {
+                replica.declare_early(transferee, next, outbox);
+            }
+            (Action::Flush, _) => replica.flush(outbox),
             (Action::StopCollecting, Some(_)) => replica.stop_collecting(),
             _ => {}
         }
