@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
+use edgeward_cluster::View;
 use edgeward_paxos::{Floor, PartitionId};
 use edgeward_schema::{Hint, is_directory_tombstone};
 use edgeward_topology::{NodeId, Topology};
@@ -138,6 +139,17 @@ impl Hints {
         }
         self.cached[0].insert(id, cached);
     }
+}
+
+/// Takes `hint` for fresh if an `other` that is fresh leads to the same zone, even by an older ballot. Other zones are not
+/// told of moves inside a zone, so a fresh hint vouches for no more than that, and the nodes there pass a request on.
+pub(super) fn vouched_by(hint: Hint, other: Option<&Hint>, view: View) -> Hint {
+    let zone = |it: &Hint| view.zone_of(it.leader?);
+    let vouches = |it: &Hint| {
+        (it.fresh && it.ballot.generation == hint.ballot.generation)
+            && zone(it).is_some_and(|it| zone(&hint) == Some(it) && it != view.zone())
+    };
+    Hint { fresh: hint.fresh || other.is_some_and(vouches), ..hint }
 }
 
 /// Whether its members have all been removed. The partition left them first, so it is elsewhere.

@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::absent_watches::{self, AbsentWatches, Watched};
 use super::creation::{Creation, plan_creation};
 use super::forward::forward;
-use super::hints::{Hints, is_defunct};
+use super::hints::{Hints, is_defunct, vouched_by};
 use super::{abandoned, directory, directory_tombstone, sealed};
 use crate::pacer::Pacer;
 use crate::partitions::Partitions;
@@ -114,8 +114,15 @@ impl Locator {
     }
 
     /// The newer of what it remembers and of what this node's `own` replica says.
-    pub(crate) fn best_hint(&mut self, id: PartitionId, own: Option<Hint>) -> Option<Hint> {
-        self.hints.get(id).cloned().into_iter().chain(own).max_by_key(|hint| hint.ballot)
+    pub(crate) fn best_hint(
+        &mut self,
+        id: PartitionId,
+        own: Option<Hint>,
+        view: View,
+    ) -> Option<Hint> {
+        let known = self.hints.get(id);
+        let own = own.map(|own| vouched_by(own, known, view));
+        known.cloned().into_iter().chain(own).max_by_key(|hint| hint.ballot)
     }
 
     /// A leader has told this node, as the partition's registrar, where it is.
@@ -156,7 +163,15 @@ impl Locator {
         // one from being heard.
         let is_last_resort = search.has_asked_everywhere || search.address == Address::root();
         let is_news = |hint: &Hint| Some(hint.ballot) > known || !is_last_resort;
-        match hint.filter(|hint| Some(hint.ballot) >= known && !is_defunct(hint, view.topology())) {
+        let newer = search
+            .pointer
+            .clone()
+            .filter(|it| known > hint.as_ref().map(|it| it.ballot) && !it.fresh);
+        let vouched = newer.map(|it| vouched_by(it, hint.as_ref(), view)).filter(|it| it.fresh);
+        match vouched
+            .or(hint)
+            .filter(|hint| Some(hint.ballot) >= known && !is_defunct(hint, view.topology()))
+        {
             Some(hint) if hint.fresh && hint.ballot.round > 0 && is_news(&hint) => {
                 return self.found(id, hint, traffic);
             }

@@ -40,7 +40,7 @@ use slotmap::KeyData;
 use births::Births;
 pub use directory_tombstone::{Listing, WriteOff};
 use forward::forward;
-use hints::is_defunct;
+use hints::{is_defunct, vouched_by};
 use inquiries::Inquiries;
 use locator::Locator;
 use recheck::Recheck;
@@ -363,7 +363,8 @@ impl Router {
             let hint = elsewhere.map(|hint| Hint { fresh: hint.fresh && has_searched, ..hint });
             return traffic.redirect(key, hint.or(own), view);
         }
-        // A tombstone is followed only once a search has found nothing newer, and has cached it.
+        // A tombstone is followed only if a fresh hint agrees, or once a search has found nothing newer, and has cached it.
+        let own = own.map(|own| vouched_by(own, cached.as_ref().filter(|_| is_first_try), view));
         let cached = cached.filter(|hint| Some(hint.ballot) >= own_ballot);
         match elsewhere.or(own.clone().filter(|hint| hint.fresh)).or(cached) {
             Some(hint) => {

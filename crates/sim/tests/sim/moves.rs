@@ -189,6 +189,30 @@ fn a_move_to_a_zone_that_did_not_ask_is_not_declared_until_that_answers() -> Res
     cluster.finish()
 }
 
+/// Every node of the zone that they have left has a tombstone, which is as new as what its registrars were told.
+#[test]
+fn past_members_reach_a_partition_without_the_directory() -> Result<(), Violation> {
+    const PARTITIONS: usize = 9;
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for (partition, zone) in (0..PARTITIONS).flat_map(|it| [(it, 0), (it, 1)]) {
+        cluster.put(partition)?;
+        cluster.start_move(partition, first_of(&cluster, zone));
+        cluster.wait(1000)?;
+    }
+    cluster.settle()?;
+    for partition in 0..PARTITIONS {
+        for node in cluster.zone(ZoneId(0)).iter() {
+            let began_ms = cluster.now_ms();
+            assert!(cluster.try_put(node, partition)?.is_ok());
+            let took_ms = cluster.now_ms() - began_ms;
+            assert!(took_ms < 70, "{took_ms} ms through {node}, for a round trip of 40");
+        }
+    }
+    cluster.finish()
+}
+
 #[test]
 fn a_repeated_move_or_pin_does_not_undo_a_later_one() -> Result<(), Violation> {
     let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
