@@ -152,7 +152,7 @@ impl<P: Copy + Eq> Contest<P> {
             self.record_at_home(counts);
             return None;
         };
-        // The last move is not to blame if the next one is held up.
+        // If the next move is held up, the last is not to blame, and the wait is no place's usual share.
         let is_held_up =
             self.rivals.as_ref().and_then(|it| it.run.as_ref()).is_some_and(|it| it.is_named);
         self.add_to_balance(-i32::from(counts && !is_held_up));
@@ -161,7 +161,7 @@ impl<P: Copy + Eq> Contest<P> {
         let new = || Box::new(Rivals { weights: Vec::new(), run: None });
         let rivals = self.rivals.get_or_insert_with(new);
         rivals.extend_run(origin.place, counts, self.home, fewest, now);
-        if counts {
+        if counts && !is_held_up {
             rivals.add_weight(origin);
         }
         let run = rivals.run.as_mut().filter(|run| run.place == origin.place)?;

@@ -322,6 +322,18 @@ fn a_move_that_was_refused_delays_no_other() {
     }
 }
 
+/// The player at site 1 gives up waiting, spends a while at the leader's site, and comes back.
+#[test]
+fn a_move_that_was_refused_delays_no_later_one_to_the_same_site() {
+    let (known, mut demand) = (knowledge(0), Demand::new(Instant(0)));
+    let mut write = |number: u64, site| {
+        demand.record(SiteId(site), true, || SMALL, known.view(Instant(number * 1_000_000)))
+    };
+    assert!((0..25).filter_map(|it| write(it, 1)).count() > 0);
+    assert!((25..45).all(|it| write(it, 0).is_none()));
+    assert!((45..53).any(|it| write(it, 1) == Some(SiteId(1))));
+}
+
 /// It followed a player to site 1, whose node then became slow and passed it to site 0.
 #[test]
 fn a_partition_that_was_driven_from_its_players_is_not_blamed_for_that() {
