@@ -465,6 +465,7 @@ impl Locator {
         }
         (search.stage, search.was_marked) = (Stage::Looking, is_marked);
         search.watched = if is_marked { Watched::Now } else { Watched::No };
+        edgeward_topology::x!("{} {} directory", String::from_utf8_lossy(search.address.name()), view.me().node);
         directory::search(&search.address, traffic, view);
     }
 

@@ -106,6 +106,7 @@ impl Router {
         pending.set_place(Place::Held);
         pending.stage_timer().on_routed(view.now());
         let index = partitions.table().find(pending.partition());
+        if matches!(pending.operation(), Operation::Move{..}) { edgeward_topology::x!("{} {} routeM {:?}", String::from_utf8_lossy(pending.request().address.name()), view.me().node, index.map(|it| partitions.table()[it].is_leading())); }
         if own_records::suffice_for(pending.operation()) {
             let (id, request) = (pending.partition(), pending.request().clone());
             if let Some(result) = own_records::answer(&request, index, partitions, traffic, view) {
@@ -389,6 +390,7 @@ impl Router {
         let is_near = |hint: &Hint| hint.leader.is_some_and(|leader| view.is_near(leader));
         let (pending, hints) = (&mut traffic.requests_mut()[key], self.locator.hints());
         let id = pending.partition();
+        if pending.operation().is_change() { edgeward_topology::x!("{} {} redir{} from {:?} heard {} hint {:?}", String::from_utf8_lossy(pending.request().address.name()), view.me().node, if pending.operation().is_placement() {"M"} else {""}, pending.forwarded_to(), pending.heard_of(), hint.as_ref().map(|it| (it.leader, it.ballot.to_string(), it.fresh))); }
         match hint {
             Some(hint) if (hint.fresh || is_near(&hint)) && hint.ballot > pending.heard_of() => {
                 pending.clear_misses();
