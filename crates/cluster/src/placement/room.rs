@@ -27,8 +27,8 @@ pub(super) fn has_room(load: Load) -> bool {
 /// Whether a partition that must come to the site anyway should go to this node, rather than wake a
 /// later one. Unlike a move for balance, it needs no margin against being sent back.
 pub(super) fn takes_arrivals(load: Load) -> bool {
-    !is_busy(load)
-        && is_well_under(load.partitions, MOST_LEADERS)
+    (if edgeward_topology::xset("stay") { load.busy_us < 1050 } else { !is_busy(load) })
+        && (is_well_under(load.partitions, MOST_LEADERS) || edgeward_topology::xset("crowd") && load.partitions < 2016)
         && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
 }
 

@@ -149,7 +149,7 @@ pub(super) fn vouched_by(hint: Hint, other: Option<&Hint>, view: View) -> Hint {
         (it.fresh && it.ballot.generation == hint.ballot.generation)
             && zone(it).is_some_and(|it| zone(&hint) == Some(it) && it != view.zone())
     };
-    Hint { fresh: hint.fresh || other.is_some_and(vouches), ..hint }
+    Hint { fresh: hint.fresh || other.is_some_and(vouches) && !edgeward_topology::xset("nohints"), ..hint }
 }
 
 /// Whether its members have all been removed. The partition left them first, so it is elsewhere.

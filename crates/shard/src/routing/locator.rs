@@ -158,6 +158,7 @@ impl Locator {
         let Stage::Zone { unanswered, .. } = &mut search.stage else { return };
         *unanswered = unanswered.saturating_sub(1);
         let is_done = *unanswered == 0;
+        if !hint.as_ref().is_some_and(|it| it.fresh && search.pointer.is_none()) { edgeward_topology::x!("{} {} there {:?}", String::from_utf8_lossy(search.address.name()), view.me().node, hint.as_ref().map(|it| (it.leader, it.ballot.to_string(), it.fresh))); }
         let known = search.pointer.as_ref().map(|pointer| pointer.ballot);
         // With no directory to fall back on, a quick answer that is no news must not keep a slower
         // one from being heard.
@@ -465,7 +466,7 @@ impl Locator {
         }
         (search.stage, search.was_marked) = (Stage::Looking, is_marked);
         search.watched = if is_marked { Watched::Now } else { Watched::No };
-        edgeward_topology::x!("{} {} directory", String::from_utf8_lossy(search.address.name()), view.me().node);
+        edgeward_topology::x!("{} {} directory {:?}", String::from_utf8_lossy(search.address.name()), view.me().node, search.pointer.as_ref().map(|it| (it.leader, it.ballot.to_string(), it.fresh)));
         directory::search(&search.address, traffic, view);
     }
 

@@ -161,7 +161,7 @@ impl<P: Copy + Eq> Contest<P> {
         let new = || Box::new(Rivals { weights: Vec::new(), run: None });
         let rivals = self.rivals.get_or_insert_with(new);
         rivals.extend_run(origin.place, counts, self.home, fewest, now);
-        if counts && !is_held_up {
+        if counts && (!is_held_up || edgeward_topology::xset("noheld")) {
             rivals.add_weight(origin);
         }
         let run = rivals.run.as_mut().filter(|run| run.place == origin.place)?;
