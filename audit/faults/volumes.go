@@ -221,7 +221,8 @@ func (d *Director) noSpace() {
 // ioErrors fails a whole zone's reads, writes and syncs for a while. Its nodes may exit with 1, and are started
 // again, but their disks are sound.
 func (d *Director) ioErrors() {
-	for _, call := range []string{"pread64", "pwrite64", "fdatasync"} {
+	// A log calls fdatasync only if io_submit is refused.
+	for _, call := range []string{"pread64", "pwrite64", "io_submit,fdatasync"} {
 		ids := d.Cluster.Zones[d.zone()]
 		d.say("nodes %v, in %s", ids, call)
 		// These are more than any log that the audit asks for, so that the first must be read from the disk.

@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -26,13 +26,66 @@ const MOUNT_OPTIONS: &str = "loop,commit=3600,noauto_da_alloc,noinit_itable";
 
 #[test]
 fn cutting_the_power_of_every_node_at_once_loses_nothing() {
+    on_loop_disks(check_power_cuts);
+}
+
+#[test]
+fn a_majority_of_the_devices_is_flushed_before_a_write_is_acknowledged() {
+    on_running_cluster(async |cluster, disks| {
+        let partition = cluster.client().await.partition("local", "flushed");
+        for number in 0..200 {
+            let before = Vec::from_iter(disks.iter().map(LoopDisk::flushes));
+            partition.put("key", "value").await.unwrap();
+            let flushed =
+                disks.iter().zip(before).filter(|(disk, before)| disk.flushes() > *before);
+            assert!(flushed.count() >= 2, "write {number}");
+        }
+    });
+}
+
+#[test]
+fn nodes_whose_disks_are_frozen_go_on_running_and_acknowledge_no_write() {
+    on_running_cluster(async |cluster, disks| {
+        let partition = cluster.client().await.partition("local", "frozen");
+        partition.put("key", "before").await.unwrap();
+        let freeze = |how| {
+            for disk in disks {
+                run(Command::new("fsfreeze").arg(how).arg(&disk.mount_point)).unwrap();
+            }
+        };
+        let thaw = scopeguard::guard("--unfreeze", freeze);
+        freeze("--freeze");
+        let writer = partition.clone();
+        let write = tokio::spawn(async move { while writer.put("key", "after").await.is_err() {} });
+        // Only a node that still takes turns can find that out.
+        for node in cluster.nodes() {
+            cluster.until_metric(*node, "disk_stalled", |it| it == 1.0);
+        }
+        assert!(!write.is_finished());
+        drop(thaw);
+        write.await.unwrap();
+    });
+}
+
+fn on_running_cluster(check: impl AsyncFnOnce(&TestCluster, &[LoopDisk]) + Send + 'static) {
+    on_loop_disks(|folder, disks| {
+        let cluster = TestCluster::create_in(folder, BINARY, grid(1), &[]);
+        let _unmount = scopeguard::guard((), |()| disks.iter().for_each(LoopDisk::detach));
+        cluster.start_and_wait();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        runtime.unwrap().block_on(check(&cluster, disks));
+    });
+}
+
+fn on_loop_disks(check: impl FnOnce(TempDir, &[LoopDisk]) + Send + 'static) {
     // A thread of its own, because the mount namespace belongs to the thread that makes it.
     std::thread::spawn(|| {
         let (images, folder) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         match mount_node_folders(images.path(), folder.path()) {
-            Ok(disks) => check_power_cuts(folder, &disks),
+            Ok(disks) => check(folder, &disks),
             // The harness hides what `eprintln!` prints.
-            Err(why) => writeln!(io::stderr(), "SKIPPED the power-cut test: {why:#}").unwrap(),
+            Err(why) => _ = writeln!(io::stderr(), "SKIPPED the power-cut test: {why:#}"),
         }
     })
     .join()
@@ -109,6 +162,14 @@ impl LoopDisk {
         run(Command::new("mount")
             .args(["-o", MOUNT_OPTIONS])
             .args([&self.image, &self.mount_point]))
+    }
+
+    /// How often the device has been told to empty its cache.
+    fn flushes(&self) -> u64 {
+        let device = fs::metadata(&self.mount_point).unwrap().dev();
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let counts = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).unwrap();
+        counts.split_whitespace().nth(15).unwrap().parse().unwrap()
     }
 
     /// Discards whatever has not been synced, and mounts what is left.

@@ -214,7 +214,10 @@ impl Files {
 
     fn write(&mut self, call: &Call<'_>, target: &str, ended: usize) {
         let (descriptor, file) = descriptor(target);
-        let is_synced = self.synchronous.contains(&descriptor);
+        // Each request of an `io_submit` must ask for its own sync.
+        let requests = call.head.matches("aio_fildes=").count();
+        let is_synced = self.synchronous.contains(&descriptor)
+            || requests > 0 && call.head.matches("aio_rw_flags=RWF_DSYNC").count() == requests;
         let numbers = call.head.split(MARK).skip(1).filter_map(|rest| rest.get(..4)?.parse().ok());
         for number in numbers {
             self.writes.push(MarkedWrite { number, file: file.clone(), ended, is_synced });
@@ -234,6 +237,7 @@ impl Files {
     fn take_durable(&mut self) -> impl Iterator<Item = usize> {
         let is_durable = |write: &mut MarkedWrite| {
             write.is_synced
+                && write.ended < usize::MAX
                 && !self.unsynced_names.iter().any(|(name, _)| write.file.starts_with(name))
         };
         self.writes.extract_if(.., is_durable).map(|write| write.number)

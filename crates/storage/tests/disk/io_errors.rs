@@ -50,8 +50,8 @@ fn check_failing(test: &str, errno: &str, calls: &[(&str, &[u32])]) {
         let mut strace = Command::new("strace");
         strace.args(["-f", "-qq", "--seccomp-bpf", "-o"]).arg(&trace);
         strace.args(["-e", &format!("trace=io_setup,{calls}"), "-e", &inject]);
-        if calls.contains("pwrite64") {
-            // The log then writes its copies in turn, as it must wherever it is refused a queue.
+        if calls.contains("pwrite64") || calls.contains("sync") {
+            // The log then writes its copies in turn and syncs them, as it must wherever it is refused a queue.
             strace.args(["-e", "inject=io_setup:error=ENOSYS"]);
         }
         strace.arg(std::env::current_exe().unwrap()).args([test, "--test-threads=2"]);
