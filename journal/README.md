@@ -74,6 +74,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Cold code](cold-code.md): a profile-guided release, and six changes that gained nothing we could measure.
 - [The tail at peak](the-tail-at-peak.md): what makes it, how much each part could give at most, and the changes that gained too little.
 - [Both copies at once](both-copies-at-once.md): where the write got slower, and why the log keeps its thread and uses no io_uring.
+- [Who submits an append](own-appends.md): why not the node's thread, even by io_uring, and what one flag gains instead.
 - [Torn or damaged](torn-or-damaged.md): telling a power cut from rot in the last batch.
 - [An engine without a journal](engine-without-journal.md): why the state engine has no log of its own.
 - [Testing that syncs happen](testing-syncs.md): a power cut on a loop device, and the order of system calls.
@@ -104,6 +105,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One echo for all reads](read-echoes.md): it was safe, and saved nothing.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.
+- [The beat](the-beat.md): turns a fixed time apart, so that savings are not spent on more turns.
 - [Steady replication in batches](batches.md): one message and one vote for many partitions, and what was left unbuilt.
 - [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.

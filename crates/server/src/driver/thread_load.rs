@@ -68,12 +68,20 @@ impl ThreadTimes {
     }
 
     /// Whether the thread was busy during the `turns` that it has made in the `elapsed_us` since
-    /// `earlier`. `None` if the node has moved to another thread, as it does when a read blocks.
-    pub(super) fn was_busy_since(self, earlier: Self, elapsed_us: u64, turns: u64) -> Option<bool> {
+    /// `earlier`, or would have been if naps had not saved it some of that time. `None` if the node has
+    /// moved to another thread, as it does when a read blocks.
+    pub(super) fn was_busy_since(
+        self,
+        earlier: Self,
+        elapsed_us: u64,
+        turns: u64,
+        saved_percent: u64,
+    ) -> Option<bool> {
         (self.thread == earlier.thread).then(|| {
             let running_us = self.running_us.saturating_sub(earlier.running_us);
             let waiting_us = self.waiting_us.saturating_sub(earlier.waiting_us);
-            let lacks_slack = 100 * running_us > MOST_RUNNING_PERCENT * elapsed_us;
+            let lacks_slack =
+                100 * running_us > (MOST_RUNNING_PERCENT - saved_percent) * elapsed_us;
             let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
             elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
         })
@@ -93,7 +101,7 @@ impl ThreadTimes {
 
     /// How long an input waited for the thread's work in that time: the chance that it found the
     /// thread running, times the CPU time of a turn. The running share alone says little, since naps
-    /// hold it at [`MOST_RUNNING_PERCENT`] over a wide range of loads.
+    /// and larger batches hold it level over a wide range of loads.
     pub(super) fn busy_us_since(self, earlier: Self, elapsed_us: u64, turns: u64) -> Option<u64> {
         let running_us = self.running_us.saturating_sub(earlier.running_us);
         let per_turn_us = running_us.checked_div(turns)?;
@@ -109,7 +117,7 @@ mod tests {
     fn is_busy(turns: u64, running_us: u64, waiting_us: u64) -> bool {
         let start = ThreadTimes { thread: thread::current().id(), running_us: 0, waiting_us: 0 };
         let end = ThreadTimes { running_us, waiting_us, ..start };
-        end.was_busy_since(start, 1_000_000, turns).unwrap()
+        end.was_busy_since(start, 1_000_000, turns, 0).unwrap()
     }
 
     #[test]
@@ -118,6 +126,14 @@ mod tests {
         assert!(is_busy(5000, 720_000, 25_000));
         assert!(is_busy(2250, 360_000, 420_000));
         assert!(!is_busy(50, 10_000, 100_000));
+    }
+
+    #[test]
+    fn what_naps_have_saved_counts_as_work() {
+        let start = ThreadTimes { thread: thread::current().id(), running_us: 0, waiting_us: 0 };
+        let end = ThreadTimes { running_us: 450_000, ..start };
+        let was_busy = |saved| end.was_busy_since(start, 1_000_000, 1500, saved).unwrap();
+        assert_eq!([10, 20].map(was_busy), [false, true]);
     }
 
     #[test]
@@ -135,6 +151,6 @@ mod tests {
         let start = ThreadTimes::of_this_thread().unwrap();
         while ThreadTimes::of_this_thread().unwrap().running_us < start.running_us + 5000 {}
         let other = thread::spawn(ThreadTimes::of_this_thread).join().unwrap().unwrap();
-        assert_eq!(other.was_busy_since(start, 1, 1), None);
+        assert_eq!(other.was_busy_since(start, 1, 1, 0), None);
     }
 }
