@@ -8,6 +8,5 @@ python3 - <<'P'
 import json
 r = json.load(open('xout/report.json')); s = r['seconds']
 print('sync max', *(round(max(x.get('longest_sync_ms', 0) for x in s[i:i+5])) for i in range(0, len(s), 5)), 'MB', *(round(sum(x.get('written_mb', 0) for x in s[i:i+10]) / 10) for i in range(0, len(s) - 9, 10)))
-t = r['tenths']
-print('tenths', str([round(x.get('local_write_p99_ms', 0)) for x in t] if isinstance(t, list) else t.get('local_write_p99_ms', list(t)))[:150])
 P
+grep '^tenths.*p99' /tmp/xsaid | tr -s ' ' | head -1
