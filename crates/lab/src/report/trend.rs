@@ -8,7 +8,7 @@ use crate::plan::SECOND_US;
 use crate::tally::{Count, Measure};
 
 /// In a shorter run a tenth is a few seconds, which says nothing of drift.
-const SHORTEST_US: u64 = 100 * SECOND_US;
+const SHORTEST_US: u64 = 10 * SECOND_US;
 
 /// Each figure's name, and its value in each tenth. Empty for a short run.
 pub(super) struct Trend(Vec<(&'static str, Vec<f64>)>);
