@@ -76,9 +76,9 @@ fn nodes_that_are_known_to_pause_cause_no_election_or_copy() -> Result<(), Viola
 }
 
 #[test]
-fn a_node_is_given_longer_while_it_has_a_habit_of_pausing_and_not_afterwards()
+fn a_node_is_given_longer_while_it_has_a_habit_of_pausing_and_less_once_it_is_steady()
 -> Result<(), Violation> {
-    for (calm_ms, expected) in [(0, 350..600), (300_000, 0..150)] {
+    for (calm_ms, expected) in [(0, 350..600), (300_000, 0..110)] {
         let mut cluster = start(without_following([1, 3, 1], Tolerance::LOCAL))?;
         let all = cluster.all();
         pause(&mut cluster, all, PAUSES_MS.len(), 12_000)?;
@@ -94,7 +94,7 @@ fn a_node_is_given_longer_while_it_has_a_habit_of_pausing_and_not_afterwards()
 fn a_node_that_pauses_makes_no_other_slower_to_replace() -> Result<(), Violation> {
     let mut cluster = start(without_following([1, 3, 1], Tolerance::LOCAL))?;
     pause(&mut cluster, NodeId(2).into(), PAUSES_MS.len(), 12_000)?;
-    assert!(failover_ms(&mut cluster)? < 150);
+    assert!(failover_ms(&mut cluster)? < 110);
     cluster.finish()
 }
 
