@@ -11,7 +11,7 @@ use super::pressure::{Gauge, Pressure, Storm};
 use super::{Class, Left};
 
 /// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
-pub(super) const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
+const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
 /// The most for the work of repairs, while those come first. A starved node's input alone takes so long
 /// that the usual limit would leave them next to nothing, and its peers' timeouts have grown with it.
 const LONGEST_FOR_REPAIRS: Duration = ms(300);
@@ -69,7 +69,7 @@ impl Allowance {
             Priority::Routine => self.pressure.routine_limit.get(),
             Priority::Drain => self.pressure.routine_limit.for_drains(),
             Priority::DiskLost => MAX_DISK_LOST * stretch,
-            Priority::Critical => MAX_CRITICAL * stretch,
+            Priority::Critical => if stretch > 1 || self.pressure.lateness.is_some() { MAX_CRITICAL * stretch } else { crate::num("CRIT", MAX_CRITICAL) },
         }
     }
 
@@ -155,8 +155,17 @@ impl Allowance {
         if makes_repairs && self.is_scarce() { FOR_REPAIRS } else { usual }
     }
 
-    /// The longest quantum for a class that has this `left` to do. It is never zero.
-    pub(super) fn quantum(&self, class: Class, left: Left) -> Duration {
+    /// The quantum for a class that has this `left` to do, after so long `elsewhere`. It is never zero.
+    pub(super) fn quantum(&self, class: Class, left: Left, elsewhere: Duration) -> Duration {
+        let is_on_time = self.pressure.lateness.is_none() && !self.is_scarce();
+        let is_refill = left == Left::Work(Rank::Endangered) && !matches!(class, Class::Checkpoint | Class::Eviction);
+        if is_refill && is_on_time {
+            return (elsewhere / crate::num("DIV", 4)).clamp(Duration::from_micros(crate::num("MIN", 250).into()), *QUANTUM.end());
+        }
+        elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left))
+    }
+
+    fn longest_quantum(&self, class: Class, left: Left) -> Duration {
         let Pressure { storm, is_outage, routine_limit, .. } = self.pressure;
         let (is_stormy, are_clients_held) =
             (is_outage && storm > Storm::None, routine_limit.is_low());

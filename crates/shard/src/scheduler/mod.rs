@@ -19,7 +19,6 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, Rank};
 
 pub(crate) use allowance::Allowance;
-use allowance::QUANTUM;
 pub(crate) use pressure::Gauge;
 
 /// A step takes this many messages or partitions at most. Their memory is fetched together, and the
@@ -94,12 +93,12 @@ impl Scheduler {
         for (class, share) in SHARES {
             let (share, began) = (allowance.share(class, share), now);
             loop {
-                let longest = match step(class) {
+                let quantum = match step(class) {
                     Left::Nothing => break,
-                    left => allowance.quantum(class, left),
+                    left => allowance.quantum(class, left, elsewhere),
                 };
                 now = stopwatch();
-                if now >= began + elsewhere.clamp(*QUANTUM.start(), longest) * share / 100 {
+                if now >= began + quantum * share / 100 {
                     is_behind = true;
                     break;
                 }
