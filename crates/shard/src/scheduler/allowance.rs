@@ -160,7 +160,7 @@ impl Allowance {
         let is_on_time = self.pressure.lateness.is_none() && !self.is_scarce();
         let is_refill = left == Left::Work(Rank::Endangered) && !matches!(class, Class::Checkpoint | Class::Eviction);
         if is_refill && is_on_time {
-            return (elsewhere / crate::num("DIV", 4)).clamp(Duration::from_micros(crate::num("MIN", 250).into()), *QUANTUM.end());
+            return (elsewhere / crate::num("DIV", 8)).clamp(Duration::from_micros(crate::num("MIN", 250).into()), *QUANTUM.end());
         }
         elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left))
     }
