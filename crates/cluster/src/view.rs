@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Reach, Standing};
-use edgeward_schema::{Catalog, Facts, Health, Load, Position};
+use edgeward_schema::{Catalog, Facts, Health, Level, Load, Pauses, Position};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
@@ -12,7 +12,7 @@ use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
 use crate::marks::Marks;
 use crate::output::Outputs;
-use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness, slow_disks};
+use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness, expected_pauses, slow_disks};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
@@ -334,6 +334,12 @@ impl<'a> View<'a> {
 #[inline]
 pub(crate) fn has_been_slow_for(span: Duration, node: NodeId, view: View) -> bool {
     view.peers().slowness(node).since().is_some_and(|since| view.now - since >= span)
+}
+
+/// The pauses that a node, which may be this one, expects of itself. Below level 4 no node can tell of any.
+pub(crate) fn pauses_of(node: NodeId, view: View) -> Pauses {
+    let is_told = view.catalog().level >= Level::FOURTH;
+    if is_told { expected_pauses(view.peers(), node, view.now) } else { Pauses::default() }
 }
 
 /// What a checkpoint saves about the node itself. `boot` is the last boot count that was logged.

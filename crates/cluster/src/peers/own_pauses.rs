@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use edgeward_schema::Pauses;
+
+use super::habit::Habit;
 use super::response_time::Margin;
 use crate::thread_use::LateTurns;
 use crate::time::{Instant, TICK};
@@ -37,6 +40,7 @@ pub struct OwnPauses {
     /// Likewise.
     are_most_still_late: bool,
     late_turns: LateTurns,
+    habit: Habit,
 }
 
 impl OwnPauses {
@@ -58,6 +62,11 @@ impl OwnPauses {
 
     pub(super) fn late_turns_mut(&mut self) -> &mut LateTurns {
         &mut self.late_turns
+    }
+
+    /// The pauses that it expects to go on having.
+    pub(crate) fn expected(&self, now: Instant) -> Pauses {
+        self.habit.expected(now)
     }
 
     /// For how long it has taken all its turns on time.
@@ -113,6 +122,7 @@ impl OwnPauses {
             is_among_starved: false,
             are_most_still_late: false,
             late_turns: LateTurns::default(),
+            habit: Habit::default(),
         }
     }
 
@@ -149,6 +159,7 @@ impl OwnPauses {
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);
+            self.habit.note(gap, now);
             let (pauses, span) = (self.unjudged.0 + 1, now - self.unjudged.1);
             self.unjudged.0 = pauses;
             self.overdue = (pauses >= MOST_UNJUDGED.0 && span >= MOST_UNJUDGED.1).then_some(span);

@@ -7,7 +7,7 @@
 use edgeward_schema::Load;
 use edgeward_topology::NodeId;
 
-use crate::view::View;
+use crate::view::{View, pauses_of};
 
 /// An input that waits this long for a node's thread shows that batching no longer absorbs the load.
 pub(super) const BUSY_US: u16 = 700;
@@ -59,6 +59,13 @@ pub(super) fn lacks_cpu(peer: NodeId, view: View) -> bool {
     let me = view.me().node;
     let is_own_delay = view.load(me).busy_us > SATURATED_US && !view.is_short_of_cpu(me);
     view.is_short_of_cpu(peer) && (!is_own_delay || is_busy(view.load(peer)))
+}
+
+/// Whether a neighbour stands still so often that requests are better served here, a few milliseconds away.
+pub(super) fn pauses_more(peer: NodeId, view: View) -> bool {
+    pauses_of(peer, view).are_frequent
+        && view.is_near(peer)
+        && !pauses_of(view.me().node, view).are_frequent
 }
 
 fn is_well_under<T: Into<u64>>(value: T, limit: T) -> bool {

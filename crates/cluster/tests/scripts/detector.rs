@@ -2,7 +2,7 @@
 
 use edgeward_cluster::{Liveness, Relay, Route, TICK, ms};
 use edgeward_paxos::{Incarnation, Member, Reach};
-use edgeward_schema::{Catalog, Header, Health, Hearing, Load, LogRecord, Pace};
+use edgeward_schema::{Catalog, Header, Health, Hearing, Load, LogRecord, Pace, Pauses};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
 use crate::script::{NEIGHBOURS, Script, member, topology};
@@ -61,7 +61,7 @@ fn a_node_does_not_claim_to_hear_a_stranger_that_has_been_silent() {
         let view = script.cluster.view();
         let peer = view.peers().get(NodeId(stranger)).expect("it is a peer");
         assert!(!peer.is_in_touch());
-        peer.link_report(view.now()).hearing
+        peer.link_report(Pauses::default(), view.now()).hearing
     };
     script.headers[usize::from(stranger)].link.wants = Pace::None;
     script.hear(stranger, []);
@@ -106,7 +106,7 @@ fn a_zone_is_dark_within_a_quarter_second_even_if_few_of_its_nodes_are_monitored
 fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_late() {
     let finds_slow = |script: &Script, node| {
         let view = script.cluster.view();
-        view.peers().get(NodeId(node)).expect("it is a peer").link_report(view.now()).finds_slow
+        view.peers().get(NodeId(node)).expect("it is a peer").link_report(Pauses::default(), view.now()).finds_slow
     };
     for (took, expected) in [([60, 2], [true, false]), ([60, 60], [false, false])] {
         let mut script = Script::serving();

@@ -6,6 +6,7 @@ use edgeward_store::Level;
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::delays::Delays;
 use crate::SyncWait;
 
 /// What every frame says about its sender. A frame with nothing else is a heartbeat.
@@ -38,8 +39,9 @@ pub struct Header {
 pub struct LinkReport {
     /// How often it wants to hear from the receiver. It sends as often itself.
     pub wants: Pace,
-    /// How much longer than usual it would wait for that.
-    pub margin_ms: u16,
+    /// How much longer than usual it would wait for that, and the pauses that it has itself.
+    #[serde(rename = "margin_ms")]
+    pub delays: Delays,
     pub hearing: Hearing,
     /// Set if the receiver has been answering much more slowly than the rest of their zone.
     pub finds_slow: bool,

@@ -1,5 +1,6 @@
 //! What nodes send each other: one frame carries the messages of any number of partitions.
 
+mod delays;
 mod election;
 mod header;
 mod link;
@@ -15,6 +16,7 @@ use edgeward_paxos::{Bulk, Message, PartitionId};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use delays::{Delays, Pauses};
 pub use election::{KnownLeader, PreVote, PreVoteReply};
 pub use header::{GroupMask, Header, Health, Hearing, LinkReport, Load, NodeMask, Pace, Position};
 pub use link::{Delivery, Lane, Loss, Relayed};
