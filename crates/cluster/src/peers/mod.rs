@@ -23,7 +23,9 @@ mod table;
 mod third_zones;
 
 pub use detector::{Detector, PeerChange};
-pub(crate) use detector::{denies_slowness, expected_pauses, late_turns, set_slow_disks, slow_disks, stalls_often};
+pub(crate) use detector::{
+    denies_slowness, expected_pauses, late_turns, set_slow_disks, slow_disks, stalls_often,
+};
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;
 pub use incarnations::Incarnations;

@@ -106,7 +106,11 @@ fn a_zone_is_dark_within_a_quarter_second_even_if_few_of_its_nodes_are_monitored
 fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_late() {
     let finds_slow = |script: &Script, node| {
         let view = script.cluster.view();
-        view.peers().get(NodeId(node)).expect("it is a peer").link_report(Pauses::default(), view.now()).finds_slow
+        view.peers()
+            .get(NodeId(node))
+            .expect("it is a peer")
+            .link_report(Pauses::default(), view.now())
+            .finds_slow
     };
     for (took, expected) in [([60, 2], [true, false]), ([60, 60], [false, false])] {
         let mut script = Script::serving();

@@ -5,10 +5,11 @@ use edgeward_partition::{Input, Partition};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Failure, Health, Operation, Request, SnapshotStep};
 
+use super::queue::Queue;
 use crate::disk::Disk;
 use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
-use crate::routing::rank_of;
+use crate::routing::{Router, rank_of};
 use crate::traffic::Traffic;
 
 /// Whether requests may leave the admission queue. Snapshots give way to them, and never the reverse.
@@ -28,12 +29,18 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
     (!requests.has_room(view.settings().memory.requests())).then_some(Failure::Overloaded)
 }
 
-/// A watch is let in all the same. Its step waits for seconds and asks no follower, whereas one that is
+/// Clients keep their ration. A watch is let in beyond that. Its step waits for seconds and asks no follower, whereas one that is
 /// refused comes again several times a second. The router refuses it if it has no leader to go to.
 ///
 /// So is a question where an issued name is, since that is how a registry repairs an abandoned birth.
 #[inline]
-pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failure> {
+pub(super) fn refusal_for_repairs(
+    request: &Request,
+    queue: &mut Queue,
+    router: &mut Router,
+    partitions: &Partitions,
+    view: View,
+) -> Option<Failure> {
     let is_let_in = || match request.operation {
         Operation::Changes { .. } => true,
         Operation::Locate => {
@@ -42,7 +49,10 @@ pub(super) fn refusal_for_repairs(request: &Request, view: View) -> Option<Failu
         _ => false,
     };
     let is_admitted = admits(Rank::Clients, view) || admits(rank_of(request), view);
-    (!is_admitted && !is_let_in()).then_some(Failure::Overloaded)
+    let has_leader = || router.knows_live_leader(request.address.id(), partitions, view);
+    let is_served =
+        is_admitted || is_let_in() || queue.ration().take(request, has_leader, view.now());
+    (!is_served).then_some(Failure::Overloaded)
 }
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.

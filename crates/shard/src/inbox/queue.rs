@@ -12,6 +12,8 @@ use edgeward_flow::{ClientQueue, Window, cost};
 use edgeward_partition::RequestKey;
 use edgeward_schema::{Client, Request};
 
+use super::ration::Ration;
+
 /// The cost of the requests that one turn starts, so that no flood holds up votes and heartbeats.
 const COST_PER_TURN: u32 = 2048;
 /// A request that has waited this long is refused as overload.
@@ -25,6 +27,7 @@ pub(crate) struct Queue {
     /// Of the requests that have left the queue since the last tick.
     longest_wait: Duration,
     window: Window,
+    ration: Ration,
 }
 
 impl Queue {
@@ -34,6 +37,10 @@ impl Queue {
 
     pub(crate) fn window(&self) -> Window {
         self.window
+    }
+
+    pub(super) fn ration(&mut self) -> &mut Ration {
+        &mut self.ration
     }
 
     /// Returns whether the request may start now. If not, [`Self::pop`] or [`Self::on_tick`] gives it.

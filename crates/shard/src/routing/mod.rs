@@ -90,6 +90,20 @@ impl Router {
         self.run_id
     }
 
+    /// Whether the newest that this node has heard of the partition names a leader that is up.
+    pub(crate) fn knows_live_leader(
+        &mut self,
+        id: PartitionId,
+        partitions: &Partitions,
+        view: View,
+    ) -> bool {
+        let own = partitions.table().get(id).map(|it| it.hint(view.me()));
+        let cached = self.locator.hints().get(id).filter(|it| it.leader != Some(view.me().node));
+        let leader =
+            cached.into_iter().chain(&own).max_by_key(|it| it.ballot).and_then(|it| it.leader);
+        leader.is_some_and(|it| view.peers().is_node_up(it))
+    }
+
     pub(crate) fn locator(&mut self) -> &mut Locator {
         &mut self.locator
     }

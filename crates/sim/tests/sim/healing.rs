@@ -6,7 +6,7 @@ use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 use crate::links::count_arrivals;
-use crate::starvation::starve;
+use crate::starvation::{put_past_ration, starve};
 
 const A: NodeId = NodeId(0);
 const B: NodeId = NodeId(1);
@@ -67,12 +67,16 @@ fn starved_nodes_put_a_carried_debt_before_their_clients_until_it_is_paid() -> R
     [C, B].repeat(6).into_iter().try_for_each(|node| starve(&mut cluster, node.into()))?;
     for asked in [B, C] {
         starve(&mut cluster, B.into())?;
-        assert_eq!(cluster.try_put(asked, BYSTANDER)?, Err(Failure::Overloaded), "{asked}");
+        assert_eq!(
+            put_past_ration(&mut cluster, asked, BYSTANDER)?,
+            Err(Failure::Overloaded),
+            "{asked}"
+        );
     }
     cluster.wait(70_000)?;
     assert!(!is_in_debt(&cluster));
     (0..6).try_for_each(|_| starve(&mut cluster, B.into()))?;
-    assert!(cluster.try_put(B, BYSTANDER)?.is_ok());
+    assert!(put_past_ration(&mut cluster, B, BYSTANDER)?.is_ok());
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use edgeward_node::{Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_topology::Tolerance;
 
-use crate::starvation::{PARTITIONS, await_mark, limp, one_zone, starve_for_good};
+use crate::starvation::{PARTITIONS, await_mark, limp, one_zone, put_past_ration, starve_for_good};
 
 /// Only the members and the registrars hear of an election.
 #[test]
@@ -32,7 +32,7 @@ fn a_watch_finds_a_new_leader_while_repairs_come_first() -> Result<(), Violation
     starve_for_good(&mut cluster)?;
     cluster.wait(5000)?;
     for watcher in (all - group - wiped).iter() {
-        assert_eq!(cluster.try_put(watcher, it)?, Err(Failure::Overloaded));
+        assert_eq!(put_past_ration(&mut cluster, watcher, it)?, Err(Failure::Overloaded));
         let _ = await_mark(&mut cluster, watcher, it);
         cluster.wait(500)?;
         let step = Operation::Changes { after: Operation::FROM_NOW, prefix: Default::default() };

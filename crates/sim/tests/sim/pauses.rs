@@ -101,8 +101,10 @@ fn a_node_that_pauses_makes_no_other_slower_to_replace() -> Result<(), Violation
 fn leaders_stay_off_a_node_for_as_long_as_it_pauses_often() -> Result<(), Violation> {
     // Its site has another node, or else the leaders must stay away from their players.
     for nodes_per_site in [2, 1] {
-        let mut cluster = start(Plan::calm([1, 3, nodes_per_site], &[Tolerance::LOCAL; PARTITIONS]))?;
-        let led = |it: &Cluster, node| (0..PARTITIONS).filter(|p| it.leader(*p) == Some(node)).count();
+        let mut cluster =
+            start(Plan::calm([1, 3, nodes_per_site], &[Tolerance::LOCAL; PARTITIONS]))?;
+        let led =
+            |it: &Cluster, node| (0..PARTITIONS).filter(|p| it.leader(*p) == Some(node)).count();
         for round in 0..20 {
             cluster.inflict_for(Harm::Pause.on(NodeId(0)), PAUSES_MS[round % PAUSES_MS.len()]);
             play(&mut cluster, 5000)?;

@@ -27,6 +27,17 @@ pub(crate) fn one_zone(follow: bool) -> Result<(Cluster, [NodeId; 3]), Violation
     Ok((cluster, nodes.try_into().expect("three nodes")))
 }
 
+/// A put that is served only if the node serves more than its ration.
+pub(crate) fn put_past_ration(
+    cluster: &mut Cluster,
+    node: NodeId,
+    partition: usize,
+) -> Result<Result<Answer, Failure>, Violation> {
+    (0..2).for_each(|_| cluster.start_putting(node, partition));
+    cluster.wait(1)?;
+    cluster.try_put(node, partition)
+}
+
 #[test]
 fn a_starved_zone_stops_electing_and_is_quick_again_afterwards() -> Result<(), Violation> {
     let (mut cluster, _) = one_zone(false)?;
@@ -81,7 +92,7 @@ fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> 
     let (mut cluster, [starved, away, wiped]) = one_zone(false)?;
     let is_turned_away = |cluster: &mut Cluster| -> Result<bool, Violation> {
         (0..6).try_for_each(|_| starve(cluster, starved.into()))?;
-        Ok(matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)))
+        Ok(matches!(put_past_ration(cluster, starved, 0)?, Err(Failure::Overloaded)))
     };
     assert!(!is_turned_away(&mut cluster)?);
     // With no quorum, the repair cannot end before the test has looked.
@@ -89,7 +100,7 @@ fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> 
     cluster.wipe(wiped);
     assert!(is_turned_away(&mut cluster)?);
     cluster.wait(1000)?;
-    assert!(!matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)));
+    assert!(!matches!(put_past_ration(&mut cluster, starved, 0)?, Err(Failure::Overloaded)));
     cluster.heal();
     cluster.finish()
 }
@@ -104,9 +115,9 @@ fn a_node_that_is_short_of_cpu_puts_a_lost_disk_that_has_no_successor_before_its
         cluster.inflict_for(Harm::Pause.on(starved), 150);
         cluster.wait(450)?;
     }
-    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, starved, 0)?, Err(Failure::Overloaded));
     cluster.wait(1500)?;
-    cluster.try_put(starved, 0)?.expect("it has caught up");
+    put_past_ration(&mut cluster, starved, 0)?.expect("it has caught up");
     cluster.heal();
     cluster.finish()
 }
@@ -125,7 +136,7 @@ fn a_node_that_is_late_with_its_own_work_serves_its_clients_while_it_repairs()
         cluster.wait(5000)?;
         assert!(cluster.node(late).expect("it runs").status().stats.at_risk.endangered > 0);
         let refusal = (!has_core).then_some(Failure::Overloaded);
-        assert_eq!(cluster.try_put(late, 0)?.err(), refusal);
+        assert_eq!(put_past_ration(&mut cluster, late, 0)?.err(), refusal);
         cluster.heal();
         cluster.finish()?;
     }
@@ -265,7 +276,7 @@ fn a_starved_node_gives_way_to_the_repairs_of_its_peers() -> Result<(), Violatio
     let status = |cluster: &Cluster| cluster.node(wiped).expect("it runs").status();
     let before = status(&cluster);
     assert_eq!(before.stats.at_risk.endangered, 0);
-    assert_eq!(cluster.try_put(wiped, 0)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, wiped, 0)?, Err(Failure::Overloaded));
     assert_eq!(status(&cluster).totals.forwards, before.totals.forwards);
     cluster.heal();
     cluster.finish()
@@ -351,9 +362,9 @@ fn a_repair_that_cannot_end_does_not_turn_clients_away_for_ever() -> Result<(), 
     lose_disk_beyond_repair(&mut cluster, wiped);
     limp(&mut cluster, starved.into(), 5)?;
     cluster.inflict(Harm::Kill.on(wiped));
-    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, starved, 0)?, Err(Failure::Overloaded));
     limp(&mut cluster, starved.into(), 55)?;
-    cluster.try_put(starved, 0)?.expect("two of three nodes are up");
+    put_past_ration(&mut cluster, starved, 0)?.expect("two of three nodes are up");
     cluster.heal();
     cluster.finish()
 }
@@ -374,11 +385,11 @@ fn a_stalled_repair_turns_no_client_away_for_long_once_the_nodes_have_time() -> 
     cluster.wipe(wiped);
     limp(&mut cluster, all - away, 15)?;
     cluster.wait(5000)?;
-    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, left, sound)?, Err(Failure::Overloaded));
     cluster.wait(8000)?;
-    cluster.try_put(left, sound)?.expect("nobody has stood still for 13 s");
+    put_past_ration(&mut cluster, left, sound)?.expect("nobody has stood still for 13 s");
     limp(&mut cluster, all - away, 4)?;
-    assert_eq!(cluster.try_put(left, sound)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, left, sound)?, Err(Failure::Overloaded));
     cluster.heal();
     cluster.finish()
 }
@@ -402,7 +413,7 @@ fn a_few_stalled_repairs_turn_no_client_away_for_long_after_the_shortage() -> Re
         cluster.inflict_for(Harm::Pause.on(left), 100);
         cluster.wait(7500)?;
     }
-    cluster.try_put(left, sound)?.expect("nobody has been short of CPU for 22 s");
+    put_past_ration(&mut cluster, left, sound)?.expect("nobody has been short of CPU for 22 s");
     cluster.heal();
     cluster.finish()
 }
@@ -429,10 +440,10 @@ fn a_few_repairs_that_go_on_turn_no_client_away_while_the_margins_fade() -> Resu
     cluster.wait(5000)?;
     stall_a_repair(&mut cluster, first);
     cluster.wait(21_000)?;
-    assert_eq!(cluster.try_put(asked, sound)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, asked, sound)?, Err(Failure::Overloaded));
     stall_a_repair(&mut cluster, second);
     cluster.wait(7000)?;
-    cluster.try_put(asked, sound)?.expect("nobody has stood still for 13 s");
+    put_past_ration(&mut cluster, asked, sound)?.expect("nobody has stood still for 13 s");
     cluster.heal();
     cluster.finish()
 }
@@ -459,7 +470,7 @@ fn an_idle_partition_with_a_damaged_replica_elects_while_repairs_come_first()
     assert_eq!(await_mark(&mut cluster, leader, sound), Err(Failure::Overloaded));
     cluster.wait(8000)?;
     assert!(cluster.leader(sound).is_some_and(|it| it != leader));
-    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, leader, sound)?, Err(Failure::Overloaded));
     cluster.heal();
     cluster.finish()
 }
@@ -475,13 +486,13 @@ fn matches_that_expire_do_not_put_such_a_repair_first_again() -> Result<(), Viol
     lose_disk_beyond_repair(&mut cluster, wiped);
     limp(&mut cluster, starved.into(), 5)?;
     cluster.inflict(Harm::Kill.on(wiped));
-    assert_eq!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, starved, 0)?, Err(Failure::Overloaded));
     let count = |it: &Cluster| it.node(starved).expect("it runs").status().stats.at_risk.endangered;
     limp(&mut cluster, starved.into(), 45)?;
     let before = count(&cluster);
     for _ in 0..8 {
         limp(&mut cluster, starved.into(), 10)?;
-        cluster.try_put(starved, 0)?.expect("the repair is as stalled as it was");
+        put_past_ration(&mut cluster, starved, 0)?.expect("the repair is as stalled as it was");
     }
     assert!(count(&cluster) < before, "no match expired");
     cluster.heal();
@@ -499,12 +510,12 @@ fn a_repair_that_cannot_end_does_not_prolong_the_refusals_for_another() -> Resul
     };
     let stuck = running.iter().find(|it| is_stuck(&cluster, *it)).expect("a repair cannot end");
     let sound = (0..PARTITIONS).find(|it| cluster.leader(*it).is_some()).expect("groups differ");
-    cluster.try_put(stuck, sound)?.expect("the repair has stalled");
+    put_past_ration(&mut cluster, stuck, sound)?.expect("the repair has stalled");
     cluster.wipe(wiped);
     let mut refusals = Vec::new();
     for _ in 0..12 {
         cluster.wait(5000)?;
-        refusals.push(cluster.try_put(stuck, sound)? == Err(Failure::Overloaded));
+        refusals.push(put_past_ration(&mut cluster, stuck, sound)? == Err(Failure::Overloaded));
     }
     assert!(!refusals[5..].contains(&true), "{refusals:?}");
     cluster.heal();
@@ -519,7 +530,7 @@ fn a_node_that_puts_repairs_first_still_hands_off_when_it_stops() -> Result<(), 
     let sound = (0..PARTITIONS).filter(has_its_disks).find(|it| cluster.leader(*it).is_some());
     let sound = sound.expect("the groups differ");
     let leader = cluster.leader(sound).expect("it has one");
-    assert_eq!(cluster.try_put(leader, sound)?, Err(Failure::Overloaded));
+    assert_eq!(put_past_ration(&mut cluster, leader, sound)?, Err(Failure::Overloaded));
     cluster.inflict(Harm::Leave.on(leader));
     limp(&mut cluster, running, 1)?;
     assert!(cluster.leader(sound).is_some_and(|it| it != leader));
@@ -602,12 +613,33 @@ fn a_watch_gets_its_marks_while_repairs_come_first() -> Result<(), Violation> {
         let (sound, watcher) = sound.filter_map(with_watcher).next().expect("the groups differ");
         for node in [cluster.leader(sound).expect("it has one"), watcher] {
             assert_eq!(await_mark(&mut cluster, node, sound), Ok(()));
-            assert_eq!(cluster.try_put(node, sound)?, Err(Failure::Overloaded));
+            assert_eq!(put_past_ration(&mut cluster, node, sound)?, Err(Failure::Overloaded));
         }
         cluster.heal();
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn clients_keep_a_share_while_repairs_come_first_but_start_no_election() -> Result<(), Violation> {
+    let Stalled { mut cluster, wiped, idle } = with_a_stalled_repair()?;
+    starve_for_good(&mut cluster)?;
+    let has_its_disks = |it: &usize| !cluster.members(*it).contains(wiped);
+    let sound = (0..PARTITIONS).filter(has_its_disks).find(|it| cluster.leader(*it).is_some());
+    let sound = sound.expect("the groups differ");
+    for node in cluster.holders(sound).iter() {
+        cluster.try_put(node, sound)?.expect("it is the only request");
+        cluster.wait(1000)?;
+        assert_eq!(put_past_ration(&mut cluster, node, sound)?, Err(Failure::Overloaded));
+        cluster.wait(1500)?;
+    }
+    for node in cluster.holders(idle[0]).iter() {
+        assert_eq!(cluster.try_put(node, idle[0])?, Err(Failure::Overloaded));
+    }
+    assert_eq!(cluster.leader(idle[0]), None);
+    cluster.heal();
+    cluster.finish()
 }
 
 #[test]
