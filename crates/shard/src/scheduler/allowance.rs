@@ -23,6 +23,9 @@ const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
 /// The share of each class that every repair passes through, while those come first.
 const FOR_REPAIRS: u32 = 100;
 
+/// The least bytes a second of snapshots that each peer is granted meanwhile.
+const GRANT_FOR_REPAIRS: u32 = 16 << 20;
+
 /// Handoffs that replace a lost disk start while fewer than this many are under way. Routine ones
 /// cannot take that room.
 const MAX_DISK_LOST: u32 = 192;
@@ -92,7 +95,13 @@ impl Allowance {
 
     /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections.
     pub(crate) fn may_refill(&self) -> bool {
-        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage
+        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage || self.is_scarce() && !crate::sw("NOGRANT")
+    }
+
+    /// The bytes a second of snapshots that each peer is granted, given what the disk seems to have to spare.
+    /// A starved node's waits for its syncs measure its CPU, and it has few clients to keep them short for.
+    pub(crate) fn grant(&self, spare: u32) -> u32 {
+        if self.is_scarce() && !crate::sw("NOGRANT") { spare.max(GRANT_FOR_REPAIRS) } else { spare }
     }
 
     pub(crate) fn may_scrub(&self) -> bool {
