@@ -87,3 +87,10 @@ pub use time::{Instant, Now, TICK, ms};
 pub use view::{
     RoomFor, View, facts, is_shut_out, may_find_detours_late, may_lack_catalog, zone_disks,
 };
+
+#[allow(clippy::disallowed_methods)]
+pub(crate) fn sw(name: &str) -> bool {
+    static S: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default());
+    S.contains(name)
+}

@@ -338,7 +338,7 @@ pub(crate) fn has_been_slow_for(span: Duration, node: NodeId, view: View) -> boo
 
 /// The pauses that a node, which may be this one, expects of itself. Below level 4 no node can tell of any.
 pub(crate) fn pauses_of(node: NodeId, view: View) -> Pauses {
-    let is_told = view.catalog().level >= Level::FOURTH;
+    let is_told = view.catalog().level >= Level::FOURTH && !crate::sw("NOHABIT");
     if is_told { expected_pauses(view.peers(), node, view.now) } else { Pauses::default() }
 }
 

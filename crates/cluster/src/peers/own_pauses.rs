@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use edgeward_schema::Pauses;
 
-use super::habit::Habit;
+use super::habit::Habits;
 use super::response_time::Margin;
 use crate::thread_use::LateTurns;
 use crate::time::{Instant, TICK};
@@ -40,7 +40,7 @@ pub struct OwnPauses {
     /// Likewise.
     are_most_still_late: bool,
     late_turns: LateTurns,
-    habit: Habit,
+    habits: Habits,
 }
 
 impl OwnPauses {
@@ -66,7 +66,7 @@ impl OwnPauses {
 
     /// The pauses that it expects to go on having.
     pub(crate) fn expected(&self, now: Instant) -> Pauses {
-        self.habit.expected(now)
+        self.habits.expected(now)
     }
 
     /// For how long it has taken all its turns on time.
@@ -122,7 +122,7 @@ impl OwnPauses {
             is_among_starved: false,
             are_most_still_late: false,
             late_turns: LateTurns::default(),
-            habit: Habit::default(),
+            habits: Habits::new(now),
         }
     }
 
@@ -156,10 +156,10 @@ impl OwnPauses {
         }
         let gap = now - std::mem::replace(&mut self.turn_at, now);
         self.congested_until.take_if(|until| *until <= now);
+        self.habits.on_turn(gap, now);
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);
-            self.habit.note(gap, now);
             let (pauses, span) = (self.unjudged.0 + 1, now - self.unjudged.1);
             self.unjudged.0 = pauses;
             self.overdue = (pauses >= MOST_UNJUDGED.0 && span >= MOST_UNJUDGED.1).then_some(span);

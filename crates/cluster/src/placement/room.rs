@@ -4,7 +4,7 @@
 //! more writes. A node is given leaders while it has room, and sheds them only once it is busy or
 //! crowded.
 
-use edgeward_schema::Load;
+use edgeward_schema::{Load, Pauses};
 use edgeward_topology::NodeId;
 
 use crate::view::{View, pauses_of};
@@ -63,9 +63,12 @@ pub(super) fn lacks_cpu(peer: NodeId, view: View) -> bool {
 
 /// Whether a neighbour stands still so often that requests are better served here, a few milliseconds away.
 pub(super) fn pauses_more(peer: NodeId, view: View) -> bool {
-    pauses_of(peer, view).are_frequent
-        && view.is_near(peer)
-        && !pauses_of(view.me().node, view).are_frequent
+    view.is_near(peer) && is_far_steadier(pauses_of(view.me().node, view), pauses_of(peer, view))
+}
+
+/// Whether leaders are better off on a node that has `these` pauses than on one that has `those`.
+pub(super) fn is_far_steadier(these: Pauses, those: Pauses) -> bool {
+    (those.are_frequent && !these.are_frequent) && these.longest.map(|it| it * 2) <= those.longest
 }
 
 fn is_well_under<T: Into<u64>>(value: T, limit: T) -> bool {

@@ -10,10 +10,11 @@ const STEP_MS: u16 = 30;
 const MOST_STEPS: u16 = 15;
 const FREQUENT: u16 = 1 << 15;
 
-/// The pauses that a node expects of itself, since it has had such again and again. The default is none.
+/// The pauses that a node expects of itself, by those that it has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pauses {
-    pub longest: Duration,
+    /// `None` if it cannot tell.
+    pub longest: Option<Duration>,
     /// Set if they take enough of its time for its clients to notice.
     pub are_frequent: bool,
 }
@@ -26,7 +27,8 @@ pub struct Delays(u16);
 impl Delays {
     /// The length of the pauses is rounded up.
     pub fn new(margin: Duration, pauses: Pauses) -> Self {
-        let steps = pauses.longest.as_millis().div_ceil(STEP_MS.into()).min(MOST_STEPS.into());
+        let longest_ms = pauses.longest.map_or(0, |it| it.as_millis().max(1));
+        let steps = longest_ms.div_ceil(STEP_MS.into()).min(MOST_STEPS.into());
         let frequent = if pauses.are_frequent { FREQUENT } else { 0 };
         let margin_ms = margin.as_millis().min(MOST_MARGIN_MS.into());
         Self(frequent | (steps as u16) << MARGIN_BITS | margin_ms as u16)
@@ -40,7 +42,7 @@ impl Delays {
     /// The sender's own.
     pub fn pauses(self) -> Pauses {
         let steps = (self.0 >> MARGIN_BITS) & MOST_STEPS;
-        let longest = Duration::from_millis((steps * STEP_MS).into());
+        let longest = (steps > 0).then(|| Duration::from_millis((steps * STEP_MS).into()));
         Pauses { longest, are_frequent: self.0 & FREQUENT != 0 }
     }
 }
@@ -53,11 +55,13 @@ mod tests {
     fn a_margin_alone_is_sent_as_before_and_neither_part_spills_into_the_other() {
         let ms = Duration::from_millis;
         assert_eq!(Delays::new(ms(2000), Pauses::default()).0, 2000);
-        for (told, read) in [((0, 301), (0, 330)), ((9000, 0), (2047, 0)), ((7, 9000), (7, 450))] {
+        assert_eq!(Delays(2000).pauses(), Pauses::default());
+        for (told, read) in [((0, 301), (0, 330)), ((9000, 0), (2047, 30)), ((7, 9000), (7, 450))] {
             for are_frequent in [false, true] {
-                let delays = Delays::new(ms(told.0), Pauses { longest: ms(told.1), are_frequent });
+                let delays =
+                    Delays::new(ms(told.0), Pauses { longest: Some(ms(told.1)), are_frequent });
                 assert_eq!(delays.margin(), ms(read.0));
-                assert_eq!(delays.pauses(), Pauses { longest: ms(read.1), are_frequent });
+                assert_eq!(delays.pauses(), Pauses { longest: Some(ms(read.1)), are_frequent });
             }
         }
     }

@@ -27,7 +27,8 @@ impl Ration {
         has_leader: impl FnOnce() -> bool,
         now: Instant,
     ) -> bool {
-        let is_taken = !crate::sw("NORATION") && self.whole_at <= now + SPACING * (BURST - 1)
+        let is_taken = !crate::sw("NORATION")
+            && self.whole_at <= now + SPACING * (BURST - 1)
             && matches!(request.operation, Operation::Read(_) | Operation::Write { .. })
             && (request.size() <= MOST_BYTES && has_leader());
         if is_taken {

@@ -95,7 +95,9 @@ impl Allowance {
 
     /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections.
     pub(crate) fn may_refill(&self) -> bool {
-        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage || self.is_scarce() && !crate::sw("NOGRANT")
+        self.pressure.storm < Storm::Breaking
+            || !self.pressure.is_outage
+            || self.is_scarce() && !crate::sw("NOGRANT")
     }
 
     /// The bytes a second of snapshots that each peer is granted, given what the disk seems to have to spare.

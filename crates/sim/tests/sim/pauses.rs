@@ -76,8 +76,9 @@ fn nodes_that_are_known_to_pause_cause_no_election_or_copy() -> Result<(), Viola
 }
 
 #[test]
-fn a_node_is_given_longer_only_while_it_has_a_habit_of_pausing() -> Result<(), Violation> {
-    for (calm_ms, expected) in [(0, 400..700), (70_000, 0..200)] {
+fn a_node_is_given_longer_while_it_has_a_habit_of_pausing_and_less_once_it_is_steady()
+-> Result<(), Violation> {
+    for (calm_ms, expected) in [(0, 350..600), (300_000, 0..110)] {
         let mut cluster = start(without_following([1, 3, 1], Tolerance::LOCAL))?;
         let all = cluster.all();
         pause(&mut cluster, all, PAUSES_MS.len(), 12_000)?;
@@ -93,7 +94,7 @@ fn a_node_is_given_longer_only_while_it_has_a_habit_of_pausing() -> Result<(), V
 fn a_node_that_pauses_makes_no_other_slower_to_replace() -> Result<(), Violation> {
     let mut cluster = start(without_following([1, 3, 1], Tolerance::LOCAL))?;
     pause(&mut cluster, NodeId(2).into(), PAUSES_MS.len(), 12_000)?;
-    assert!(failover_ms(&mut cluster)? < 200);
+    assert!(failover_ms(&mut cluster)? < 110);
     cluster.finish()
 }
 
@@ -111,7 +112,7 @@ fn leaders_stay_off_a_node_for_as_long_as_it_pauses_often() -> Result<(), Violat
             assert!(round < 12 || led(&cluster, NodeId(0)) == 0, "after {round} pauses");
         }
         assert!(nodes_per_site == 1 || led(&cluster, NodeId(1)) == PARTITIONS);
-        play(&mut cluster, 60_000)?;
+        play(&mut cluster, 70_000)?;
         assert_eq!(led(&cluster, NodeId(0)), PARTITIONS);
         cluster.finish()?;
     }
