@@ -17,9 +17,9 @@ In three zones of four, with one host that had died and been replaced 45 s befor
 ## The rule
 
 A current run logs a keeper as gone once that has not answered for 10 s, while a majority does. An idle node asks only every 30 s, so it takes up to 40. Any answer takes the name out.
-A start asks a gone keeper eight times, which takes about 4 s, and then does without it. A majority must still answer. A lapsed mark still needs them all. It needs level 4.
+A start asks a gone keeper eight times after the last of the others has answered, which takes a few seconds, and then does without it. A majority must still answer. A lapsed mark still needs them all. It needs level 4.
 
-The same drill then left 0 of 48 refusing. The model `silent_keepers` has the rule, and catches two mistakes: ignoring a gone keeper that answers, and keeping the names when the disk goes back.
+The same drill then left 0 of 48 refusing. The model `silent_keepers` has the rule, and catches three mistakes: ignoring a gone keeper that answers, outvoting one that answers late, and keeping the names when the disk goes back.
 
 ## What it costs
 
@@ -31,10 +31,10 @@ The first form of the model excused only that one start. It found that the next 
 
 A host that dies in the power cut itself still stops the nodes that it keeps. That is the history in which the wait is needed. `status` then names every node that waits for its report, which is more than need to be vouched for.
 
-A second model read the change, and found two defects. Neither is mended.
+## Two defects of the first form
 
-- The 4 s run from the node's start, and not from the others' answers. Once they have passed, five keepers let it claim, and a gone keeper that then answers against the disk is outvoted. The model's start is one step, which hides that.
-  The wait should begin when the others have answered, and one keeper against the disk should decide while such a start is unjudged.
-- A keeper that has not been asked counts as answering. So an idle node that is cut off can log up to two live keepers as gone.
+A second model found both by reading. Each now has a story in `keepers.rs` that failed before the mend.
 
-The model never has six keepers with two gone. The fault model, the page on keepers and the module still say that no timer ends the wait.
+- **A loss.** The eight questions were counted from the node's start. If the other keepers came up later than that, five of them let it claim at once, its own claim was then a witness, and a gone keeper that answered 50 ms later was outvoted.
+  The model's start was one step, which hid that. Now each first answer of another keeper begins the count again, and a run that has done without a keeper has no witness until it is judged.
+- A keeper that had not been asked counted as answering, so an idle node that was cut off logged live keepers as gone. Now the others are asked each second while one is suspect, and silence counts only from when a majority last failed to answer.

@@ -8,14 +8,15 @@
 //! none against it, unless it is *witnessed*** by a memory that is on no volume: the seal of a run that claimed a mark, or a quorum
 //! of keepers that are for it *firsthand*, having been given one in their present runs. A run claims nothing until it has passed that
 //! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
-//! Keepers that the disk itself has as [gone](gone) need not answer.
+//! Keepers that the disk itself has as [gone](gone) need not answer, if they stay silent for a while after the rest have.
 //!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
 //! the rest and at least a third. So no change of keepers lets a disk pass. If a change was only called off, a sealed run may
 //! go by the marks that lapsed meanwhile, once all its keepers have answered.
 //!
 //! A run is old if its disk lacks a listed mark, or too few keepers can tell. It lists a void mark, so that neither
-//! this disk nor the history that it has left can pass at a later start. No timeout decides anything.
+//! this disk nor the history that it has left can pass at a later start. No timeout makes a run old, or
+//! ends the wait for a keeper that is not gone.
 //!
 //! Once a quorum holds the mark of a current run, every later listing is of a higher *era*. So a mark of a
 //! lower one, as a keeper that goes back may show, says nothing against the disk.
@@ -106,6 +107,8 @@ struct Run {
     is_layout_recent: bool,
     solos: Doubt,
     gone: Gone,
+    /// Whether it claimed without a witness, and without the word of a gone keeper. Nothing that follows is a witness.
+    has_excused: bool,
 }
 
 /// What a keeper's answer says of the disk.
@@ -231,6 +234,7 @@ impl Marks {
                 is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
                 gone: Gone::new(gone),
+                has_excused: false,
             },
             standing: Standing::Unknown,
             is_vouched_for: false,
@@ -307,8 +311,8 @@ impl Marks {
         self.history.runs().iter().map(|run| (self.me, *run)).chain(self.register.all()).collect()
     }
 
-    /// Likewise.
-    pub(crate) fn gone_keepers(&self) -> Vec<NodeId> {
+    /// The keepers that the disk has as gone. A checkpoint saves those too.
+    pub fn gone_keepers(&self) -> Vec<NodeId> {
         self.run.gone.logged().to_vec()
     }
 
@@ -378,7 +382,7 @@ impl Marks {
                 if mark == Some(new) && mark != expected && !new.is_void());
             let is_firsthand = matches!(message, Keeping::HeldFirsthand { .. })
                 || has_swapped && keeper.answer.is_some_and(|it| it.from == from);
-            keeper.answer = Some(Answer { from, mark, is_firsthand });
+            let is_first = keeper.answer.replace(Answer { from, mark, is_firsthand }).is_none();
             keeper.unanswered = 0;
             if let Some(held) = mark {
                 let least = held.era.saturating_add((held.run_id != run_id).into());
@@ -386,6 +390,9 @@ impl Marks {
             }
             // Its replicas may then vote in this very turn.
             if self.standing == Standing::Unknown {
+                // A gone keeper's time runs from the last of the others, since all may have been out of reach until now.
+                let gone = self.keepers.iter_mut().filter(|it| self.run.gone.contains(it.node));
+                gone.filter(|_| is_first).for_each(|it| it.unanswered = it.unanswered.min(1));
                 self.judge();
             }
         }
@@ -419,6 +426,9 @@ impl Marks {
                 let is_answered = self.keepers.iter().any(|it| it.answer.is_some());
                 let era = if is_answered { 0 } else { self.run.era };
                 let run = Mark { era, ..Mark::void(self.run.id) };
+                self.run.has_excused = self.judgement.era > 0
+                    && !self.is_witnessed()
+                    && self.keepers.iter().any(|it| it.answer.is_none());
                 self.history.note(run);
                 outputs.log(LogRecord::Mark(self.me, run));
                 self.run.claim = Claim::LoggedAt(Lsn(last.0 + 1));
@@ -427,15 +437,18 @@ impl Marks {
             _ => {}
         }
         self.log_judgement(self.present_judgement(peers), outputs);
+        let mut refresh = REFRESH_EVERY;
         if self.standing == Standing::Current && catalog.level >= Level::FOURTH {
-            let silence = |it: &Keeper| (it.node, (it.unanswered > 1).then_some(it.silent_since));
-            self.run.gone.judge(self.keepers.iter().map(silence), now, outputs);
+            self.run.gone.judge(&self.keepers, now, outputs);
+            if self.run.gone.has_suspect(&self.keepers) {
+                refresh = LIST_EVERY;
+            }
         }
         for at in 0..self.keepers.len() {
             self.keepers[at].forget_if_restarted(peers);
             let question = self.question_for(&self.keepers[at], position);
             let keeper = &mut self.keepers[at];
-            if now >= keeper.due_at(question, self.wanted, peers) {
+            if now >= keeper.due_at(question, self.wanted, refresh, peers) {
                 // Only a monitored peer is reached round a bad link.
                 if keeper.unanswered > 0 {
                     peers.monitor(keeper.node, Pace::Slow, now);
@@ -447,7 +460,7 @@ impl Marks {
                 outputs.send(keeper.node, PeerMessage::Keeping(Box::new(question)));
             }
             self.rests_until.0 =
-                self.rests_until.0.min(keeper.due_at(question, self.wanted, peers));
+                self.rests_until.0.min(keeper.due_at(question, self.wanted, refresh, peers));
             if question == Keeping::Read || position < self.wanted {
                 self.rests_until.1 = position;
             }
@@ -519,7 +532,8 @@ impl Marks {
             || self.run.claim != Claim::Unlogged
             || agreeing.count() >= claiming_quorum(self.keepers.len());
         let mut lapsed = self.keepers.iter().filter(|it| it.has_lapsed_mark());
-        (!self.run.hears_firsthand || has_witness && self.judgement.era > 0)
+        (!self.run.hears_firsthand
+            || has_witness && self.judgement.era > 0 && !self.run.has_excused)
             && (self.run.claim != Claim::Unlogged
                 || !lapsed.any(|it| self.word(it) == Some(Word::For)))
     }
@@ -625,7 +639,13 @@ impl Keeper {
         }
     }
 
-    fn due_at(&self, question: Keeping, wanted: Lsn, peers: &Detector) -> Instant {
+    fn due_at(
+        &self,
+        question: Keeping,
+        wanted: Lsn,
+        refresh: Duration,
+        peers: &Detector,
+    ) -> Instant {
         let Some((asked, asked_at)) = self.asked else { return Instant::default() };
         let sent = if let Keeping::Swap { new, .. } = asked { Some(new) } else { None };
         let gap = match question {
@@ -644,7 +664,7 @@ impl Keeper {
                 if held.through < wanted { timeouts::ASK_AGAIN } else { LIST_EVERY }
             }
             Keeping::Swap { .. } => timeouts::ASK_AGAIN,
-            _ => REFRESH_EVERY,
+            _ => refresh,
         };
         asked_at + gap
     }

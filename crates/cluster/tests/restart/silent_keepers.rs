@@ -1,6 +1,6 @@
 //! One node and its keepers, any number of which go back on rebooted hosts, and any of which are silent at a start.
 //!
-//! A start and a listing are single steps here. [`crate::marks`] takes them apart.
+//! A listing is a single step here, and a start has two: its claim, and its verdict. [`crate::marks`] takes them apart.
 
 use stateright::{Model, Property};
 
@@ -19,6 +19,7 @@ enum Mistake {
     WitnessingUnusedDisks,
     IgnoringAGoneKeepersAnswer,
     KeepingTheGoneOffTheDisk,
+    OutvotingALateAnswer,
 }
 
 /// What a disk says of a keeper.
@@ -72,8 +73,8 @@ struct State {
 enum Action {
     /// Casts a vote, and gives its mark to these keepers, one in each bit.
     Vote(u8),
-    /// Restarts, and hears these.
-    Start(u8),
+    /// Restarts, and hears the first of these before its claim. The second are gone, and answer before its verdict.
+    Start(u8, u8),
     Reboot,
     Snapshot,
     PutBack,
@@ -140,7 +141,9 @@ impl Model for Rule {
         if state.is_current && among(state.gone()).count() < self.spare {
             actions.extend(among(self.all() & !state.gone()).map(Action::FindGone));
         }
-        actions.extend((0..=self.all()).map(Action::Start));
+        actions.extend((0..=self.all()).map(|heard| Action::Start(heard, 0)));
+        let late = (1..=self.all()).filter(|late| late & !state.gone() == 0);
+        actions.extend(late.map(|late| Action::Start(self.all() & !state.gone(), late)));
         actions.extend([Action::Reboot, Action::Snapshot, Action::PutBack]);
         actions.extend((0..self.keepers).map(Action::RestartKeeper));
         actions.extend((0..self.keepers).map(Action::PutBackKeeper));
@@ -158,8 +161,11 @@ impl Model for Rule {
                     keeper.take(state.disk);
                 }
             }
-            Action::Start(heard) => {
-                state.is_current = self.passes(last, heard);
+            Action::Start(early, late) => {
+                let heard = early | late;
+                let counted =
+                    if self.mistake == Some(Mistake::OutvotingALateAnswer) { early } else { heard };
+                state.is_current = self.passes(last, early) && self.passes(last, counted);
                 let claims = state.is_current || !state.is_used[0];
                 for at in among(heard).filter(|_| claims) {
                     let keeper = &mut state.keepers[at];
@@ -233,15 +239,17 @@ fn so_it_is_beside_keepers_that_are_gone() {
 #[test]
 fn each_weaker_rule_forgets_a_listed_vote() {
     use Mistake::*;
-    for mistake in [
+    let plain = [
         TrustingAnyQuorum,
         TrustingOneFirsthand,
         TrustingAnySeal,
         OutvotingTheLastRecord,
         WitnessingUnusedDisks,
-        IgnoringAGoneKeepersAnswer,
-        KeepingTheGoneOffTheDisk,
-    ] {
-        catch(Rule { keepers: 3, spare: 1, mistake: Some(mistake) }, mistake, HOLDS_RECORDED);
+    ];
+    let of_the_gone = [IgnoringAGoneKeepersAnswer, KeepingTheGoneOffTheDisk, OutvotingALateAnswer];
+    let cases =
+        plain.iter().flat_map(|it| [(*it, 0), (*it, 1)]).chain(of_the_gone.map(|it| (it, 1)));
+    for (mistake, spare) in cases {
+        catch(Rule { keepers: 3, spare, mistake: Some(mistake) }, mistake, HOLDS_RECORDED);
     }
 }

@@ -534,6 +534,51 @@ fn a_keeper_that_has_come_back_is_waited_for_again() -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// The disks have it as gone. It came back, and alone knows of a later run. Its links mend a little after the others'.
+#[test]
+fn a_gone_keeper_that_answers_last_is_not_outvoted() -> Result<(), Violation> {
+    for later_ms in [50, 200, 1000] {
+        let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
+        let (old, home) = (cluster.all() - dead, cluster.zone(HOME));
+        let backups = back_up(old, &mut cluster);
+        cluster.heal();
+        cluster.wait(5000)?;
+        cluster.inflict_for(Harm::Kill.on(home), 100);
+        cluster.wait(3000)?;
+        cluster.put(0)?;
+        cluster.wait(3000)?;
+        cluster.inflict_for(Harm::Cut(old, Way::Both).on(dead), 15_000 + later_ms);
+        cluster.inflict_for(Harm::PowerCut.on(home), 500);
+        cluster.inflict_for(Harm::PowerCut.on(old - home), 15_000);
+        backups.into_iter().for_each(|it| cluster.put_back_from(it));
+        cluster.wait(30_000)?;
+        assert_eq!(that_are(Standing::Current, &cluster) & home, Nodes::default(), "{later_ms}");
+    }
+    Ok(())
+}
+
+/// A keeper that has restarted is asked at other times than the rest.
+#[test]
+fn an_idle_node_that_is_cut_off_takes_no_keeper_for_gone() -> Result<(), Violation> {
+    for idle_ms in [20_000, 30_000, 40_000] {
+        let (mut cluster, _) = start(3, None)?;
+        cluster.wait(75_000)?;
+        cluster.inflict_for(Harm::Kill.on(NodeId(8)), 100);
+        cluster.wait(idle_ms)?;
+        cluster.inflict(Harm::Cut(cluster.all() - A, Way::Both).on(A));
+        for _ in 0..60 {
+            cluster.wait(1000)?;
+            assert_eq!(cluster.node(A).expect("it runs").view().marks().gone_keepers(), []);
+        }
+        cluster.heal();
+        for _ in 0..100 {
+            cluster.wait(30)?;
+            assert_eq!(cluster.node(A).expect("it runs").view().marks().gone_keepers(), []);
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn disks_that_go_back_to_before_their_keeper_died_still_wait_for_it() -> Result<(), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
