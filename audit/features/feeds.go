@@ -94,6 +94,7 @@ func (c *consumers) follow(request *pb.FeedRequest, rng *rand.Rand) {
 func (c *consumers) take(keyspace string, records []*pb.FeedRecord, isAcknowledged bool) {
 	c.taking.Lock()
 	defer c.taking.Unlock()
+	records = slices.DeleteFunc(records, func(it *pb.FeedRecord) bool { return it.Event == pb.FeedRecord_EVENT_SETTINGS })
 	for len(records) > 0 {
 		name := string(records[0].Partition)
 		end := slices.IndexFunc(records, func(it *pb.FeedRecord) bool { return string(it.Partition) != name })

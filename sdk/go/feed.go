@@ -55,6 +55,10 @@ type Record struct {
 	Edits    []FeedEdit
 	// WasEmpty says that the partition had no keys before this write, as at its birth.
 	WasEmpty bool
+	// ExpiresAt and Pinned are the partition's own, just afterwards. Changing either makes a new Step, and no new version.
+	ExpiresAt time.Time
+	Pinned    string
+	Step      uint64
 	// After is the last version before a gap.
 	After uint64
 	// Items are all the keys of a state from Start to just before End, which is empty in its last part.
@@ -73,6 +77,7 @@ const (
 	EventRestored = Event(pb.FeedRecord_EVENT_RESTORED)
 	EventReplaced = Event(pb.FeedRecord_EVENT_REPLACED)
 	EventState    = Event(pb.FeedRecord_EVENT_STATE)
+	EventSettings = Event(pb.FeedRecord_EVENT_SETTINGS)
 )
 
 // Partner is another partition of a trade. It has no names if the token may not read its keyspace.
@@ -239,6 +244,7 @@ func batchFrom(response *pb.FeedResponse) *Batch {
 			Event: Event(it.Event), Partition: string(it.Partition), Edition: it.Edition, Version: it.Version,
 			Subject: it.Subject, RequestID: RequestID(it.RequestId), TradeID: it.TradeId, WasEmpty: it.WasEmpty,
 			After: it.After, Start: string(it.Start), End: string(it.End),
+			ExpiresAt: expiry(it.ExpiresAtMs), Pinned: it.GetPinned(), Step: it.Step,
 		}
 		if it.TimeMs != 0 {
 			record.Time = expiry(&it.TimeMs)

@@ -2,7 +2,7 @@
 //!
 //! **The rule: an image is a state that its partition had: a backup's, an empty one or one that the feed gave in
 //! full, with every later version up to its own.** Whatever the trail lacks, repeats or has out of order only
-//! decides how late a state that is.
+//! decides how late a state that is. Its expiry and its pin are the last that the trail has of that version.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -83,10 +83,16 @@ pub async fn roll(
     let root = if is_kept { root.clone() } else { Place::in_memory() };
     let mut writer = Writer::new(&root, describe(admin, survey.keyspace()).await?);
     for (name, track) in std::mem::take(&mut tracks.partitions) {
-        let saved = holdings.get(&name).map_or(0, |it| it.committed);
-        rolled.broken.extend((track.last > track.whole.version.max(saved)).then(|| name.clone()));
-        if track.whole.version > saved {
-            writer.add(&track.finish(name, survey.zone(), &tracks.trades)).await?;
+        let (saved, last) = (holdings.get(&name), track.last);
+        let has_settings = track.whole.settings.is_some()
+            || last > track.whole.version && !track.base.name.is_empty();
+        let image = track.finish(name.clone(), survey.zone(), &tracks.trades);
+        let committed = saved.map_or(0, |it| it.committed);
+        rolled.broken.extend((last > image.version.max(committed)).then_some(name));
+        if image.version > committed
+            || has_settings && saved.is_none_or(|it| it.is_earlier_than_rolled(&image))
+        {
+            writer.add(&image).await?;
         }
     }
     if writer.manifest.partitions > 0 {
@@ -113,8 +119,8 @@ struct Track {
     whole: State,
     /// A later one of which the feed has begun to give the keys, with the first that it lacks.
     partial: Option<(State, Bytes)>,
-    /// The records that follow one which has yet to come. A version's change is before its keys.
-    waiting: BTreeMap<(u64, Option<Bytes>), FeedRecord>,
+    /// The records that follow one which has yet to come. A version's change is before its settings and its keys.
+    waiting: BTreeMap<(u64, u64, Option<Bytes>), FeedRecord>,
     /// The highest version of any record.
     last: u64,
 }
@@ -125,15 +131,25 @@ struct State {
     keys: BTreeMap<Bytes, Held>,
     /// Of its last change.
     time_ms: u64,
+    /// `None` until a record has told of them.
+    settings: Option<Settings>,
     is_deleted: bool,
-    /// Whether it has been deleted since its backup, which ended that expiry.
-    was_deleted: bool,
     /// The seconds in which the IDs of its changes were issued.
     issue_times: Vec<std::ops::Range<u64>>,
     /// Of the hashes of its trades since the backup.
     sum: u64,
     /// Newest first, each with its trade.
     partners: Vec<(Partner, String)>,
+}
+
+/// What a partition has besides its keys.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Settings {
+    step: u64,
+    /// Of their record. A state's is zero.
+    time_ms: u64,
+    expiry: Option<Expiry>,
+    pinned: Option<String>,
 }
 
 impl Tracks {
@@ -163,8 +179,8 @@ impl Tracks {
 impl Track {
     fn add(&mut self, record: FeedRecord) {
         let key = match record.event() {
-            Event::Change => (record.version, None),
-            Event::State => (record.version, Some(record.start.clone())),
+            Event::Change | Event::Settings => (record.version, record.step, None),
+            Event::State => (record.version, record.step, Some(record.start.clone())),
             // The keys that follow say all that matters.
             Event::Gap | Event::Restored => return self.last = self.last.max(record.version),
             Event::Replaced => return,
@@ -191,22 +207,23 @@ impl Track {
         let (version, is_change) = (self.latest().version, record.event() == Event::Change);
         if record.version > version && begins_afresh(record) {
             self.partial = None;
-            if is_change {
-                self.whole.was_deleted |= record.version > self.whole.version + 1;
-                self.whole.keys.clear();
-            } else {
-                // What it has traded meanwhile is not known.
-                let sum = self.whole.sum.wrapping_add(hash(&record.version.to_le_bytes()));
-                let state = State { version: record.version, sum, ..State::default() };
-                self.partial = Some((state, Bytes::new()));
+            // What it has traded meanwhile is not known.
+            let sum = self.whole.sum.wrapping_add(hash(&record.version.to_le_bytes()));
+            let state = State { version: record.version, sum, ..State::default() };
+            match record.event() {
+                Event::Change => self.whole.keys.clear(),
+                Event::Settings => self.whole = state,
+                _ => self.partial = Some((state, Bytes::new())),
             }
         } else if record.version > version + u64::from(is_change) {
             return false;
         }
-        if is_change {
-            (record.version > version).then(|| self.latest().change(record));
-        } else if let Some((state, lacking)) = &mut self.partial
-            && state.version == record.version
+        if is_change && record.version > version {
+            self.latest().change(record);
+        }
+        self.latest().take_settings(record);
+        if let Some((state, lacking)) = &mut self.partial
+            && (state.version == record.version && record.event() == Event::State)
         {
             if record.start > *lacking {
                 return false;
@@ -220,8 +237,8 @@ impl Track {
         true
     }
 
-    /// The feed does not tell of a partition's own expiry. So it has the backup's, unless it has outlived that.
     fn finish(self, name: Bytes, zone: &str, trades: &BTreeMap<String, u64>) -> Image {
+        let (expiry, pinned) = self.settings();
         let Self { base, whole, .. } = self;
         let is_new = base.name.is_empty();
         let mut issue_times = [base.issue_times, whole.issue_times].concat();
@@ -243,7 +260,8 @@ impl Track {
             version: whole.version,
             stamp: None,
             is_deleted: whole.is_deleted,
-            expiry: base.expiry.filter(|it| !whole.was_deleted && it.at_ms > whole.time_ms),
+            expiry,
+            pinned,
             issue_times,
             zone: if is_new { zone.into() } else { base.zone },
             keys: whole.keys.into_iter().collect(),
@@ -251,23 +269,38 @@ impl Track {
             ..base
         }
     }
+
+    /// At the backup's own version the trail may be behind it. [`crate::Saved`] then chooses between the expiries.
+    fn settings(&self) -> (Option<Expiry>, Option<String>) {
+        let Self { base, whole, partial, waiting, .. } = self;
+        let (own, pinned) = match &whole.settings {
+            Some(it) if whole.version > base.version || it.time_ms >= base.read_at_ms => {
+                (it.expiry, &it.pinned)
+            }
+            Some(it) => (it.expiry, &base.pinned),
+            None => (base.expiry, &base.pinned),
+        };
+        // What lies beyond a missing record cannot be used, but may show that the partition was to live longer.
+        let later = waiting.last_key_value().map(|(_, it)| expiry_of(it));
+        let later =
+            later.or(partial.as_ref().and_then(|(it, _)| Some(it.settings.as_ref()?.expiry)));
+        let longest =
+            later.into_iter().chain([own]).max_by_key(|it| it.map_or(u64::MAX, |it| it.at_ms));
+        (longest.flatten(), pinned.clone())
+    }
 }
 
 impl State {
     fn change(&mut self, record: &FeedRecord) {
         (self.version, self.time_ms, self.is_deleted) = (record.version, record.time_ms, false);
+        self.settings = None;
         for edit in &record.edits {
             self.is_deleted = edit.kind() == Kind::PartitionDeleted;
             match edit.kind() {
-                Kind::Put => self.put(&edit.key, &edit.value, edit.expires_at_ms),
+                Kind::Put => self.put(record, (&edit.key, &edit.value), edit.expires_at_ms),
                 Kind::Deleted => _ = self.keys.remove(&edit.key),
-                Kind::PartitionDeleted => (self.keys, self.was_deleted) = (BTreeMap::new(), true),
+                Kind::PartitionDeleted => self.keys.clear(),
             }
-        }
-        if let Ok(id) = RequestId::parse_text(record.request_id.as_bytes()) {
-            let issued_ms = (id.0 >> 80) as u64;
-            self.issue_times.push(issued_ms..issued_ms + 1);
-            merge(&mut self.issue_times);
         }
         if !record.trade_id.is_empty()
             || record.edits.iter().any(|it| TransferKey::parse(&it.key).is_some())
@@ -283,18 +316,35 @@ impl State {
         self.partners.truncate(MAX_PARTNERS + 1);
     }
 
+    fn take_settings(&mut self, record: &FeedRecord) {
+        let FeedRecord { version, step, time_ms, .. } = *record;
+        if version != self.version || self.settings.as_ref().is_some_and(|it| it.step >= step) {
+            return;
+        }
+        let (expiry, pinned) = (expiry_of(record), record.pinned.clone());
+        self.settings = Some(Settings { step, time_ms, expiry, pinned });
+        if let Ok(id) = RequestId::parse_text(record.request_id.as_bytes()) {
+            let issued_ms = (id.0 >> 80) as u64;
+            self.issue_times.push(issued_ms..issued_ms + 1);
+            merge(&mut self.issue_times);
+        }
+    }
+
     fn replace_range(&mut self, page: &FeedRecord) {
         let range = (Included(page.start.clone()), page.end.clone().map_or(Unbounded, Excluded));
         self.keys.extract_if(range, |_, _| true).for_each(drop);
-        page.items.iter().for_each(|it| self.put(&it.key, &it.value, it.expires_at_ms));
+        page.items.iter().for_each(|it| self.put(page, (&it.key, &it.value), it.expires_at_ms));
     }
 
-    fn put(&mut self, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) {
-        self.keys.insert(
-            copy(key),
-            Held { value: copy(value), expiry: Expiry::new(expires_at_ms, None) },
-        );
+    fn put(&mut self, record: &FeedRecord, (key, value): (&[u8], &[u8]), at_ms: Option<u64>) {
+        let ttl_ms = record.provisional_keys.iter().rfind(|it| it.key == key).map(|it| it.ttl_ms);
+        self.keys
+            .insert(copy(key), Held { value: copy(value), expiry: Expiry::new(at_ms, ttl_ms) });
     }
+}
+
+fn expiry_of(record: &FeedRecord) -> Option<Expiry> {
+    Expiry::new(record.expires_at_ms, record.provisional_ttl_ms)
 }
 
 /// Whether it needs no earlier state.
@@ -323,6 +373,7 @@ fn merge(ranges: &mut Vec<std::ops::Range<u64>>) {
 
 #[cfg(test)]
 mod tests {
+    use edgeward_client::api::feed_record::Provisional;
     use edgeward_client::api::{Edit, Item};
     use rand::rngs::SmallRng;
     use rand::seq::SliceRandom;
@@ -416,6 +467,47 @@ mod tests {
             healed += u32::from(Some(state.version) > first_hole);
         }
         assert!(healed > 1000, "{healed}");
+    }
+
+    #[test]
+    fn an_image_has_the_last_settings_of_its_version_and_its_keys_guessed_deadlines() {
+        let record = |(version, step), time_ms, expires_at_ms, site: &str| FeedRecord {
+            event: if step == 0 { Event::Change } else { Event::Settings }.into(),
+            version,
+            step,
+            time_ms,
+            expires_at_ms,
+            pinned: Some(site.into()),
+            edits: vec![Edit { key: "k".into(), expires_at_ms: Some(1), ..Edit::default() }],
+            provisional_keys: vec![Provisional { key: "k".into(), ttl_ms: 60 }],
+            ..FeedRecord::default()
+        };
+        let roll = |records: &[FeedRecord]| {
+            let (expiry, pinned) = (Expiry::new(Some(500), None), Some("saved".into()));
+            let base = Image { version: 1, read_at_ms: 100, expiry, pinned, ..Image::default() };
+            let mut tracks = Tracks::default();
+            tracks.begin(&base, true);
+            records.iter().for_each(|it| tracks.add(it.clone(), |_| true));
+            let (name, track) = tracks.partitions.pop_first().expect("it has a backup");
+            track.finish(name, "zone", &tracks.trades)
+        };
+        let settings = |records: &[FeedRecord]| {
+            let Image { version, expiry, pinned, .. } = roll(records);
+            (version, expiry.map(|it| it.at_ms), pinned.expect("all have a pin"))
+        };
+        let (old, put_off) = (record((1, 1), 90, Some(500), "old"), record((1, 2), 110, None, "a"));
+        let (change, last) = (record((2, 0), 120, None, "a"), record((2, 1), 130, Some(200), "b"));
+        assert_eq!(settings(std::slice::from_ref(&old)), (1, Some(500), "saved".into()));
+        assert_eq!(settings(&[put_off.clone(), old]), (1, None, "a".into()));
+        assert_eq!(
+            settings(&[last, change.clone(), put_off, change.clone()]),
+            (2, Some(200), "b".into())
+        );
+        assert_eq!(
+            settings(&[record((3, 0), 140, Some(900), "c")]),
+            (1, Some(900), "saved".into())
+        );
+        assert_eq!(roll(&[change]).keys[0].1.expiry, Expiry::new(Some(1), Some(60)));
     }
 
     #[test]

@@ -52,8 +52,17 @@ struct Unversioned {
     /// The end of the times of its requests, which never goes back.
     issued_ms: u64,
     ends_ms: u64,
-    is_salvaged: bool,
+    origin: Origin,
     has_trades: bool,
+}
+
+/// Of two states that nothing else tells apart, the one from the greater of these is taken for the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    #[default]
+    Backup,
+    Trail,
+    Node,
 }
 
 impl Saved {
@@ -71,6 +80,17 @@ impl Saved {
         self.is_followed_by(Self::of_image(image))
     }
 
+    /// The same for one that was rolled along a trail.
+    pub(crate) fn is_earlier_than_rolled(self, image: &Image) -> bool {
+        self.is_followed_by(Self::of_image(image).salvaged())
+    }
+
+    /// One that a salvage has, and no node gave, is from a trail.
+    fn salvaged(mut self) -> Self {
+        self.unversioned.origin = self.unversioned.origin.max(Origin::Trail);
+        self
+    }
+
     fn of_image(image: &Image) -> Self {
         let Image { version, unsure, generation, is_deleted, stamp, expiry, .. } = *image;
         let rest = postcard::to_stdvec(&(expiry, &image.pinned, &image.moment.unsettled));
@@ -79,7 +99,7 @@ impl Saved {
             slot: image.moment.slot,
             issued_ms: image.issue_times.last().map_or(0, |it| it.end),
             ends_ms: expiry.map_or(u64::MAX, |it| it.at_ms),
-            is_salvaged: image.read_at_ms == 0,
+            origin: if image.read_at_ms == 0 { Origin::Node } else { Origin::Backup },
             has_trades: !image.moment.unsettled.is_empty(),
         };
         let (committed, complete_ms) =
@@ -100,7 +120,7 @@ impl Saved {
     fn is_followed_by(self, other: Self) -> bool {
         let has_slots = self.unversioned.slot.and(other.unversioned.slot).is_some();
         let rank = |Self { generation, unversioned: it, .. }| {
-            (generation, it.slot.filter(|_| has_slots), it.issued_ms, it.ends_ms, it.is_salvaged)
+            (generation, it.slot.filter(|_| has_slots), it.issued_ms, it.ends_ms, it.origin)
         };
         (other.version == self.version && self.is_within(other))
             && (other.unversioned.hash != self.unversioned.hash && rank(other) > rank(self))
@@ -159,6 +179,7 @@ impl<'a> Holdings<'a> {
             let mut registries = BTreeMap::new();
             let note = |image: &Image| {
                 let this = Saved { backup: at, ..Saved::of_image(image) };
+                let this = if backup.manifest.salvaged.is_some() { this.salvaged() } else { this };
                 if is_registry(&image.name) && backup.manifest.salvaged.is_none() {
                     registries.insert(image.name.clone(), this);
                 }
@@ -292,7 +313,8 @@ mod tests {
         ] {
             let (backup, salvage) = (saved(1, backup), saved(0, salvage));
             for best in [backup.better(salvage), salvage.better(backup)] {
-                assert_eq!(best.unversioned.is_salvaged, is_salvaged, "{backup:?} {salvage:?}");
+                let is_from_node = best.unversioned.origin == Origin::Node;
+                assert_eq!(is_from_node, is_salvaged, "{backup:?} {salvage:?}");
                 assert!(!best.is_followed_by(salvage), "the restore would refuse for ever");
             }
         }

@@ -86,6 +86,7 @@ rare! {
     PublishedAmidFaults: "a restore sealed and published amid faults",
     Fed: "a consumer was given a change",
     FedTrade: "a consumer was given a part of a trade",
+    FedSettings: "a group was told of a new expiry or pin",
     FeedHadGap: "a group fell behind its budget, and was told so",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",

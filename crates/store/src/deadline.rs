@@ -32,7 +32,7 @@ impl Due {
 }
 
 /// Every partition has room for one, so its fields are chosen to keep an `Option` of it at 16 bytes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Deadline {
     /// What clients are shown. It is only a guess while the deadline is provisional.
     at_ms: NonZeroU64,

@@ -10,15 +10,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Cursor, Encode};
-pub use crate::feed_terms::{Author, GroupId, Owed, Position, Terms, Update};
-use crate::history::decode_edits;
+use crate::deadline::Deadline;
+pub use crate::feed_terms::{Author, GroupId, Owed, Point, Position, Terms, Update};
+use crate::history::{Order, decode_edits};
 use crate::{Edit, Item, Version};
 
 /// What a partition keeps for its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backlog {
-    /// The version of its last record.
-    pub last: Version,
+    /// That of its last record.
+    pub last: Point,
     /// The size of the records.
     pub bytes: u32,
 }
@@ -26,11 +27,11 @@ pub struct Backlog {
 /// What a consumer is given of one partition. It is decoded by the node that the consumer has asked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
-    /// The changes after the first version, up to the second, are no longer kept.
-    pub(crate) gap: Option<(Version, Version)>,
-    /// Each is its version and then, as a string, what [`encode_head`] writes and its edits.
+    /// The changes after that version, up to that point, are no longer kept.
+    pub(crate) gap: Option<(Version, Point)>,
+    /// Each is its point and then, as a string, its [`Head`] and its edits.
     pub(crate) changes: Bytes,
-    pub(crate) page: Option<Page>,
+    pub(crate) page: Option<(Page, Settings, Provisional)>,
     /// Where the group is once it has acknowledged this.
     pub through: Position,
 }
@@ -45,17 +46,33 @@ pub struct Page {
     pub items: Vec<Item>,
 }
 
+/// What a partition has besides its keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Settings {
+    pub expires_at_ms: Option<u64>,
+    pub provisional_ttl_ms: Option<u64>,
+    pub pinned: Option<String>,
+}
+
+/// The keys whose deadlines are provisional, each with its time to live. No record tells when they become final.
+pub type Provisional = Vec<(Bytes, u64)>;
+
 /// One thing that a consumer is told of a partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
-    /// The partition's version just afterwards.
-    pub version: Version,
+    /// A page has that of the record before it.
+    pub point: Point,
     /// What the leader stamped it with. It is zero for a gap and a page.
     pub time_ms: u64,
     /// `None` unless a client made it.
     pub author: Option<Author>,
-    /// Whether it is a write that found no keys.
+    /// Whether it is a write, or a change of settings, that found no keys.
     pub was_empty: bool,
+    /// The partition's, just afterwards. A gap has none.
+    pub settings: Settings,
+    /// Among the keys that it has.
+    pub provisional: Provisional,
     /// What happened.
     pub event: Event,
 }
@@ -65,6 +82,8 @@ pub struct Record {
 pub enum Event {
     /// A write, a part of a trade or an expiry. If old values are kept, there is one for each put and deleted key.
     Change(Vec<Edit>, Vec<OldValue>),
+    /// The partition's expiry or its pin has changed, and its version has not.
+    Settings,
     /// The changes since this version are lost to the group. Pages follow.
     Gap(Version),
     /// A restore has replaced all keys. Pages follow.
@@ -87,22 +106,24 @@ pub enum OldValue {
 }
 
 /// The first byte of a stored record.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     Change,
     Restored,
     Replaced,
-    /// A write that found no keys.
-    First,
+    Settings,
 }
 
 impl Kind {
     pub(crate) fn of(record: &[u8]) -> Option<Self> {
-        [Self::Change, Self::Restored, Self::Replaced, Self::First]
-            .get(usize::from(*record.first()?))
+        [Self::Change, Self::Restored, Self::Replaced, Self::Settings]
+            .get(usize::from(*record.first()? & !WAS_EMPTY))
             .copied()
     }
 }
+
+/// A bit beside the [`Kind`].
+const WAS_EMPTY: u8 = 0x80;
 
 pub(crate) const ABSENT: u8 = 0;
 /// Has the value after it, as a string.
@@ -110,13 +131,43 @@ pub(crate) const KEPT: u8 = 1;
 pub(crate) const OMITTED: u8 = 2;
 
 /// All of a stored record that comes before its edits.
-pub(crate) fn encode_head(kind: Kind, time_ms: u64, author: &[u8], old_values: &[u8]) -> Vec<u8> {
-    let mut head = Vec::with_capacity(16 + author.len() + old_values.len());
-    head.push(kind as u8);
-    head.number(time_ms);
-    head.string(author);
-    head.string(old_values);
-    head
+pub(crate) struct Head<'a> {
+    pub(crate) kind: Kind,
+    pub(crate) was_empty: bool,
+    pub(crate) time_ms: u64,
+    pub(crate) deadline: Option<Deadline>,
+    pub(crate) pin: &'a [u8],
+    pub(crate) author: &'a [u8],
+    pub(crate) old_values: &'a [u8],
+    /// Each is a key as a string, and its time to live.
+    pub(crate) provisional: &'a [u8],
+}
+
+impl Head<'_> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let strings = [self.pin, self.author, self.old_values, self.provisional];
+        let mut head = Vec::with_capacity(32 + strings.iter().map(|it| it.len()).sum::<usize>());
+        head.push(self.kind as u8 | if self.was_empty { WAS_EMPTY } else { 0 });
+        head.number(self.time_ms);
+        Deadline::seal(self.deadline, &mut head);
+        strings.iter().for_each(|it| head.string(it));
+        head
+    }
+}
+
+impl Settings {
+    pub(crate) fn new(deadline: Option<Deadline>, pin: &[u8]) -> Self {
+        Self {
+            expires_at_ms: deadline.map(Deadline::at_ms),
+            provisional_ttl_ms: deadline.and_then(Deadline::provisional_ttl_ms),
+            pinned: (!pin.is_empty()).then(|| String::from_utf8_lossy(pin).into()),
+        }
+    }
+}
+
+/// The site that a node's note pins its partition to, or nothing. That is a note's first field.
+pub fn pin_in(note: &[u8]) -> &[u8] {
+    postcard::from_bytes::<Option<&[u8]>>(note).ok().flatten().unwrap_or_default()
 }
 
 impl Stretch {
@@ -127,28 +178,36 @@ impl Stretch {
 
     /// About how many bytes it takes.
     pub fn size(&self) -> usize {
-        let items = self.page.iter().flat_map(|it| &it.items);
+        let items = self.page.iter().flat_map(|(page, ..)| &page.items);
         self.changes.len() + items.map(|it| it.key.len() + it.value.len() + 16).sum::<usize>()
     }
 
     /// In order. `None` if they are malformed.
     pub fn records(self) -> Option<Vec<Record>> {
-        let bare =
-            |version, event| Record { version, time_ms: 0, author: None, was_empty: false, event };
+        let bare = |point, event| {
+            let (time_ms, author, was_empty, settings, provisional) = Default::default();
+            Record { point, time_ms, author, was_empty, settings, provisional, event }
+        };
         let mut records =
             Vec::from_iter(self.gap.map(|(after, through)| bare(through, Event::Gap(after))));
         let mut changes = Cursor(&self.changes);
         while !changes.is_empty() {
-            records.push(decode_record(Version(changes.number()?), changes.string()?)?);
+            records.push(decode_record(Point::read(&mut changes)?, changes.string()?)?);
         }
-        records.extend(self.page.map(|page| bare(self.through.version, Event::Page(page))));
+        records.extend(self.page.map(|(page, settings, provisional)| Record {
+            settings,
+            provisional,
+            ..bare(self.through.point, Event::Page(page))
+        }));
         Some(records)
     }
 }
 
-fn decode_record(version: Version, bytes: &[u8]) -> Option<Record> {
+fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
     let (kind, mut rest) = (Kind::of(bytes)?, Cursor(&bytes[1..]));
-    let (time_ms, author) = (rest.number()?, Author::decode(rest.string()?));
+    let (time_ms, settings) =
+        (rest.number()?, Settings::new(Deadline::open(&mut rest)?, rest.string()?));
+    let author = Author::decode(rest.string()?);
     let (mut stored, mut old_values) = (Cursor(rest.string()?), Vec::new());
     while let Some(tag) = stored.byte() {
         old_values.push(match tag {
@@ -158,10 +217,16 @@ fn decode_record(version: Version, bytes: &[u8]) -> Option<Record> {
             _ => return None,
         });
     }
+    let (mut stored, mut provisional) = (Cursor(rest.string()?), Vec::new());
+    while !stored.is_empty() {
+        provisional.push((Bytes::copy_from_slice(stored.string()?), stored.number()?));
+    }
     let event = match kind {
-        Kind::Change | Kind::First => Event::Change(decode_edits(rest.0, &[])?, old_values),
+        Kind::Change => Event::Change(decode_edits(rest.0, &[])?, old_values),
         Kind::Restored => Event::Restored,
         Kind::Replaced => Event::Replaced,
+        Kind::Settings => Event::Settings,
     };
-    Some(Record { version, time_ms, author, was_empty: matches!(kind, Kind::First), event })
+    let was_empty = bytes[0] & WAS_EMPTY != 0;
+    Some(Record { point, time_ms, author, was_empty, settings, provisional, event })
 }

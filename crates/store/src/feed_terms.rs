@@ -26,11 +26,26 @@ impl Author {
     }
 }
 
+/// A record's place among those of its partition. A later one is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    /// The partition's, just afterwards.
+    pub version: Version,
+    /// How often its expiry or its pin has changed at that version. Neither makes a new one.
+    pub step: u64,
+}
+
+impl From<Version> for Point {
+    fn from(version: Version) -> Self {
+        Self { version, step: 0 }
+    }
+}
+
 /// How far a group has come in one partition. A later one is greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    /// It has been told of every change up to this one, or of a gap in its place.
-    pub version: Version,
+    /// It has been told of every record up to this one, or of a gap in its place.
+    pub point: Point,
     /// The keys whose values it cannot know from those.
     pub owed: Owed,
 }
@@ -45,9 +60,9 @@ pub enum Owed {
 }
 
 impl Position {
-    /// For a group that lacks nothing up to this version.
-    pub fn at(version: Version) -> Self {
-        Self { version, owed: Owed::Nothing }
+    /// For a group that lacks nothing up to there.
+    pub fn at(point: Point) -> Self {
+        Self { point, owed: Owed::Nothing }
     }
 }
 

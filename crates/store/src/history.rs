@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
+use crate::feed_terms::Point;
 use crate::limits::{MAX_CHANGES_BYTES, MAX_HISTORY_AGE_MS, MAX_HISTORY_BYTES};
 use crate::paged::{Content, Kind, Ledger, Paged, Pager, Sealer};
 use crate::{Change, Changes, Damage, Edit, PageId, Party, RequestId, Version};
@@ -46,6 +47,10 @@ impl Edits {
 
     pub(crate) fn delete_partition(&mut self, expired: bool) {
         self.push(if expired { PARTITION_EXPIRED } else { PARTITION_DELETED }, &[], &[]);
+    }
+
+    pub(crate) fn is_deletion_of_partition(&self) -> bool {
+        matches!(self.0.first(), Some(&(PARTITION_DELETED | PARTITION_EXPIRED)))
     }
 
     pub(crate) fn trade(&mut self, attempt: RequestId, others: &[Party]) {
@@ -101,6 +106,33 @@ pub(crate) fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
     Some(edits)
 }
 
+/// What a [`History`] keeps its records in the order of.
+pub(crate) trait Order: Copy + Default + Ord {
+    fn write(self, bytes: &mut Vec<u8>);
+    fn read(bytes: &mut Cursor) -> Option<Self>;
+}
+
+impl Order for Version {
+    fn write(self, bytes: &mut Vec<u8>) {
+        bytes.number(self.0);
+    }
+
+    fn read(bytes: &mut Cursor) -> Option<Self> {
+        bytes.number().map(Self)
+    }
+}
+
+impl Order for Point {
+    fn write(self, bytes: &mut Vec<u8>) {
+        self.version.write(bytes);
+        bytes.number(self.step);
+    }
+
+    fn read(bytes: &mut Cursor) -> Option<Self> {
+        Some(Self { version: Version::read(bytes)?, step: bytes.number()? })
+    }
+}
+
 /// Consecutive changes, each its version and then its edits.
 #[derive(Default)]
 struct Chunk(Vec<u8>);
@@ -123,31 +155,50 @@ impl Content for Chunk {
 
 /// A chunk, and what is known of it without loading it.
 #[derive(Default)]
-struct Stretch {
-    last: Version,
+struct Stretch<O> {
+    last: O,
     last_at_ms: u64,
     size: u64,
     chunk: Paged<Chunk>,
 }
 
 /// Chunks are cut by size alone, never by a seal, so all replicas keep the same changes.
-pub(crate) struct History {
+pub(crate) struct History<O = Version> {
     /// It is dropped when the state's clock gets here.
     pub(crate) until_ms: u64,
     /// Whether the time of the present command tells how old changes are. Each command sets it, so it is not sealed.
     pub(crate) may_age: bool,
     /// It holds every change after this version.
-    oldest: Version,
+    oldest: O,
     size: u64,
-    stretches: VecDeque<Stretch>,
+    stretches: VecDeque<Stretch<O>>,
 }
 
 impl History {
-    pub(crate) fn new(version: Version) -> Self {
+    /// The caller has checked that `after` is not before [`History::oldest`].
+    pub(crate) fn after(
+        &mut self,
+        after: Version,
+        prefix: &[u8],
+        pager: &mut Pager,
+    ) -> Result<Changes, Damage> {
+        let mut answer = Changes { changes: Vec::new(), through: after };
+        self.visit_after(after, pager, |version, edits| {
+            let edits = decode_edits(edits, prefix)?;
+            answer.changes.extend((!edits.is_empty()).then_some(Change { version, edits }));
+            answer.through = version;
+            Some(())
+        })?;
+        Ok(answer)
+    }
+}
+
+impl<O: Order> History<O> {
+    pub(crate) fn new(version: O) -> Self {
         Self { until_ms: 0, may_age: false, oldest: version, size: 0, stretches: VecDeque::new() }
     }
 
-    pub(crate) fn oldest(&self) -> Version {
+    pub(crate) fn oldest(&self) -> O {
         self.oldest
     }
 
@@ -165,11 +216,7 @@ impl History {
     }
 
     /// Follows [`Self::after`], which counts each change as no less than its size in a chunk.
-    pub(crate) fn preload_after(
-        &mut self,
-        after: Version,
-        pager: &mut Pager,
-    ) -> Result<(), Damage> {
+    pub(crate) fn preload_after(&mut self, after: O, pager: &mut Pager) -> Result<(), Damage> {
         let first = self.stretches.partition_point(|stretch| stretch.last <= after);
         let mut examined = 0;
         for (index, stretch) in self.stretches.range_mut(first..).enumerate() {
@@ -186,7 +233,7 @@ impl History {
     /// A journal has a `head` before the edits.
     pub(crate) fn record(
         &mut self,
-        version: Version,
+        version: O,
         head: &[u8],
         edits: &Edits,
         now_ms: u64,
@@ -197,7 +244,7 @@ impl History {
         }
         let stretch = self.stretches.back_mut().expect("one was just made sure of");
         let size = stretch.chunk.edit(pager, |Chunk(bytes)| {
-            bytes.number(version.0);
+            version.write(bytes);
             bytes.number((head.len() + edits.0.len()) as u64);
             bytes.extend_from_slice(head);
             bytes.extend_from_slice(&edits.0);
@@ -217,7 +264,7 @@ impl History {
     }
 
     /// Loads no page.
-    pub(crate) fn forget_through(&mut self, version: Version, ledger: &mut Ledger) {
+    pub(crate) fn forget_through(&mut self, version: O, ledger: &mut Ledger) {
         self.oldest = self.oldest.max(version);
         while let Some(old) = self.stretches.pop_front_if(|old| old.last <= self.oldest) {
             self.size -= old.size;
@@ -225,29 +272,12 @@ impl History {
         }
     }
 
-    /// The caller has checked that `after` is not before [`History::oldest`].
-    pub(crate) fn after(
-        &mut self,
-        after: Version,
-        prefix: &[u8],
-        pager: &mut Pager,
-    ) -> Result<Changes, Damage> {
-        let mut answer = Changes { changes: Vec::new(), through: after };
-        self.visit_after(after, pager, |version, edits| {
-            let edits = decode_edits(edits, prefix)?;
-            answer.changes.extend((!edits.is_empty()).then_some(Change { version, edits }));
-            answer.through = version;
-            Some(())
-        })?;
-        Ok(answer)
-    }
-
     /// Shows `visit` as many changes as one answer looks at. It gives `None` for one that is malformed.
     pub(crate) fn visit_after(
         &mut self,
-        after: Version,
+        after: O,
         pager: &mut Pager,
-        mut visit: impl FnMut(Version, &[u8]) -> Option<()>,
+        mut visit: impl FnMut(O, &[u8]) -> Option<()>,
     ) -> Result<(), Damage> {
         let damage = || Damage::Undecodable("a change".into());
         // What the prefix leaves out counts too, so that the work is bounded as well as the answer.
@@ -256,7 +286,7 @@ impl History {
         for stretch in self.stretches.range_mut(first..) {
             let mut cursor = Cursor(&stretch.chunk.load(pager)?.0);
             while !cursor.is_empty() {
-                let version = Version(cursor.number().ok_or_else(damage)?);
+                let version = O::read(&mut cursor).ok_or_else(damage)?;
                 let edits = cursor.string().ok_or_else(damage)?;
                 if version <= after {
                     continue;
@@ -282,7 +312,7 @@ impl History {
 
     /// What the list takes; the ledger counts the chunks.
     pub(crate) fn memory(&self) -> usize {
-        size_of::<Self>() + self.stretches.capacity() * size_of::<Stretch>()
+        size_of::<Self>() + self.stretches.capacity() * size_of::<Stretch<O>>()
     }
 
     pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
@@ -290,13 +320,13 @@ impl History {
     }
 
     pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
-        for number in [self.until_ms, self.oldest.0, self.stretches.len() as u64] {
-            sealer.head.number(number);
-        }
+        sealer.head.number(self.until_ms);
+        self.oldest.write(&mut sealer.head);
+        sealer.head.number(self.stretches.len() as u64);
         for stretch in &mut self.stretches {
-            for number in [stretch.last.0, stretch.last_at_ms, stretch.size] {
-                sealer.head.number(number);
-            }
+            stretch.last.write(&mut sealer.head);
+            sealer.head.number(stretch.last_at_ms);
+            sealer.head.number(stretch.size);
             stretch.chunk.seal(sealer, true);
             // Only a watcher that has fallen behind looks at a finished chunk.
             if stretch.size >= CHUNK_BYTES {
@@ -306,10 +336,9 @@ impl History {
     }
 
     pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
-        let (until_ms, oldest) = (head.number()?, Version(head.number()?));
+        let (until_ms, oldest) = (head.number()?, O::read(head)?);
         let stretches: VecDeque<_> = head.list(|head| {
-            let (last, last_at_ms, size) =
-                (Version(head.number()?), head.number()?, head.number()?);
+            let (last, last_at_ms, size) = (O::read(head)?, head.number()?, head.number()?);
             Some(Stretch { last, last_at_ms, size, chunk: Paged::open(head, ledger)? })
         })?;
         let size = stretches.iter().map(|stretch| stretch.size).sum();

@@ -3,11 +3,12 @@
 use smallvec::SmallVec;
 
 use crate::codec::{Cursor, Encode};
+use crate::deadline::Deadline;
 use crate::feed::{
-    ABSENT, Backlog, GroupId, KEPT, Kind, OMITTED, Owed, Position, Stretch, Terms, Update,
-    encode_head,
+    ABSENT, Backlog, GroupId, Head, KEPT, Kind, OMITTED, Owed, Point, Position, Stretch, Terms,
+    Update,
 };
-use crate::history::{Edits, History};
+use crate::history::{Edits, History, Order};
 use crate::leaf::Value;
 use crate::limits::MAX_OLD_VALUES_BYTES;
 use crate::paged::{Ledger, Pager, Sealer};
@@ -18,13 +19,14 @@ pub(crate) struct Journal {
     revision: u64,
     has_old_values: bool,
     groups: SmallVec<[(GroupId, Position); 1]>,
-    last: Version,
-    pub(crate) records: History,
+    last: Point,
+    pub(crate) records: History<Point>,
     /// Who sent the parts that trades hold here. Their commits come from nobody.
     holders: Vec<(RequestId, Vec<u8>)>,
     /// Of the change that the present command is making. All are empty between commands.
     author: SmallVec<[u8; 48]>,
     old_values: Vec<u8>,
+    provisional: Vec<u8>,
     found_no_keys: bool,
 }
 
@@ -36,7 +38,8 @@ impl Journal {
         version: Version,
         ledger: &mut Ledger,
     ) {
-        let it = journal.get_or_insert_with(|| Box::new(Self::new(History::new(version), version)));
+        let start = Point::from(version);
+        let it = journal.get_or_insert_with(|| Box::new(Self::new(History::new(start), start)));
         if terms.revision >= it.revision {
             it.adopt(&terms);
         }
@@ -48,10 +51,10 @@ impl Journal {
                     .for_each(|it| it.1 = position.clone());
             }
         }
-        let versions = || it.groups.iter().map(|(_, position)| position.version);
+        let points = || it.groups.iter().map(|(_, position)| position.point);
         let unwanted = match sheds {
-            true => versions().filter(|at| *at > it.records.oldest()).min(),
-            false => versions().min(),
+            true => points().filter(|at| *at > it.records.oldest()).min(),
+            false => points().min(),
         };
         it.records.forget_through(unwanted.unwrap_or(it.last), ledger);
         journal
@@ -60,8 +63,8 @@ impl Journal {
             .for_each(|it| it.records.discard(ledger));
     }
 
-    fn new(records: History, last: Version) -> Self {
-        let (groups, holders, author, old_values) = Default::default();
+    fn new(records: History<Point>, last: Point) -> Self {
+        let (groups, holders, author, old_values, provisional) = Default::default();
         let (revision, has_old_values, found_no_keys) = Default::default();
         Self {
             revision,
@@ -72,6 +75,7 @@ impl Journal {
             holders,
             author,
             old_values,
+            provisional,
             found_no_keys,
         }
     }
@@ -86,7 +90,7 @@ impl Journal {
         self.revision
     }
 
-    pub(crate) fn last(&self) -> Version {
+    pub(crate) fn last(&self) -> Point {
         self.last
     }
 
@@ -107,7 +111,7 @@ impl Journal {
         acknowledged: Option<&Position>,
     ) -> Option<Position> {
         let (_, stored) = self.groups.iter().find(|it| it.0 == group)?;
-        let acknowledged = acknowledged.filter(|it| it.version <= self.last);
+        let acknowledged = acknowledged.filter(|it| it.point <= self.last);
         Some(acknowledged.map_or(stored, |it| it.max(stored)).clone())
     }
 
@@ -137,39 +141,57 @@ impl Journal {
         }
     }
 
+    /// The next record puts this key with a provisional deadline.
+    #[cold]
+    pub(crate) fn push_provisional(&mut self, key: &[u8], ttl_ms: u64) {
+        self.provisional.string(key);
+        self.provisional.number(ttl_ms);
+    }
+
+    /// The `deadline` and the `pin` are the partition's afterwards, and so is whether it `is_empty`.
     pub(crate) fn record(
         &mut self,
-        (kind, version, now_ms): (Kind, Version, u64),
+        (kind, version, time_ms): (Kind, Version, u64),
+        (deadline, pin, is_empty): (Option<Deadline>, &[u8], bool),
         edits: &Edits,
         pager: &mut Pager,
     ) -> Result<(), Damage> {
-        let is_first = std::mem::take(&mut self.found_no_keys) && matches!(kind, Kind::Change);
-        let kind = if is_first { Kind::First } else { kind };
-        let head = encode_head(kind, now_ms, &self.author, &std::mem::take(&mut self.old_values));
-        self.last = version;
-        self.records.record(version, &head, edits, now_ms, pager)
+        let was_empty = match kind {
+            Kind::Change => std::mem::take(&mut self.found_no_keys),
+            Kind::Settings => is_empty,
+            Kind::Restored | Kind::Replaced => false,
+        };
+        let (author, old_values) = (&self.author, &std::mem::take(&mut self.old_values));
+        let provisional = &std::mem::take(&mut self.provisional);
+        let head =
+            Head { kind, was_empty, time_ms, deadline, pin, author, old_values, provisional };
+        self.last = match kind {
+            Kind::Settings => Point { version, step: self.last.step + 1 },
+            _ => version.into(),
+        };
+        self.records.record(self.last, &head.encode(), edits, time_ms, pager)
     }
 
     /// Where reading goes on for a group at `from`.
     pub(crate) fn past_gap(&self, from: &Position) -> Position {
         let oldest =
-            Position { version: self.records.oldest(), owed: Owed::From(Default::default()) };
+            Position { point: self.records.oldest(), owed: Owed::From(Default::default()) };
         oldest.max(from.clone())
     }
 
     /// As many of the records after `from` as one answer takes.
     pub(crate) fn after(&mut self, from: &Position, pager: &mut Pager) -> Result<Stretch, Damage> {
         let mut through = self.past_gap(from);
-        let gap = (through.version > from.version).then_some((from.version, through.version));
+        let gap = (through.point > from.point).then_some((from.point.version, through.point));
         let mut changes = Vec::new();
-        self.records.visit_after(through.version, pager, |version, record| {
+        self.records.visit_after(through.point, pager, |point, record| {
             match Kind::of(record)? {
-                Kind::Change | Kind::First => {}
+                Kind::Change | Kind::Settings => {}
                 Kind::Restored => through.owed = Owed::From(Default::default()),
                 Kind::Replaced => through.owed = Owed::Nothing,
             }
-            through.version = version;
-            changes.number(version.0);
+            through.point = point;
+            point.write(&mut changes);
             changes.string(record);
             Some(())
         })?;

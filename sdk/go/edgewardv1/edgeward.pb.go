@@ -440,6 +440,8 @@ const (
 	FeedRecord_EVENT_REPLACED FeedRecord_Event = 3
 	// At `version`, the `items` are all the keys from `start` to just before `end`.
 	FeedRecord_EVENT_STATE FeedRecord_Event = 4
+	// The partition's own expiry or its pin has changed. That makes a new `step`, and no new version.
+	FeedRecord_EVENT_SETTINGS FeedRecord_Event = 5
 )
 
 // Enum value maps for FeedRecord_Event.
@@ -450,6 +452,7 @@ var (
 		2: "EVENT_RESTORED",
 		3: "EVENT_REPLACED",
 		4: "EVENT_STATE",
+		5: "EVENT_SETTINGS",
 	}
 	FeedRecord_Event_value = map[string]int32{
 		"EVENT_CHANGE":   0,
@@ -457,6 +460,7 @@ var (
 		"EVENT_RESTORED": 2,
 		"EVENT_REPLACED": 3,
 		"EVENT_STATE":    4,
+		"EVENT_SETTINGS": 5,
 	}
 )
 
@@ -2889,9 +2893,19 @@ type FeedRecord struct {
 	End   []byte  `protobuf:"bytes,13,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	Items []*Item `protobuf:"bytes,14,rep,name=items,proto3" json:"items,omitempty"`
 	// The partition had no keys before this write, as at its birth.
-	WasEmpty      bool `protobuf:"varint,15,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasEmpty bool `protobuf:"varint,15,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	// Orders the settings of one version. A change has 0.
+	Step uint64 `protobuf:"varint,16,opt,name=step,proto3" json:"step,omitempty"`
+	// When the whole partition expires, just afterwards. A gap has neither this nor `pinned`.
+	ExpiresAtMs *uint64 `protobuf:"varint,17,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
+	// Present while that time is a guess.
+	ProvisionalTtlMs *uint64 `protobuf:"varint,18,opt,name=provisional_ttl_ms,json=provisionalTtlMs,proto3,oneof" json:"provisional_ttl_ms,omitempty"`
+	// The site that it is pinned to.
+	Pinned *string `protobuf:"bytes,19,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
+	// Among the edits or the items.
+	ProvisionalKeys []*FeedRecord_Provisional `protobuf:"bytes,20,rep,name=provisional_keys,json=provisionalKeys,proto3" json:"provisional_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -3027,6 +3041,41 @@ func (x *FeedRecord) GetWasEmpty() bool {
 		return x.WasEmpty
 	}
 	return false
+}
+
+func (x *FeedRecord) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetExpiresAtMs() uint64 {
+	if x != nil && x.ExpiresAtMs != nil {
+		return *x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetProvisionalTtlMs() uint64 {
+	if x != nil && x.ProvisionalTtlMs != nil {
+		return *x.ProvisionalTtlMs
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetPinned() string {
+	if x != nil && x.Pinned != nil {
+		return *x.Pinned
+	}
+	return ""
+}
+
+func (x *FeedRecord) GetProvisionalKeys() []*FeedRecord_Provisional {
+	if x != nil {
+		return x.ProvisionalKeys
+	}
+	return nil
 }
 
 // Creates many partitions.
@@ -5337,6 +5386,59 @@ func (x *ActionResult_DeletedRange) GetMore() bool {
 	return false
 }
 
+// A key that was given its time to live while its leader had no agreed time. That starts again once there is one.
+type FeedRecord_Provisional struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	TtlMs         uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRecord_Provisional) Reset() {
+	*x = FeedRecord_Provisional{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRecord_Provisional) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRecord_Provisional) ProtoMessage() {}
+
+func (x *FeedRecord_Provisional) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRecord_Provisional.ProtoReflect.Descriptor instead.
+func (*FeedRecord_Provisional) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *FeedRecord_Provisional) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FeedRecord_Provisional) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // Another partition of a trade. It has no names if the token may not read its keyspace.
 type FeedRecord_Partner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5348,7 +5450,7 @@ type FeedRecord_Partner struct {
 
 func (x *FeedRecord_Partner) Reset() {
 	*x = FeedRecord_Partner{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5462,7 @@ func (x *FeedRecord_Partner) String() string {
 func (*FeedRecord_Partner) ProtoMessage() {}
 
 func (x *FeedRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5373,7 +5475,7 @@ func (x *FeedRecord_Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord_Partner.ProtoReflect.Descriptor instead.
 func (*FeedRecord_Partner) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *FeedRecord_Partner) GetKeyspace() string {
@@ -5403,7 +5505,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5517,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5564,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5474,7 +5576,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5720,7 +5822,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMsB\t\n" +
 	"\a_leaderB\x15\n" +
-	"\x13_waiting_partitions\"\x9f\x05\n" +
+	"\x13_waiting_partitions\"\xfc\a\n" +
 	"\n" +
 	"FeedRecord\x123\n" +
 	"\x05event\x18\x01 \x01(\x0e2\x1d.edgeward.v1.FeedRecord.EventR\x05event\x12\x1c\n" +
@@ -5739,17 +5841,29 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05start\x18\f \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\r \x01(\fH\x00R\x03end\x88\x01\x01\x12'\n" +
 	"\x05items\x18\x0e \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x1b\n" +
-	"\twas_empty\x18\x0f \x01(\bR\bwasEmpty\x1aC\n" +
+	"\twas_empty\x18\x0f \x01(\bR\bwasEmpty\x12\x12\n" +
+	"\x04step\x18\x10 \x01(\x04R\x04step\x12'\n" +
+	"\rexpires_at_ms\x18\x11 \x01(\x04H\x01R\vexpiresAtMs\x88\x01\x01\x121\n" +
+	"\x12provisional_ttl_ms\x18\x12 \x01(\x04H\x02R\x10provisionalTtlMs\x88\x01\x01\x12\x1b\n" +
+	"\x06pinned\x18\x13 \x01(\tH\x03R\x06pinned\x88\x01\x01\x12N\n" +
+	"\x10provisional_keys\x18\x14 \x03(\v2#.edgeward.v1.FeedRecord.ProvisionalR\x0fprovisionalKeys\x1a6\n" +
+	"\vProvisional\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x1aC\n" +
 	"\aPartner\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\fR\tpartition\"a\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\"u\n" +
 	"\x05Event\x12\x10\n" +
 	"\fEVENT_CHANGE\x10\x00\x12\r\n" +
 	"\tEVENT_GAP\x10\x01\x12\x12\n" +
 	"\x0eEVENT_RESTORED\x10\x02\x12\x12\n" +
 	"\x0eEVENT_REPLACED\x10\x03\x12\x0f\n" +
-	"\vEVENT_STATE\x10\x04B\x06\n" +
-	"\x04_end\"i\n" +
+	"\vEVENT_STATE\x10\x04\x12\x12\n" +
+	"\x0eEVENT_SETTINGS\x10\x05B\x06\n" +
+	"\x04_endB\x10\n" +
+	"\x0e_expires_at_msB\x15\n" +
+	"\x13_provisional_ttl_msB\t\n" +
+	"\a_pinned\"i\n" +
 	"\x17CreatePartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -6022,7 +6136,7 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -6086,9 +6200,10 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(*ActionResult_Got)(nil),                  // 59: edgeward.v1.ActionResult.Got
 	(*ActionResult_Max)(nil),                  // 60: edgeward.v1.ActionResult.Max
 	(*ActionResult_DeletedRange)(nil),         // 61: edgeward.v1.ActionResult.DeletedRange
-	(*FeedRecord_Partner)(nil),                // 62: edgeward.v1.FeedRecord.Partner
-	(*CreatePartitionsResponse_Creation)(nil), // 63: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 64: edgeward.v1.Intent.Group
+	(*FeedRecord_Provisional)(nil),            // 62: edgeward.v1.FeedRecord.Provisional
+	(*FeedRecord_Partner)(nil),                // 63: edgeward.v1.FeedRecord.Partner
+	(*CreatePartitionsResponse_Creation)(nil), // 64: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 65: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	7,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
@@ -6116,94 +6231,95 @@ var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	3,  // 22: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
 	34, // 23: edgeward.v1.FeedResponse.records:type_name -> edgeward.v1.FeedRecord
 	4,  // 24: edgeward.v1.FeedRecord.event:type_name -> edgeward.v1.FeedRecord.Event
-	62, // 25: edgeward.v1.FeedRecord.partners:type_name -> edgeward.v1.FeedRecord.Partner
+	63, // 25: edgeward.v1.FeedRecord.partners:type_name -> edgeward.v1.FeedRecord.Partner
 	31, // 26: edgeward.v1.FeedRecord.edits:type_name -> edgeward.v1.Edit
 	7,  // 27: edgeward.v1.FeedRecord.items:type_name -> edgeward.v1.Item
-	63, // 28: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	42, // 29: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	43, // 30: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	44, // 31: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	42, // 32: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	64, // 33: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	64, // 34: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	5,  // 35: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	47, // 36: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	8,  // 37: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	16, // 38: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	17, // 39: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	10, // 40: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	18, // 41: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	14, // 42: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	28, // 43: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	37, // 44: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	24, // 45: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	25, // 46: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	38, // 47: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	39, // 48: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	40, // 49: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	12, // 50: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
-	22, // 51: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
-	19, // 52: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
-	32, // 53: edgeward.v1.Call.feed:type_name -> edgeward.v1.FeedRequest
-	49, // 54: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	52, // 55: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	52, // 56: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	9,  // 57: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	26, // 58: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	11, // 59: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	15, // 60: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	29, // 61: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	41, // 62: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	13, // 63: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
-	23, // 64: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
-	33, // 65: edgeward.v1.Reply.feed:type_name -> edgeward.v1.FeedResponse
-	50, // 66: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
-	6,  // 67: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
-	2,  // 68: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 69: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	7,  // 70: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	52, // 71: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	8,  // 72: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	10, // 73: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	12, // 74: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
-	14, // 75: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	38, // 76: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	28, // 77: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	32, // 78: edgeward.v1.Data.Feed:input_type -> edgeward.v1.FeedRequest
-	16, // 79: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	17, // 80: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	18, // 81: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	19, // 82: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
-	22, // 83: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
-	24, // 84: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	25, // 85: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	35, // 86: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	39, // 87: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	40, // 88: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	46, // 89: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	9,  // 90: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	11, // 91: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	13, // 92: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
-	15, // 93: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	41, // 94: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	29, // 95: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	33, // 96: edgeward.v1.Data.Feed:output_type -> edgeward.v1.FeedResponse
-	26, // 97: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	26, // 98: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	26, // 99: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	26, // 100: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
-	23, // 101: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
-	26, // 102: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	26, // 103: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	36, // 104: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	41, // 105: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	41, // 106: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	48, // 107: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	90, // [90:108] is the sub-list for method output_type
-	72, // [72:90] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	62, // 28: edgeward.v1.FeedRecord.provisional_keys:type_name -> edgeward.v1.FeedRecord.Provisional
+	64, // 29: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	42, // 30: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	43, // 31: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	44, // 32: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	42, // 33: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	65, // 34: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	65, // 35: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	5,  // 36: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	47, // 37: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	8,  // 38: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	16, // 39: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	17, // 40: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	10, // 41: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	18, // 42: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	14, // 43: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	28, // 44: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	37, // 45: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	24, // 46: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	25, // 47: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	38, // 48: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	39, // 49: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	40, // 50: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	12, // 51: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
+	22, // 52: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
+	19, // 53: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
+	32, // 54: edgeward.v1.Call.feed:type_name -> edgeward.v1.FeedRequest
+	49, // 55: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	52, // 56: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	52, // 57: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	9,  // 58: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	26, // 59: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	11, // 60: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	15, // 61: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	29, // 62: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	41, // 63: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	13, // 64: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
+	23, // 65: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
+	33, // 66: edgeward.v1.Reply.feed:type_name -> edgeward.v1.FeedResponse
+	50, // 67: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	6,  // 68: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 69: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 70: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	7,  // 71: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	52, // 72: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	8,  // 73: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	10, // 74: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	12, // 75: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
+	14, // 76: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	38, // 77: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	28, // 78: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	32, // 79: edgeward.v1.Data.Feed:input_type -> edgeward.v1.FeedRequest
+	16, // 80: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	17, // 81: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	18, // 82: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	19, // 83: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
+	22, // 84: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
+	24, // 85: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	25, // 86: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	35, // 87: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	39, // 88: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	40, // 89: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	46, // 90: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	9,  // 91: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	11, // 92: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	13, // 93: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
+	15, // 94: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	41, // 95: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	29, // 96: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	33, // 97: edgeward.v1.Data.Feed:output_type -> edgeward.v1.FeedResponse
+	26, // 98: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	26, // 99: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	26, // 100: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	26, // 101: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
+	23, // 102: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
+	26, // 103: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	26, // 104: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	36, // 105: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	41, // 106: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	41, // 107: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	48, // 108: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	91, // [91:109] is the sub-list for method output_type
+	73, // [73:91] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -6287,14 +6403,14 @@ func file_edgeward_v1_edgeward_proto_init() {
 	file_edgeward_v1_edgeward_proto_msgTypes[45].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[46].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[56].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -131,6 +131,9 @@ export type FeedRecord = {
   readonly edition: number;
   /** The partition's version just afterwards. */
   readonly version: bigint;
+  /** The partition's own expiry and pin, just afterwards. A gap has neither. */
+  readonly expiresAt?: Date;
+  readonly pinned?: string;
 } & (
   | {
       readonly event: "change";
@@ -146,6 +149,13 @@ export type FeedRecord = {
       readonly edits: readonly FeedEdit[];
       /** The partition had no keys before this write, as at its birth. */
       readonly wasEmpty: boolean;
+    }
+  /** The expiry or the pin has changed. That makes a new `step`, and no new version. */
+  | {
+      readonly event: "settings";
+      readonly step: number;
+      readonly time: Date;
+      readonly subject?: string;
     }
   /** The changes past `after` are lost to the group. The partition's state follows. */
   | { readonly event: "gap"; readonly after: bigint }

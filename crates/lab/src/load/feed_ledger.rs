@@ -53,6 +53,9 @@ impl Ledger {
         let number = wire::number(&record.partition);
         let Some(mut account) = number.and_then(|it| self.account(it)) else { return Ok(false) };
         let (version, last) = (record.version, account.delivered.last().map(|it| it.version));
+        if record.event() == Event::Settings {
+            return Ok(false);
+        }
         if last >= Some(version) && record.event() == Event::Change {
             return Ok(true);
         }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update};
-use edgeward_store::{Command, Party, State};
+use edgeward_store::{Clock, Command, Party, State};
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -103,6 +103,16 @@ pub(super) fn prepare_own(command: &Command, core: &mut Core, env: &mut Env) {
     if has_clock && !env.view().catalog().feeds.is_empty() {
         let address = core.descriptor().address();
         prepare(address.keyspace(), address.name(), core, env);
+    }
+}
+
+/// A note with another pin is about to be proposed. It has no clock, so this gives its record a time.
+pub(super) fn prepare_pin(core: &mut Core, env: &mut Env) {
+    let (view, address) = (env.view(), core.descriptor().address());
+    if view.catalog().feed(address.keyspace()).is_some() {
+        prepare(address.keyspace(), address.name(), core, env);
+        let tick = Command::Tick(Clock { now_ms: view.agreed_ms(), ..Clock::default() });
+        core.replica_mut().propose(tick.encode().into());
     }
 }
 

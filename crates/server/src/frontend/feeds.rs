@@ -1,12 +1,12 @@
 //! Turns a consumer's call into a poll, and a node's batch into records.
 
 use bytes::Bytes;
-use edgeward_api::feed_record::{Event as Kind, Partner};
+use edgeward_api::feed_record::{Event as Kind, Partner, Provisional};
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::edition::{number, public_name};
 use edgeward_node::feed::{Batch, Poll, Receipt};
 use edgeward_node::{Address, Catalog, Failure, Operation, Request};
-use edgeward_store::feed::{Event, GroupId, OldValue, Record};
+use edgeward_store::feed::{Event, GroupId, OldValue, Point, Record, Settings};
 use edgeward_store::{Change, Edit, Party};
 use edgeward_topology::NodeId;
 
@@ -91,13 +91,20 @@ pub(super) fn response(
 }
 
 fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api::FeedRecord {
-    let Record { version, time_ms, author, was_empty, event } = record;
+    let Record { point: Point { version, step }, time_ms, author, was_empty, event, .. } = record;
+    let Settings { expires_at_ms, provisional_ttl_ms, pinned } = record.settings;
+    let provisional = |(key, ttl_ms)| Provisional { key, ttl_ms };
     let mut it = api::FeedRecord {
         partition: party.name.clone(),
         edition: number(&party.keyspace),
         version: version.0,
         time_ms,
         was_empty,
+        step,
+        expires_at_ms,
+        provisional_ttl_ms,
+        pinned,
+        provisional_keys: record.provisional.into_iter().map(provisional).collect(),
         ..Default::default()
     };
     if let Some(author) = author {
@@ -124,6 +131,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
             }
         }
         Event::Gap(after) => (it.event, it.after) = (Kind::Gap.into(), after.0),
+        Event::Settings => it.set_event(Kind::Settings),
         Event::Restored => it.set_event(Kind::Restored),
         Event::Replaced => it.set_event(Kind::Replaced),
         Event::Page(page) => {

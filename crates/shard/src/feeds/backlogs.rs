@@ -10,8 +10,7 @@ use edgeward_cluster::{Instant, View, ms};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::edition::public_name;
 use edgeward_schema::feed::Reach;
-use edgeward_store::Version;
-use edgeward_store::feed::Backlog;
+use edgeward_store::feed::{Backlog, Point};
 
 /// An acknowledgement is logged within this time, or at once after so many bytes. A new leader repeats the rest.
 const RECORD_AFTER: Duration = ms(10_000);
@@ -44,14 +43,14 @@ impl Entry {
 }
 
 impl Backlogs {
-    /// Returns its feed and its last version, if consumers are given its changes.
+    /// Returns its feed and its last point, if consumers are given its changes.
     pub(super) fn update<'a>(
         &mut self,
         id: PartitionId,
         backlog: Backlog,
         edition: impl FnOnce() -> Option<&'a str>,
         view: View,
-    ) -> Option<(&str, Version)> {
+    ) -> Option<(&str, Point)> {
         if !self.entries.contains_key(&id) {
             let edition = edition()?;
             self.bytes.entry(public_name(edition).into()).or_default();
@@ -80,7 +79,7 @@ impl Backlogs {
         true
     }
 
-    pub(super) fn last(&self, id: PartitionId) -> Option<Version> {
+    pub(super) fn last(&self, id: PartitionId) -> Option<Point> {
         self.entries.get(&id).map(|it| it.backlog.last)
     }
 
@@ -88,8 +87,8 @@ impl Backlogs {
         self.bytes.get(feed).copied().unwrap_or(0)
     }
 
-    /// Those whose changes go to this feed's consumers, with their last versions.
-    pub(super) fn delivered(&self, feed: &str) -> impl Iterator<Item = (PartitionId, Version)> {
+    /// Those whose changes go to this feed's consumers, with their last points.
+    pub(super) fn delivered(&self, feed: &str) -> impl Iterator<Item = (PartitionId, Point)> {
         let entries = self.entries.iter().filter(move |(_, it)| it.is_delivered_by(feed));
         entries.map(|(id, it)| (*id, it.backlog.last))
     }
@@ -100,14 +99,14 @@ impl Backlogs {
         }
     }
 
-    /// Returns whether a consumer of this feed can have been given that version here.
+    /// Returns whether a consumer of this feed can have been given that point here.
     pub(super) fn on_acknowledged(
         &mut self,
         (feed, id): (&str, PartitionId),
-        version: Version,
+        point: Point,
         now: Instant,
     ) -> bool {
-        let is_its_own = |it: &&Entry| it.is_delivered_by(feed) && version <= it.backlog.last;
+        let is_its_own = |it: &&Entry| it.is_delivered_by(feed) && point <= it.backlog.last;
         let Some(entry) = self.entries.get(&id).filter(is_its_own) else { return false };
         let is_large = entry.lent_bytes >= RECORD_AFTER_BYTES;
         self.record_by(id, false, if is_large { now } else { now + RECORD_AFTER });

@@ -13,8 +13,8 @@ use edgeward_partition::{NotNow, RequestKey, WATCH_WAIT, feeder};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, MAX_BATCH_PARTITIONS};
 use edgeward_schema::{Answer, Response};
-use edgeward_store::feed::{GroupId, Position, Stretch};
-use edgeward_store::{Party, Version};
+use edgeward_store::Party;
+use edgeward_store::feed::{GroupId, Point, Position, Stretch};
 
 use super::backlogs::Backlogs;
 use crate::partitions::Partitions;
@@ -51,8 +51,8 @@ pub(super) struct Group {
 struct Lent {
     /// When it became ready.
     since: Instant,
-    /// When its stretch was read, and its last version then.
-    read: (Instant, Version),
+    /// When its stretch was read, and its last point then.
+    read: (Instant, Point),
 }
 
 struct Waiter {
@@ -84,14 +84,14 @@ impl Group {
     }
 
     /// The partition has records up to `last`.
-    pub(super) fn offer(&mut self, id: PartitionId, last: Version, since: Instant) {
+    pub(super) fn offer(&mut self, id: PartitionId, last: Point, since: Instant) {
         if !self.lent.contains_key(&id) && !self.has_acknowledged(id, last) {
             self.ready.entry(id).or_insert(since);
         }
     }
 
-    fn has_acknowledged(&self, id: PartitionId, version: Version) -> bool {
-        self.acknowledged.get(&id) >= Some(&Position::at(version))
+    fn has_acknowledged(&self, id: PartitionId, point: Point) -> bool {
+        self.acknowledged.get(&id) >= Some(&Position::at(point))
     }
 
     pub(super) fn forget(&mut self, id: PartitionId) {
@@ -221,7 +221,7 @@ impl Group {
                 }
                 backlogs.on_lent(id, stretch.size());
                 self.draft_bytes += stretch.size() + party.name.len();
-                let last = backlogs.last(id).unwrap_or(stretch.through.version);
+                let last = backlogs.last(id).unwrap_or(stretch.through.point);
                 self.lent.insert(id, Lent { since, read: (view.now(), last) });
                 self.draft.push((id, party, stretch));
             }

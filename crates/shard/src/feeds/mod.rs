@@ -73,7 +73,7 @@ impl Feeds {
             return answer_for_absent(key, traffic, view);
         };
         for (id, position) in poll.receipt.0 {
-            if self.backlogs.on_acknowledged((feed, id), position.version, view.now()) {
+            if self.backlogs.on_acknowledged((feed, id), position.point, view.now()) {
                 group.acknowledge(id, position);
             }
         }

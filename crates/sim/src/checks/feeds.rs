@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use edgeward_history::{Items, Key, Value};
 use edgeward_paxos::PartitionId;
-use edgeward_store::feed::{Author, Event, GroupId, OldValue, Record};
+use edgeward_schema::Note;
+use edgeward_store::feed::{Author, Event, GroupId, OldValue, Point, Record};
 use edgeward_store::{Command, Edit, RequestId, State, TradeStep, Write};
 
 use super::Violation;
@@ -43,7 +44,13 @@ struct Made {
     is_trade: bool,
     is_seal: bool,
     is_owed: bool,
+    /// Each expiry and pin that it has had, in order.
+    settings: Vec<Settings>,
+    /// Whether groups are owed the last of those, which came after the version was made.
+    owes_settings: bool,
 }
+
+type Settings = (Option<u64>, Option<String>);
 
 /// What a group has acknowledged of a partition.
 #[derive(Default)]
@@ -52,13 +59,15 @@ struct Reader {
     /// It has lost changes up to this version, and has yet to get the last of the keys.
     lacks_state: Option<u64>,
     page_ends: BTreeSet<Bytes>,
+    /// The latest that it has been told of.
+    settings: (Point, Settings),
 }
 
 impl Feeds {
     /// A generation of a partition begins with this state.
     pub(crate) fn begin(&mut self, id: PartitionId, keyspace: &str, state: State) {
         let mut versions = self.partitions.remove(&id).map(|it| it.versions).unwrap_or_default();
-        versions.entry(state.version().0).or_default();
+        versions.entry(state.version().0).or_default().settings.push(Settings::default());
         let (keyspace, shadow) = (keyspace.into(), Shadow::new(state, None));
         self.partitions.insert(id, Past { keyspace, shadow, versions, authors: BTreeMap::new() });
     }
@@ -98,15 +107,17 @@ impl Feeds {
         let (nothing, mut through) = (Reader::default(), None);
         let reader = self.readers.get(&(group, id)).unwrap_or(&nothing);
         for record in records {
-            let made =
-                past.versions.get(&record.version.0).ok_or_else(|| wrong("has a false version"))?;
-            let before = past.versions.range(..record.version.0).next_back();
+            let made = past
+                .versions
+                .get(&record.point.version.0)
+                .ok_or_else(|| wrong("has a false version"))?;
+            let before = past.versions.range(..record.point.version.0).next_back();
             let after = match (&record.event, before) {
                 (Event::Gap(after), _) => after.0,
-                (Event::Page(_), _) => record.version.0,
+                (Event::Page(_) | Event::Settings, _) => record.point.version.0,
                 (_, before) => *before.ok_or_else(|| wrong("has a change from nothing"))?.0,
             };
-            match through.replace(record.version.0) {
+            match through.replace(record.point.version.0) {
                 Some(through) if through != after => return Err(wrong("is out of order")),
                 None if past.owes((reader.version, after)) => {
                     return Err(wrong("has skipped a change"));
@@ -126,7 +137,16 @@ impl Feeds {
         reader: &Reader,
         tally: &mut Tally,
     ) -> Result<(), &'static str> {
+        let tells_settings =
+            matches!(record.event, Event::Change(..) | Event::Settings | Event::Page(_));
+        if tells_settings && !made.is_seal && !made.settings.contains(&settings(record)) {
+            return Err("has an expiry or a pin that the version never had");
+        }
         let is_right = match &record.event {
+            Event::Settings => {
+                tally.note(Rare::FedSettings);
+                record.was_empty == made.items.is_empty()
+            }
             Event::Change(edits, old_values) => {
                 let is_trade = matches!(edits.first(), Some(Edit::Traded { .. }));
                 if is_trade != made.is_trade || record.author != made.author {
@@ -165,7 +185,10 @@ impl Feeds {
     /// The consumer is about to say that it has done with them.
     pub(crate) fn acknowledged(&mut self, (group, id): (GroupId, PartitionId), records: &[Record]) {
         let reader = self.readers.entry((group, id)).or_default();
-        for Record { version, event, .. } in records {
+        for record @ Record { point: point @ Point { version, .. }, event, .. } in records {
+            if *point >= reader.settings.0 && !matches!(event, Event::Gap(_)) {
+                reader.settings = (*point, settings(record));
+            }
             match event {
                 Event::Gap(_) if version.0 > reader.version => reader.lacks_state = Some(version.0),
                 Event::Page(page) if let Some(end) = &page.end => {
@@ -174,7 +197,7 @@ impl Feeds {
                 Event::Page(_) | Event::Replaced => {
                     _ = reader.lacks_state.take_if(|it| *it <= version.0);
                 }
-                Event::Gap(_) | Event::Change(..) | Event::Restored => {}
+                Event::Gap(_) | Event::Change(..) | Event::Settings | Event::Restored => {}
             }
             reader.version = reader.version.max(version.0);
         }
@@ -185,7 +208,9 @@ impl Feeds {
         let is_unfed = |(id, past): &(&PartitionId, &Past)| {
             self.owed.get(&past.keyspace).into_iter().flatten().any(|group| {
                 let reader = self.readers.get(&(*group, **id));
+                let last = past.versions.values().next_back().filter(|it| it.owes_settings);
                 past.owes((reader.map_or(0, |it| it.version), u64::MAX))
+                    || last.is_some_and(|it| it.settings.last() != reader.map(|it| &it.settings.1))
                     || reader.is_some_and(|it| it.lacks_state.is_some())
             })
         };
@@ -196,10 +221,18 @@ impl Feeds {
 impl Past {
     fn apply(&mut self, command: &Command, made: Made) {
         let ((before, _), after) = (self.shadow.apply(command), &self.shadow.sight);
+        let pinned = Note::decode(self.shadow.state().note()).expect("a node has made it").pinned;
+        let (settings, is_owed) = ((after.end_ms, pinned), made.is_owed);
         if after.is_sealed && !before.is_sealed {
             self.versions.insert(after.version + 1, Made { is_seal: true, ..made });
         } else if after.version > before.version && !after.is_sealed {
             self.versions.insert(after.version, Made { items: after.items.clone(), ..made });
+        }
+        if let Some(it) = self.versions.get_mut(&after.version).filter(|_| !after.is_sealed)
+            && it.settings.last() != Some(&settings)
+        {
+            it.owes_settings = is_owed && !it.settings.is_empty();
+            it.settings.push(settings);
         }
     }
 
@@ -207,6 +240,10 @@ impl Past {
     fn owes(&self, (after, through): (u64, u64)) -> bool {
         after < through && self.versions.range(after + 1..=through).any(|(_, it)| it.is_owed)
     }
+}
+
+fn settings(Record { settings, .. }: &Record) -> Settings {
+    (settings.expires_at_ms, settings.pinned.clone())
 }
 
 fn values(items: &Items) -> BTreeMap<Key, Value> {
@@ -274,7 +311,7 @@ mod tests {
         };
         assert!(passes(&feeds, &records) && !passes(&feeds, &records[1..]));
         assert!(!passes(&feeds, &[records[0].clone(), records[2].clone()]));
-        let false_change = Record { version: Version(1), ..records[1].clone() };
+        let false_change = Record { point: Version(1).into(), ..records[1].clone() };
         assert!(!passes(&feeds, &[false_change]));
         let gap = [Record { event: Event::Gap(Version(0)), ..records[2].clone() }];
         assert!(!passes(&feeds, &gap), "no budget was reached");

@@ -18,7 +18,8 @@ const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
     Rare::Published,
     Rare::PublishedAmidFaults,
 ];
-const OF_SEEDS_WITH_FEEDS: [Rare; 3] = [Rare::Fed, Rare::FedTrade, Rare::FeedHadGap];
+const OF_SEEDS_WITH_FEEDS: [Rare; 4] =
+    [Rare::Fed, Rare::FedTrade, Rare::FedSettings, Rare::FeedHadGap];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {

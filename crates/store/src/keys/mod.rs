@@ -107,6 +107,20 @@ pub(crate) fn weight(key: &[u8], value_size: usize) -> u64 {
 }
 
 impl Keys {
+    /// For each of these whose deadline is provisional: its place among them, and its time to live.
+    pub(crate) fn provisional_ttls_ms(
+        &mut self,
+        items: &[Item],
+        pager: &mut Pager,
+    ) -> Result<std::collections::BTreeMap<u32, u64>, Damage> {
+        let mut ttls_ms = std::collections::BTreeMap::new();
+        for (at, item) in (0..).zip(items).filter(|(_, item)| item.expires_at_ms.is_some()) {
+            let deadline = self.record(&item.key, pager)?.and_then(|it| it.deadline);
+            ttls_ms.extend(deadline.and_then(Deadline::provisional_ttl_ms).map(|ms| (at, ms)));
+        }
+        Ok(ttls_ms)
+    }
+
     pub(crate) fn size(&self) -> u64 {
         self.size
     }

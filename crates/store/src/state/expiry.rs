@@ -87,8 +87,8 @@ impl Contents {
     pub(super) fn expire(&mut self, by: Due, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
         let (Due::Agreed(now_ms) | Due::Counted(now_ms)) = by;
         let (level, shuts_out) = (self.level, self.level >= Level::THIRD);
-        if let Some(deadline) = self.deadline.as_mut().filter(|it| by.takes(it.due_ms())) {
-            *deadline = deadline.confirm(now_ms, level).unwrap_or(*deadline);
+        if let Some(deadline) = self.deadline.filter(|it| by.takes(it.due_ms())) {
+            self.set_deadline(deadline.confirm(now_ms, level).or(Some(deadline)), pager)?;
         }
         if self.final_deletion_ms() <= now_ms && !self.holds_any() {
             return self.delete_partition(true, pager);
@@ -112,7 +112,7 @@ impl Contents {
             if is_held {
                 self.change_holds(|it| it.shut(&key));
             } else {
-                self.note_old_value(&key, false, pager)?;
+                self.note_edit(&key, (false, None), pager)?;
                 self.keys.remove(&key, pager)?;
                 expired.push(key);
             }

@@ -1,7 +1,8 @@
 //! Where a state meets its journal: what it records there, and what it gives the [feed](crate::feed)'s consumers.
 
 use super::{Contents, Stage, State};
-use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, Stretch};
+use crate::deadline::Deadline;
+use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, Settings, Stretch, pin_in};
 use crate::history::Edits;
 use crate::journal::Journal;
 use crate::key_range::{Direction, KeyRange};
@@ -30,8 +31,8 @@ impl State {
         let (Contents { journal, keys, .. }, mut pager) = self.parts(pages)?;
         let Some(journal) = journal else { return Ok(()) };
         let Some(from) = journal.position(group, acknowledged) else { return Ok(()) };
-        let Position { version, owed } = journal.past_gap(&from);
-        journal.records.preload_after(version, &mut pager)?;
+        let Position { point, owed } = journal.past_gap(&from);
+        journal.records.preload_after(point, &mut pager)?;
         let Owed::From(start) = &owed else { return Ok(()) };
         let rest = KeyRange { start, end: None };
         keys.preload_scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)
@@ -44,14 +45,15 @@ impl State {
         (group, acknowledged): (GroupId, Option<&Position>),
         pages: &mut dyn Pages,
     ) -> Result<Option<Stretch>, Damage> {
-        let (Contents { journal, keys, stage, is_sealed, .. }, mut pager) = self.parts(pages)?;
+        let (Contents { journal, keys, stage, is_sealed, deadline, note, .. }, mut pager) =
+            self.parts(pages)?;
         let Some(journal) = journal else { return Ok(None) };
         let Some(from) = journal.position(group, acknowledged) else { return Ok(None) };
         let mut stretch = journal.after(&from, &mut pager)?;
         // The keys are those of the last version, so a page must follow every change up to that.
         // If a restore has just moved its start, it has not been loaded.
         let is_due =
-            stretch.through == Position { version: journal.last(), ..journal.past_gap(&from) };
+            stretch.through == Position { point: journal.last(), ..journal.past_gap(&from) };
         if let Owed::From(start) = stretch.through.owed.clone()
             && is_due
             && (*stage == Stage::Open || *is_sealed)
@@ -63,28 +65,59 @@ impl State {
                     _ => (Vec::new(), None),
                 };
             stretch.through.owed = end.clone().map_or(Owed::Nothing, Owed::From);
-            stretch.page = Some(Page { start, end, items });
+            let ttls_ms = keys.provisional_ttls_ms(&items, &mut pager)?.into_iter();
+            let provisional =
+                ttls_ms.map(|(at, ms)| (items[at as usize].key.clone(), ms)).collect();
+            let settings = Settings::new(*deadline, pin_in(note));
+            stretch.page = Some((Page { start, end, items }, settings, provisional));
         }
         Ok(Some(stretch))
     }
 }
 
 impl Contents {
-    /// The key is about to be put, or else removed if it is there.
+    /// The key is about to be put with that deadline, or else removed if it is there.
     #[inline]
-    pub(super) fn note_old_value(
+    pub(super) fn note_edit(
         &mut self,
         key: &[u8],
-        is_put: bool,
+        (is_put, deadline): (bool, Option<Deadline>),
         pager: &mut Pager,
     ) -> Result<(), Damage> {
-        if let Some(journal) = self.journal.as_mut().filter(|it| it.has_old_values()) {
+        let Some(journal) = &mut self.journal else { return Ok(()) };
+        if let Some(ttl_ms) = deadline.and_then(Deadline::provisional_ttl_ms).filter(|_| is_put) {
+            journal.push_provisional(key, ttl_ms);
+        }
+        if journal.has_old_values() {
             let old = self.keys.record(key, pager)?.map(|it| it.value);
             if is_put || old.is_some() {
                 journal.push_old_value(old);
             }
         }
         Ok(())
+    }
+
+    /// Gives the partition this expiry.
+    pub(super) fn set_deadline(
+        &mut self,
+        deadline: Option<Deadline>,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let is_new = std::mem::replace(&mut self.deadline, deadline) != deadline;
+        self.feed_settings(is_new, pager)
+    }
+
+    pub(super) fn set_note(&mut self, note: Box<[u8]>, pager: &mut Pager) -> Result<(), Damage> {
+        let before = std::mem::replace(&mut self.note, note);
+        self.feed_settings(pin_in(&before) != pin_in(&self.note), pager)
+    }
+
+    /// What a restore sets comes with the keys that follow it.
+    fn feed_settings(&mut self, are_new: bool, pager: &mut Pager) -> Result<(), Damage> {
+        match are_new && self.stage == Stage::Open && !self.is_finished() {
+            true => self.feed(Kind::Settings, &Edits::default(), pager),
+            false => Ok(()),
+        }
     }
 
     /// Records what has made the present version. After a seal, that concerns no consumer.
@@ -100,7 +133,10 @@ impl Contents {
         };
         // A seal makes no version, but the next edition's changes begin above the one after this.
         let version = Version(self.version.0 + u64::from(matches!(kind, Kind::Replaced)));
-        journal.record((kind, version, self.now_ms), edits, pager)
+        // A partition's deletion ends its expiry.
+        let deadline = self.deadline.filter(|_| !edits.is_deletion_of_partition());
+        let partition = (deadline, pin_in(&self.note), self.keys.size() == 0);
+        journal.record((kind, version, self.now_ms), partition, edits, pager)
     }
 
     pub(super) fn is_fed_in_full(&self) -> bool {

@@ -77,11 +77,11 @@ impl State {
             Some(CommandView::Lapse(clock)) => {
                 contents.preload_for_clock((clock, Due::Counted(clock.now_ms)), &[], &mut pager)
             }
+            Some(CommandView::Annotate { .. }) => {
+                contents.journal.as_mut().map_or(Ok(()), |it| it.records.preload_latest(&mut pager))
+            }
             Some(
-                CommandView::Annotate { .. }
-                | CommandView::KeepChanges { .. }
-                | CommandView::Feed(_)
-                | CommandView::Establish(_),
+                CommandView::KeepChanges { .. } | CommandView::Feed(_) | CommandView::Establish(_),
             )
             | None => Ok(()),
         }

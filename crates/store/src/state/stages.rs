@@ -153,12 +153,7 @@ impl State {
         let rest = KeyRange { start, end: None };
         let page = contents.keys.scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)?;
         let Finding::Items { items, next } = page else { unreachable!("a scan gives items") };
-        let mut provisional_ttls_ms = BTreeMap::new();
-        for (at, item) in (0..).zip(&items).filter(|(_, item)| item.expires_at_ms.is_some()) {
-            let deadline = contents.keys.record(&item.key, &mut pager)?.and_then(|it| it.deadline);
-            let ttl_ms = deadline.and_then(Deadline::provisional_ttl_ms);
-            provisional_ttls_ms.extend(ttl_ms.map(|ttl_ms| (at, ttl_ms)));
-        }
+        let provisional_ttls_ms = contents.keys.provisional_ttls_ms(&items, &mut pager)?;
         let summary = contents.summary();
         let unsettled = if next.is_none() { contents.export_unsettled() } else { Bytes::new() };
         Ok(Ok(Export {

@@ -409,7 +409,7 @@ fn play(seed: u64, levels: [Level; 2]) -> BTreeSet<&'static str> {
                 );
             }
             2 if twins.warm.backlog().is_some() => {
-                let position = feed::Position::at(after);
+                let position = feed::Position::at(after.into());
                 twins.check(
                     &format!("{what}: a feed"),
                     |state, pages| state.preload_for_stretch((1, Some(&position)), pages),

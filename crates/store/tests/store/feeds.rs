@@ -41,7 +41,7 @@ impl Replica {
     fn consume(&mut self, group: GroupId) -> Vec<(u64, Event)> {
         let (records, through) = self.peek(group);
         self.update(Update { positions: vec![(group, through)], ..Update::default() });
-        records.into_iter().map(|it| (it.version.0, it.event)).collect()
+        records.into_iter().map(|it| (it.point.version.0, it.event)).collect()
     }
 }
 
@@ -134,11 +134,67 @@ fn a_seal_is_the_last_record_even_after_a_gap() {
 fn earlier_terms_and_positions_that_were_never_given_change_nothing() {
     let mut replica = Replica::fed();
     replica.act([put("a", "1")]);
-    let ahead = Position { version: Version(3), owed: Owed::Nothing };
+    let ahead = Position { point: Version(3).into(), owed: Owed::Nothing };
     replica.update(Update { terms: terms(4, &[]), positions: vec![(FAST, ahead)], sheds: false });
     assert_eq!(replica.peek(FAST).0.len(), 1);
     replica.update(Update { terms: terms(6, &[FAST, 3]), ..Update::default() });
     assert_eq!((replica.peek(FAST).0.len(), replica.peek(3).0.len()), (1, 0));
     replica.update(Update { terms: terms(7, &[]), ..Update::default() });
     assert_eq!((replica.state.feed_revision(), replica.state.backlog()), (None, None));
+}
+
+#[test]
+fn an_expiry_and_a_pin_make_records_but_no_versions_and_go_once_every_group_has_them() {
+    let mut replica = Replica::fed();
+    let annotate = |replica: &mut Replica, note: &'static [u8]| {
+        let replaces = NoteHash::of(replica.state.note());
+        replica.apply(&Command::Annotate { replaces, note: note.into() });
+    };
+    let now_ms = replica.clock().now_ms;
+    for ttl_ms in [Some(50), Some(50), Some(900)] {
+        replica.write(&Write::ExpirePartition(ttl_ms)).unwrap();
+    }
+    annotate(&mut replica, b"\x01\x04home");
+    annotate(&mut replica, b"\x01\x04home and a move");
+    let told = |replica: &mut Replica| {
+        let records = replica.peek(FAST).0.into_iter();
+        let told = records.map(|Record { point, settings: it, .. }| {
+            let ttl_ms = it.expires_at_ms.map(|at_ms| at_ms - now_ms);
+            (point.version.0, point.step, ttl_ms, it.pinned.is_some())
+        });
+        [FAST, SLOW].into_iter().for_each(|group| _ = replica.consume(group));
+        Vec::from_iter(told)
+    };
+    let expected = [(1, 1, Some(50), false), (1, 2, Some(900), false), (1, 3, Some(900), true)];
+    assert_eq!(told(&mut replica), expected);
+    assert_eq!((replica.state.version(), replica.state.backlog()), (Version(1), None));
+    replica.act([put("a", "1")]);
+    replica.write(&Write::DeletePartition).unwrap();
+    annotate(&mut replica, b"\x00");
+    assert_eq!(
+        told(&mut replica),
+        [(2, 0, Some(900), true), (3, 0, None, true), (3, 1, None, false)]
+    );
+}
+
+#[test]
+fn guessed_deadlines_are_told_as_such_in_changes_and_in_pages() {
+    let mut replica = Replica::fed();
+    for write in [actions_only([put_for("lease", 70)]), Write::ExpirePartition(Some(500))] {
+        let id = replica.next_id();
+        replica.write_without_agreed_time(id, &write).unwrap();
+    }
+    let (records, lease) = (replica.peek(FAST).0, vec![(text("lease"), 70)]);
+    assert_eq!(
+        (&records[0].provisional, records[1].settings.provisional_ttl_ms),
+        (&lease, Some(500))
+    );
+    replica.update(Update { sheds: true, ..Update::default() });
+    let page = replica.peek(FAST).0.pop().unwrap();
+    assert_eq!((page.provisional, page.settings.provisional_ttl_ms), (lease, Some(500)));
+    replica.consume(FAST);
+    replica.tick(10);
+    let Record { event, settings, .. } = replica.peek(FAST).0.remove(0);
+    assert_eq!((event, settings.provisional_ttl_ms), (Event::Settings, None));
+    assert_eq!(settings.expires_at_ms, Some(replica.clock().now_ms + 500));
 }

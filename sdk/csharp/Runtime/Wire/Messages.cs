@@ -761,6 +761,7 @@ namespace Edgeward.Wire
         public const int PartnersField = 9;
         public const int EditsField = 10;
         public const int ItemsField = 14;
+        public const int ProvisionalKeysField = 20;
         public int Event => _event.Int32;
         public Bytes Partition => _partition.Blob();
         public long Edition => _edition.Integer;
@@ -776,6 +777,11 @@ namespace Edgeward.Wire
         public Bytes? End => _end.Field == 13 ? _end.Blob() : (Bytes?)null;
         public T[] ReadItems<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(14, read);
         public bool WasEmpty => _wasEmpty.Boolean;
+        public long Step => _step.Integer;
+        public long? ExpiresAtMs => _expiresAtMs.Field == 17 ? _expiresAtMs.Integer : (long?)null;
+        public long? ProvisionalTtlMs => _provisionalTtlMs.Field == 18 ? _provisionalTtlMs.Integer : (long?)null;
+        public string Pinned => _pinned.Field == 19 ? _pinned.Text() : (string)null;
+        public T[] ReadProvisionalKeys<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(20, read);
         private readonly ProtoReader _event;
         private readonly ProtoReader _partition;
         private readonly ProtoReader _edition;
@@ -788,6 +794,10 @@ namespace Edgeward.Wire
         private readonly ProtoReader _start;
         private readonly ProtoReader _end;
         private readonly ProtoReader _wasEmpty;
+        private readonly ProtoReader _step;
+        private readonly ProtoReader _expiresAtMs;
+        private readonly ProtoReader _provisionalTtlMs;
+        private readonly ProtoReader _pinned;
         private readonly ProtoReader _allFields;
         public FeedRecordMessage(ProtoReader from) : this()
         {
@@ -808,6 +818,10 @@ namespace Edgeward.Wire
                     case 12: _start = from; break;
                     case 13: _end = from; break;
                     case 15: _wasEmpty = from; break;
+                    case 16: _step = from; break;
+                    case 17: _expiresAtMs = from; break;
+                    case 18: _provisionalTtlMs = from; break;
+                    case 19: _pinned = from; break;
                 }
             }
         }
@@ -926,6 +940,25 @@ namespace Edgeward.Wire
                 {
                     case 1: _keyspace = from; break;
                     case 2: _partition = from; break;
+                }
+            }
+        }
+    }
+
+    internal struct FeedRecordProvisionalMessage
+    {
+        public Bytes Key => _key.Blob();
+        public long TtlMs => _ttlMs.Integer;
+        private readonly ProtoReader _key;
+        private readonly ProtoReader _ttlMs;
+        public FeedRecordProvisionalMessage(ProtoReader from) : this()
+        {
+            while (from.MoveNext())
+            {
+                switch (from.Field)
+                {
+                    case 1: _key = from; break;
+                    case 2: _ttlMs = from; break;
                 }
             }
         }

@@ -31,6 +31,7 @@ export const EVENT = {
   restored: 2,
   replaced: 3,
   state: 4,
+  settings: 5,
 } as const;
 
 export const FATE = {
@@ -998,10 +999,15 @@ export interface FeedRecord {
   end: string | undefined;
   items: Item[];
   wasEmpty: boolean;
+  step: number;
+  expiresAtMs: number | undefined;
+  provisionalTtlMs: number | undefined;
+  pinned: string | undefined;
+  provisionalKeys: FeedRecordProvisional[];
 }
 
 export function readFeedRecord(from: Reader): FeedRecord {
-  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false };
+  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false, step: 0, expiresAtMs: undefined, provisionalTtlMs: undefined, pinned: undefined, provisionalKeys: [] };
   for (let field; (field = from.next());) {
     if (field === 1) it.event = from.uint();
     else if (field === 2) it.partition = from.text();
@@ -1018,6 +1024,11 @@ export function readFeedRecord(from: Reader): FeedRecord {
     else if (field === 13) it.end = from.text();
     else if (field === 14) it.items.push(from.message(readItem));
     else if (field === 15) it.wasEmpty = from.bool();
+    else if (field === 16) it.step = from.uint();
+    else if (field === 17) it.expiresAtMs = from.uint();
+    else if (field === 18) it.provisionalTtlMs = from.uint();
+    else if (field === 19) it.pinned = from.text();
+    else if (field === 20) it.provisionalKeys.push(from.message(readFeedRecordProvisional));
   }
   return it;
 }
@@ -1108,6 +1119,20 @@ export function readFeedRecordPartner(from: Reader): FeedRecordPartner {
   for (let field; (field = from.next());) {
     if (field === 1) it.keyspace = from.text();
     else if (field === 2) it.partition = from.text();
+  }
+  return it;
+}
+
+export interface FeedRecordProvisional {
+  key: string;
+  ttlMs: number;
+}
+
+export function readFeedRecordProvisional(from: Reader): FeedRecordProvisional {
+  const it: FeedRecordProvisional = { key: "", ttlMs: 0 };
+  for (let field; (field = from.next());) {
+    if (field === 1) it.key = from.text();
+    else if (field === 2) it.ttlMs = from.uint();
   }
   return it;
 }

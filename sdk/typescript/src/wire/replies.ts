@@ -175,8 +175,9 @@ function edit({ kind, key, value, expired, expiresAtMs }: wire.Edit, version: bi
 }
 
 function record(it: wire.FeedRecord): FeedRecord {
-  const { partition, edition, version } = it;
-  const [of, time] = [{ partition, edition, version }, new Date(it.timeMs)];
+  const { partition, edition, version, pinned } = it;
+  const expiresAt = it.expiresAtMs === undefined ? undefined : new Date(it.expiresAtMs);
+  const [of, time] = [{ partition, edition, version, expiresAt, pinned }, new Date(it.timeMs)];
   switch (it.event) {
     case wire.EVENT.change: {
       const edits = it.edits.map((each) => {
@@ -196,6 +197,8 @@ function record(it: wire.FeedRecord): FeedRecord {
         wasEmpty: it.wasEmpty,
       };
     }
+    case wire.EVENT.settings:
+      return { ...of, event: "settings", step: it.step, time, subject: it.subject || undefined };
     case wire.EVENT.gap:
       return { ...of, event: "gap", after: it.after };
     case wire.EVENT.restored:

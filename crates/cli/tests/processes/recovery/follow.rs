@@ -1,11 +1,13 @@
 //! A continuous backup, and a lost zone that comes back from it.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use edgeward_client::{Partition, Reason, RequestId, Transaction};
 use futures_util::future::join_all;
+use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::in_place::give;
@@ -187,4 +189,44 @@ async fn what_the_trail_lacks_is_named_and_never_skipped() {
     assert!(warnings.contains("lacks some changes of local/eve"), "{warnings}");
     let eve = seen_by(&survivor, &eve);
     assert_eq!((text(&eve, "gold").await.as_deref(), text(&eve, "late").await), (Some("2"), None));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_partition_comes_back_with_its_last_expiry() {
+    let cluster = TestCluster::running(3, &[]);
+    let (doomed, survivor) = (cluster.client_at("z2-s0").await, cluster.client_at("z0-s0").await);
+    let names = ["put-off", "called-off", "then-written", "hastened", "new", "unpinned"];
+    let all = names.map(|it| doomed.partition("local", it));
+    let [put_off, called_off, then_written, hastened, new, unpinned] = &all;
+    for it in [put_off, called_off, then_written, hastened, unpinned] {
+        it.put("gold", "1").await.unwrap();
+        it.expire(Some(2 * HOUR)).await.unwrap();
+    }
+    unpinned.pin("z2-s0").await.unwrap();
+    let (_recorder, backup) = cluster.follow();
+    new.put("gold", "1").await.unwrap();
+    for (it, hours) in [(put_off, 3), (put_off, 9), (then_written, 7), (hastened, 1), (new, 5)] {
+        it.expire(Some(hours * HOUR)).await.unwrap();
+    }
+    called_off.expire(None).await.unwrap();
+    then_written.put("gold", "2").await.unwrap();
+    unpinned.unpin().await.unwrap();
+    new.pin("z2-s0").await.unwrap();
+    let expiries = || {
+        let lines = cluster.operator("export local").output().unwrap().stdout;
+        let lines = String::from_utf8(lines).unwrap();
+        let lines = lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+        let own = lines.filter(|it| it["site"].is_string());
+        BTreeMap::from_iter(
+            own.map(|it| (it["partition"].to_string(), it["expires_at_ms"].as_u64())),
+        )
+    };
+    let before = expiries();
+    assert_eq!(before.values().flatten().count(), 5, "{before:?}");
+    cluster.until_followed();
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+
+    cluster.restore_z2(&backup);
+    assert_eq!(expiries(), before);
+    assert_eq!(text(&seen_by(&survivor, put_off), "gold").await.as_deref(), Some("1"));
 }
