@@ -2,7 +2,7 @@
 //!
 //! **A disk names a keeper as gone only if a current run has long found it silent, beside a quorum that answered.** The
 //! name comes later in the log than all that this keeper is known to hold. So a disk that lacks any of that lacks the
-//! name too, and waits. A keeper that answers counts again at once, and is never outvoted by a start that did without it.
+//! name too, and waits. A keeper that answers counts again at once. Until the run is current, its word alone decides.
 //! See `journal/gone-keepers.md`.
 
 use std::time::Duration;
