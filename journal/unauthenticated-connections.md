@@ -22,7 +22,7 @@ Other work kept the machine busy, and the old binary was a release build and the
 
 Each port has a pool for such connections, and `--max-connections` is checked at a connection's first valid token. The pool replaced the
 client port's handshake timeout, its 30 s timer and its separate server for refusals, and the peer port's semaphore and timeout.
-[The limits](../docs/reference/limits.md#connections-that-have-not-authenticated) give the numbers.
+[The limits](../docs/reference/limits.md#before-a-connection-has-authenticated) give the numbers.
 
 **A full pool closes its oldest connection, and never refuses the newest.** We argued this and did not build the alternative. If a
 pool refuses newcomers, an attacker needs only to keep it full. If it evicts, the attacker must open 2,048 connections in the time

@@ -35,8 +35,9 @@ type table struct {
 		}
 	}
 	Cases []struct {
-		Name  string
-		Steps []step
+		Name   string
+		Player bool
+		Steps  []step
 	}
 }
 
@@ -77,7 +78,7 @@ func TestTheTableOfCases(t *testing.T) {
 	}
 	for _, test := range table.Cases {
 		onFakeTime(t, test.Name, func(t *testing.T) {
-			w := newWorld(t, &table)
+			w := newWorld(t, &table, test.Player)
 			for i, step := range test.Steps {
 				if err := w.do(t.Context(), step); err != nil {
 					t.Fatalf("step %d (%s): %v", i+1, step.Do, err)
@@ -116,9 +117,9 @@ type attempt struct {
 	call *pb.Call
 }
 
-func newWorld(t *testing.T, table *table) *world {
+func newWorld(t *testing.T, table *table, isPlayer bool) *world {
 	w := &world{t: t, nodes: map[uint32]*scriptedNode{}, calls: map[string][]*started{}, unexpected: map[string][]attempt{}}
-	topology := new(pb.Topology)
+	topology := &pb.Topology{OneSocket: isPlayer}
 	for _, z := range table.Zones {
 		zone := &pb.Topology_Zone{Name: z.Name, RoundTripsMs: z.RoundTrips}
 		for _, site := range z.Sites {
@@ -169,16 +170,23 @@ func (w *world) do(ctx context.Context, s step) error {
 		}
 	case "close":
 		for _, id := range s.Nodes {
-			w.nodes[id].stream.broken <- s.Error
-			w.nodes[id].stream = nil
+			if n := w.nodes[id]; n.stream != nil {
+				n.stream.broken <- s.Error
+				n.stream = nil
+			}
 		}
 	case "outcome":
 		return w.checkOutcome(s)
 	case "streams":
+		var open []uint32
 		for id, n := range w.nodes {
-			if isOpen := n.stream != nil && n.stream.hasOpened; isOpen != slices.Contains(s.Nodes, id) {
-				return fmt.Errorf("is the stream to n%d open: %t", id, isOpen)
+			if n.stream != nil && n.stream.hasOpened {
+				open = append(open, id)
 			}
+		}
+		isOther := func(id uint32) bool { return !slices.Contains(s.Nodes, id) }
+		if len(open) != cmp.Or(s.Count, len(s.Nodes)) || slices.ContainsFunc(open, isOther) {
+			return fmt.Errorf("these are open: %v", open)
 		}
 	case "demand":
 		var demand uint64

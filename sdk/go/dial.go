@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ type dialer struct {
 	seeds   []string
 	// Nil with plaintext.
 	roots *x509.CertPool
+	// A [tls.ClientSessionCache] for each address, since one host may have several nodes.
+	sessions sync.Map
 	// Nil if the user dials.
 	names *names
 }
@@ -82,7 +85,8 @@ func (d *dialer) security(address string) credentials.TransportCredentials {
 	if d.roots == nil {
 		return insecure.NewCredentials()
 	}
-	config := &tls.Config{RootCAs: d.roots, MinVersion: tls.VersionTLS13}
+	session, _ := d.sessions.LoadOrStore(address, tls.NewLRUClientSessionCache(1))
+	config := &tls.Config{RootCAs: d.roots, MinVersion: tls.VersionTLS13, ClientSessionCache: session.(tls.ClientSessionCache)}
 	if slices.Contains(d.seeds, address) {
 		// The library's own check takes only one name, and this is its way to replace that.
 		config.InsecureSkipVerify = true

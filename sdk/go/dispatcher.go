@@ -157,7 +157,7 @@ func (d *dispatcher) handleBatch(s *stream, batch *pb.ReplyBatch) {
 		return
 	}
 	now, before := time.Now(), s.link.standing()
-	s.link.stream, s.link.failed = s, false
+	s.link.stream, s.link.failed, s.link.failures = s, false, 0
 	s.noteAdvice(batch)
 	for _, reply := range batch.Replies {
 		d.noteReply(now, s, reply)
@@ -222,7 +222,8 @@ func (d *dispatcher) handleKeepalive(s *stream) {
 }
 
 // handleEnd takes the news that a link's connection is over. The stream is nil if it never opened.
-func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why *Error) {
+// It gives the pause before the next. A player's link is stopped, since its seat chooses the next.
+func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why *Error) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if s != nil {
@@ -230,7 +231,12 @@ func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why 
 	}
 	if running.Err() != nil {
 		// The link was stopped. If that was for a new token, a refusal of the old one means nothing.
-		return
+		return 0
+	}
+	pause := why.retryAfter + backoff(reconnectMin, reconnectMax, l.failures)
+	if l.failures, l.dueAt = l.failures+1, time.Now().Add(pause); d.routes.seat != nil {
+		l.stop()
+		l.stop = nil
 	}
 	if s != nil && (why.Reason == ErrMalformed || why.Reason == ErrRequestTooLarge) {
 		// A batch that a node could not read says nothing about the calls that wait.
@@ -243,6 +249,7 @@ func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why 
 			d.fail(c, why)
 		}
 	}
+	return pause
 }
 
 // endStreams ends all the streams first, so that no call moves from one of them to the next.

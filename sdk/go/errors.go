@@ -3,6 +3,7 @@ package edgeward
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 	"google.golang.org/grpc/metadata"
@@ -21,7 +22,8 @@ type Error struct {
 	// BirthZone is what a repeat of a call to [Client.Issue] needs besides that ID.
 	BirthZone string
 
-	cause error
+	cause      error
+	retryAfter time.Duration
 }
 
 func (e *Error) Error() string { return "edgeward: " + e.Message }
@@ -108,7 +110,7 @@ func errorFrom(e *pb.Error) *Error {
 		// A fate from a newer node must not pass for a promise that nothing happened.
 		fate = ErrUnknownOutcome
 	}
-	return &Error{Reason: Reason(e.GetReason()), Fate: fate, Message: e.GetMessage()}
+	return &Error{Reason: Reason(e.GetReason()), Fate: fate, Message: e.GetMessage(), retryAfter: fromMillis(e.GetRetryAfterMs())}
 }
 
 // connectionError says why a connection was of no use. It says nothing of the calls sent on it.

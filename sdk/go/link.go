@@ -41,6 +41,9 @@ type link struct {
 	stream *stream
 	// Whether the last connection failed.
 	failed bool
+	// How many have failed in a row, and when the next may begin.
+	failures int
+	dueAt    time.Time
 	// Nil unless the link is running.
 	stop context.CancelFunc
 }
@@ -65,12 +68,9 @@ func (l *link) isBusy() bool {
 // keepOpen runs until its context ends, which carries the token.
 func (l *link) keepOpen(ctx context.Context, r *router) {
 	ctx = metadata.AppendToOutgoingContext(ctx, "edgeward-site", r.site)
-	for failures := 0; ; failures++ {
+	for {
 		s, why := l.carry(ctx, r)
-		if r.dispatcher.handleEnd(ctx, l, s, why); s != nil {
-			failures = 0
-		}
-		if !sleep(ctx, backoff(reconnectMin, reconnectMax, failures)) {
+		if pause := r.dispatcher.handleEnd(ctx, l, s, why); ctx.Err() != nil || !sleep(ctx, pause) {
 			return
 		}
 	}

@@ -60,10 +60,15 @@ func startRouter(ctx context.Context, s *settings, seeds []string) (*router, *Er
 		return nil, newError(ErrNoSuchSite, ErrRefused, "there is no site named %q", r.site)
 	}
 	r.detour = findDetour(ctx, dialer, topology, slices.Concat(first.tiers[:homeTiers]...), seeds, seed, time.Since(began))
+	// With a detour only one node can be reached, and there is no time to search for it.
+	if topology.OneSocket && r.detour == nil {
+		first.keepOne(nil)
+	}
 	r.dispatcher = newDispatcher(first, s.maxPending)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.topology.Store(topology)
 	r.newest.Store(&catalogVersion{number: topology.CatalogVersion})
+	r.maintainLinks()
 	r.tasks.Go(r.keepLinks)
 	r.tasks.Go(func() { r.followTopology(seeds) })
 
@@ -103,26 +108,41 @@ func (r *router) setToken(token string) {
 }
 
 func (r *router) keepLinks() {
-	for d := r.dispatcher; ; {
-		d.mu.Lock()
-		d.routes.adjustReach(time.Now())
-		r.stop(slices.Concat(d.routes.tiers[d.routes.reach:]...))
-		r.startLinks()
-		d.mu.Unlock()
-		if !sleep(r.ctx, reachCheck) {
-			return
-		}
+	for sleep(r.ctx, reachCheck) {
+		r.maintainLinks()
 	}
 }
 
-// startLinks starts the links in reach that are not running. It needs the dispatcher's lock.
+func (r *router) maintainLinks() {
+	d := r.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.routes.seat == nil {
+		d.routes.adjustReach(time.Now())
+		r.stop(slices.Concat(d.routes.tiers[d.routes.reach:]...))
+	}
+	r.startLinks()
+}
+
+// startLinks starts the links that should be running. It needs the dispatcher's lock.
 func (r *router) startLinks() {
-	for _, l := range r.dispatcher.routes.inReach() {
-		if l.stop == nil && !r.dispatcher.closed {
-			ctx, stop := context.WithCancel(r.dialer.sign(r.ctx))
-			l.stop, l.failed = stop, false
-			r.tasks.Go(func() { l.keepOpen(ctx, r) })
-		}
+	routes := r.dispatcher.routes
+	if routes.seat != nil {
+		surplus, next := routes.seat.maintain(time.Now(), routes)
+		r.stop(surplus)
+		r.start(next)
+		return
+	}
+	for _, l := range routes.inReach() {
+		r.start(l)
+	}
+}
+
+func (r *router) start(l *link) {
+	if l != nil && l.stop == nil && !r.dispatcher.closed {
+		ctx, stop := context.WithCancel(r.dialer.sign(r.ctx))
+		l.stop, l.failed = stop, false
+		r.tasks.Go(func() { l.keepOpen(ctx, r) })
 	}
 }
 
@@ -149,6 +169,7 @@ func (r *router) redialAvoided() {
 	for _, l := range d.routes.inReach() {
 		if l.standing() == avoided && !l.isBusy() {
 			r.stop([]*link{l})
+			l.failures++
 		}
 	}
 	r.startLinks()
@@ -212,7 +233,10 @@ func (r *router) setTopology(topology *pb.Topology) {
 		return
 	}
 	r.detour.follow(slices.Concat(routes.tiers[:homeTiers]...))
-	routes.reach, d.routes = min(d.routes.reach, len(routes.tiers)), routes
+	if routes.reach = min(d.routes.reach, len(routes.tiers)); topology.OneSocket && r.detour == nil {
+		routes.keepOne(d.routes.seat)
+	}
+	d.routes = routes
 	kept := slices.Concat(routes.tiers[:routes.reach]...)
 	r.stop(slices.DeleteFunc(before, func(l *link) bool { return slices.Contains(kept, l) }))
 	r.startLinks()

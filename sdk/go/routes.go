@@ -31,6 +31,8 @@ type routes struct {
 	// How many tiers should have streams, and when that last grew.
 	reach     int
 	reachedAt time.Time
+	// Only a player has one. All tiers are then in its reach, but one node has a stream.
+	seat *seat
 	// The node of this site that a reply last named as a leader. A site's partitions are led from as
 	// few nodes as possible, so it is the best guess for a partition that is new to this client.
 	siteLeader *link
@@ -138,7 +140,7 @@ func (r *routes) isZoneStarved(now time.Time) bool {
 // isOpening reports whether some link has neither opened nor failed yet.
 func (r *routes) isOpening() bool {
 	for _, l := range r.inReach() {
-		if l.stream == nil && !l.failed {
+		if l.stream == nil && !l.failed && (r.seat == nil || l.stop != nil) {
 			return true
 		}
 	}
@@ -161,6 +163,11 @@ func (r *routes) adjustReach(now time.Time) {
 	if !hasHope && r.reach < len(r.tiers) {
 		r.reach, r.reachedAt = r.reach+1, now
 	}
+}
+
+// keepOne makes these a player's routes. The seat is that of the routes before, if they had one.
+func (r *routes) keepOne(old *seat) {
+	r.seat, r.reach = cmp.Or(old, new(seat)), len(r.tiers)
 }
 
 // newRoutes lists the site's nodes, the rest of its zone's, and then some of each other zone's. It

@@ -47,6 +47,8 @@ impl Tasks {
         let site = site.or_else(seed_site).unwrap_or_default();
         let detour =
             Detour::find(&dialer, &topology, &site, (&seed, &seeds), asked.elapsed()).await;
+        // Only one node can be reached then, and there is no time to search for it.
+        topology.one_socket &= detour.is_none();
         let started = Instant::now();
         let dispatcher = Dispatcher::new(started, &topology, &site, max_pending, rand::random())?;
         let dispatcher = Mutex::new(dispatcher);
@@ -127,7 +129,8 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
             detour.on_answer(address);
         }
         match answer {
-            Ok((topology, _)) if topology.catalog_version > known => {
+            Ok((mut topology, _)) if topology.catalog_version > known => {
+                topology.one_socket &= shared.detour.is_none();
                 shared.detour.iter().for_each(|it| it.follow(&topology, &shared.site));
                 let set =
                     shared.with(|it| it.set_topology(Instant::now(), &topology, &shared.site));

@@ -2,78 +2,121 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_topology::NodeId;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use rustls::pki_types::CertificateDer;
 use rustls::server::Acceptor;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::BufReader;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::NodeHandle;
+use crate::descriptors::Descriptors;
+use crate::doors::Home;
 use crate::frontend::{Frontend, Inflow};
 use crate::listener::{Throttle, accept};
+use crate::lobby::Lobby;
+use crate::read_ahead::ReadAhead;
 use crate::tls::{Tls, names_node};
-use crate::unauthenticated::{Permit, Pool};
+use crate::unauthenticated::Permit;
 
 /// A client that vanished without a word gives its place up after about twice this.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// Left to itself, rustls makes a system call for every 4 KiB.
 const READ_BYTES: usize = 32 << 10;
+/// What TLS may keep for a WebSocket that is not reading.
+const UNSENT_BYTES: usize = 16 << 10;
 /// The first byte of a TLS handshake, which begins no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
 static WARNINGS: Throttle = Throttle::new();
 
-#[derive(Clone)]
 pub(crate) struct Clients {
     pub(crate) handle: NodeHandle,
     pub(crate) frontend: Frontend,
     pub(crate) tls: Option<Tls>,
     pub(crate) loopback_plaintext: bool,
+    pub(crate) lobby: Lobby,
+    /// The node's, to which servers' connections move.
+    pub(crate) runtime: Handle,
 }
 
 impl Clients {
     /// Runs until the node is stopping. Connections then finish by themselves.
-    pub(crate) async fn listen(self, listener: TcpListener, pool: Pool) {
+    pub(crate) async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let descriptors = Descriptors::of_process();
         loop {
             let (stream, remote) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 () = self.handle.stopping() => return,
             };
-            let clients = self.clone();
-            pool.spawn(remote, async move |permit| {
-                if let Err(error) = clients.serve(stream, permit).await {
-                    clients.note_refusal(remote, &error);
-                }
-            });
+            let descriptors = descriptors.for_client_port(&self.handle.catalog().topology);
+            self.lobby.enter(remote, descriptors, |waiting| self.clone().wait(stream, waiting));
         }
     }
 
-    async fn serve(&self, stream: TcpStream, permit: Permit) -> io::Result<()> {
+    /// Load balancers probe by connecting and hanging up, and leave no trace.
+    async fn wait(self: Arc<Self>, stream: TcpStream, waiting: Permit) {
+        let mut first = [0];
+        if !matches!(stream.peek(&mut first).await, Ok(1)) {
+            return;
+        }
+        let is_local = waiting.remote().ip().to_canonical().is_loopback();
+        let is_plain = self.loopback_plaintext && is_local && first != [TLS_HANDSHAKE];
+        let (clients, home) = (self.clone(), Home::at_the_doors_of(self.runtime.clone()));
+        let serve = async move |permit: Permit| {
+            let remote = permit.remote();
+            match Box::pin(clients.greet(stream, is_plain, permit, home.clone())).await {
+                Ok(serving) => home.follow(Box::pin(serving)).await,
+                Err(error) => clients.note_refusal(remote, &error),
+            }
+        };
+        self.lobby.admit(&waiting, serve).await;
+    }
+
+    /// Shakes hands, and gives what serves the connection from then on.
+    async fn greet(
+        &self,
+        stream: TcpStream,
+        is_plain: bool,
+        permit: Permit,
+        home: Home,
+    ) -> io::Result<BoxFuture<'static, ()>> {
         edgeward_link::tune(&stream)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         // The kernel counts retransmissions, so with the quick ones it would give up after 15 s.
         SockRef::from(&stream).set_tcp_user_timeout(Some(2 * KEEPALIVE))?;
-        let Some(tls) = self.tls_for(&stream, permit.remote()).await? else {
-            self.frontend.clone().serve(stream, permit).await;
-            return Ok(());
+        let Some(tls) = self.tls.as_ref().filter(|_| !is_plain) else {
+            let (stream, inflow) = Inflow::of(home.keep(stream));
+            return Ok(self.frontend.clone().serve_secured(stream, inflow, permit, home).boxed());
         };
-        let (stream, inflow) = Inflow::of(stream);
-        let stream = BufReader::with_capacity(READ_BYTES, stream);
+        // It has given up while it waited.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let (stream, inflow) = Inflow::of(home.keep(stream));
+        let (input, output) = tokio::io::split(stream);
+        let stream = tokio::io::join(ReadAhead::new(READ_BYTES, input), output);
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let config = tls.current().for_client_port(&start.client_hello());
-        let stream = start.into_stream(config).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
+        let mut stream = Box::new(start.into_stream(config).await?);
+        let session = stream.get_mut().1;
+        if session.alpn_protocol().is_none_or(|it| it == b"http/1.1") {
+            session.set_buffer_limit(Some(UNSENT_BYTES));
+        }
+        let certificate = session.peer_certificates().and_then(|chain| chain.first());
         let frontend = match certificate.and_then(|certificate| self.node_of(certificate, tls)) {
             Some(node) => self.frontend.for_node(node),
             None => self.frontend.clone(),
         };
-        frontend.serve_secured(stream, inflow, permit).await;
-        Ok(())
+        Ok(frontend.serve_secured(stream, inflow, permit, home).boxed())
     }
 
     /// The authority may also sign certificates for other clusters, and for nodes since removed.
@@ -83,17 +126,7 @@ impl Clients {
         nodes.find(|node| names_node(certificate, tls.cluster(), *node))
     }
 
-    /// `None` if this connection is served in plain text.
-    async fn tls_for(&self, stream: &TcpStream, remote: SocketAddr) -> io::Result<Option<&Tls>> {
-        let mut first = [TLS_HANDSHAKE];
-        if self.loopback_plaintext && remote.ip().to_canonical().is_loopback() {
-            stream.peek(&mut first).await?;
-        }
-        Ok(self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]))
-    }
-
     fn note_refusal(&self, remote: SocketAddr, error: &io::Error) {
-        // Load balancers probe by connecting and hanging up.
         if error.kind() != io::ErrorKind::UnexpectedEof {
             self.handle.metrics().refused_clients.inc();
             if WARNINGS.allows() {

@@ -2,15 +2,16 @@
 //!
 //! A disk that cannot open a file stops the node, so no number of connections may take its share.
 
+use edgeward_topology::Topology;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::ServerError;
 
 /// For the engine's open tables, its compactions, the log, certificates, lookups and the runtimes.
 const FOR_THE_NODE: u64 = edgeward_storage::folder::MAX_OPEN_FILES as u64 + 128;
-/// Both lanes to and from a thousand peers, and a question for the status of each.
-const MOST_FOR_PEERS: u64 = 5000;
-/// The client, peer and monitoring ports each have a pool of connections that have not authenticated.
+/// Both lanes each way, and a question for its status.
+const FOR_EACH_PEER: u64 = 5;
+/// The client, peer and monitoring ports each have some for connections that have not authenticated.
 const PORTS: u64 = 3;
 pub(crate) const LEAST: u64 = 1024;
 
@@ -33,14 +34,21 @@ impl Descriptors {
         if limit < LEAST { Err(ServerError::TooFewFiles(limit)) } else { Ok(()) }
     }
 
-    /// For each port's connections that have not authenticated.
-    pub(crate) fn for_each_pool(self) -> u64 {
-        self.0 / 8
+    /// What each port always has for connections that have not authenticated. All peers may dial at once.
+    pub(crate) fn for_strangers(self, topology: &Topology) -> u64 {
+        let peers = FOR_EACH_PEER * topology.nodes().count() as u64;
+        (self.0 / 64).max(peers).max(LEAST / 8).min(self.0 / 8)
     }
 
-    /// What is left for clients that have shown a token, if each pool holds `pool` connections.
-    pub(crate) fn for_clients(self, pool: usize) -> u32 {
-        let others = FOR_THE_NODE + (self.0 / 8).min(MOST_FOR_PEERS) + PORTS * pool as u64;
+    /// What is left for clients that have shown a token.
+    pub(crate) fn for_clients(self, topology: &Topology) -> u32 {
+        let peers = (FOR_EACH_PEER * topology.nodes().count() as u64).min(self.0 / 8);
+        let others = FOR_THE_NODE + peers + PORTS * self.for_strangers(topology);
         self.0.saturating_sub(others).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// For all connections of the client port together.
+    pub(crate) fn for_client_port(self, topology: &Topology) -> usize {
+        (u64::from(self.for_clients(topology)) + self.for_strangers(topology)) as usize
     }
 }

@@ -12,8 +12,9 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 /// The kernel drops connections beyond this many that wait to be accepted, and their clients try
-/// again only after a second. The default of 128 is too few for a fleet that dials at once.
-const BACKLOG: i32 = 4096;
+/// again only after a second. The default of 128 is too few for a crowd that dials at once.
+/// `net.core.somaxconn` caps it.
+const BACKLOG: i32 = 65_535;
 /// An average, which spares the listeners a counter.
 pub(crate) const ACCEPTS_PER_TURN: u32 = 16;
 

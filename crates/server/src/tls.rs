@@ -222,6 +222,9 @@ impl Identity {
             accepting.send_tls13_tickets = 0;
             clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
             clients.ignore_client_order = true;
+            // A client keeps its own session, so any number resume. The keys end with this identity.
+            clients.ticketer = rustls::crypto::ring::Ticketer::new()?;
+            clients.send_tls13_tickets = 1;
             clients.max_fragment_size = Some(CLIENT_RECORD_BYTES);
             Ok(Self {
                 dialling_peers: dialling.into(),

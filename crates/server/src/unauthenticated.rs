@@ -2,10 +2,11 @@
 //!
 //! Each port has a [`Pool`] of them, apart from the connections that have. A full pool closes an
 //! old connection to make room, and never refuses or delays a new one. Holding connections open
-//! therefore locks nobody out, not even a client that shares the attacker's address.
+//! therefore locks nobody out, not even a client that shares the attacker's address. The client port
+//! has two in a row: see `lobby`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,15 +14,16 @@ use std::time::Duration;
 use edgeward_node::MemoryBudget;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::NodeHandle;
-use crate::descriptors::Descriptors;
 use crate::listener::{Counted, Throttle};
 
 /// How long an overdue connection has to finish a response, such as a scrape, before it is cut.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
+/// The SDKs give up on a stream that has not opened after this long.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 
 /// How many unauthenticated connections one port keeps, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -36,10 +38,8 @@ pub(crate) struct Limits {
 
 impl Limits {
     /// The usual budget is enough for both lanes of a thousand peers to dial at once.
-    pub(crate) fn of(memory: MemoryBudget) -> Self {
-        let descriptors = Descriptors::of_process().for_each_pool();
-        let capacity = descriptors.min(memory.unauthenticated_connections() as u64);
-        let capacity = capacity.max(8) as usize;
+    pub(crate) fn of(memory: MemoryBudget, descriptors: u64) -> Self {
+        let capacity = descriptors.min(memory.unauthenticated_connections() as u64).max(8) as usize;
         // The SDKs give a dial 5 s, so a burst of them is never cut short.
         let (burst_time, deadline) = (Duration::from_secs(5), Duration::from_secs(10));
         Self { capacity, per_address: capacity / 8, burst_time, deadline }
@@ -48,7 +48,7 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self::of(MemoryBudget::USUAL)
+        Self::of(MemoryBudget::USUAL, u64::MAX)
     }
 }
 
@@ -57,6 +57,7 @@ impl Default for Limits {
 pub struct Pool {
     limits: Limits,
     members: Arc<Mutex<Members>>,
+    departures: Arc<Notify>,
     connections: Gauge,
     evictions: Counter,
 }
@@ -64,22 +65,26 @@ pub struct Pool {
 /// One connection's membership of a [`Pool`].
 #[derive(Clone)]
 pub struct Permit {
-    pool: Pool,
+    pool: Arc<Pool>,
     remote: SocketAddr,
     id: u64,
     accepted: Instant,
 }
 
-/// Invariant: no address has an empty map, and `len` is the sum of the maps' lengths.
+/// Invariant: all three hold the same connections, and no address has an empty set.
 #[derive(Default)]
 struct Members {
-    /// IDs rise, so the first connection of each address is its oldest.
-    by_address: BTreeMap<IpAddr, BTreeMap<u64, Member>>,
-    len: usize,
+    /// IDs rise, so the first connection is the oldest.
+    all: BTreeMap<u64, Member>,
+    by_address: BTreeMap<IpAddr, BTreeSet<u64>>,
+    /// Each address, after how many connections it has and the oldest of them.
+    ranking: BTreeSet<(usize, Reverse<u64>, IpAddr)>,
     next_id: u64,
 }
 
 struct Member {
+    address: IpAddr,
+    accepted: Instant,
     evict: oneshot::Sender<()>,
     _counted: Counted,
 }
@@ -94,7 +99,7 @@ impl Pool {
         assert!((1..=limits.capacity).contains(&limits.per_address));
         let connections = handle.metrics().unauthenticated_connections.clone();
         let evictions = handle.metrics().unauthenticated_evictions.clone();
-        Self { limits, members: Arc::default(), connections, evictions }
+        Self { limits, members: Arc::default(), departures: Arc::default(), connections, evictions }
     }
 
     /// Serves a connection that has just been accepted, in a task of its own. The future must own
@@ -105,15 +110,16 @@ impl Pool {
     {
         let (evict, evicted) = oneshot::channel();
         let id = self.insert(remote, evict);
-        let permit = Permit { pool: self.clone(), remote, id, accepted: Instant::now() };
+        let permit = Permit { pool: Arc::new(self.clone()), remote, id, accepted: Instant::now() };
         let mut serving = Box::pin(serve(permit.clone()));
         let permit = scopeguard::guard(permit, |permit| permit.release());
         tokio::spawn(async move {
-            let expired = async {
+            // Boxed, so that a released connection does not carry it.
+            let expired = Box::pin(async {
                 permit.overdue().await;
                 sleep(CLOSING_TIME).await;
                 permit.wait_forever_unless_held().await;
-            };
+            });
             let is_released = tokio::select! {
                 biased;
                 // Releasing the permit drops the sender.
@@ -127,19 +133,56 @@ impl Pool {
         });
     }
 
-    fn insert(&self, remote: SocketAddr, evict: oneshot::Sender<()>) -> u64 {
-        static WARNINGS: Throttle = Throttle::new();
-        let mut members = self.members();
-        if members.len == self.limits.capacity {
-            let (address, id) = members.victim(self.limits.per_address);
-            // The send fails only if the connection's task has just ended.
-            members.remove(address, id).expect("the victim is a member").evict.send(()).ok();
-            self.evictions.inc();
-            if WARNINGS.allows() {
-                tracing::warn!(%address, "too many unauthenticated connections: closing the oldest");
-            }
+    pub(crate) fn len(&self) -> usize {
+        self.members().all.len()
+    }
+
+    /// Closes a connection, as a full pool does. Returns whether it had one.
+    pub(crate) fn evict(&self) -> bool {
+        self.evict_from(&mut self.members())
+    }
+
+    /// Waits until a newcomer would cost no connection the time for its handshake. One may wait at a time.
+    pub(crate) async fn vacancy(&self) {
+        let next_due = || {
+            let members = self.members();
+            let victim = members.victim(self.limits.per_address);
+            let victim = victim.filter(|_| members.all.len() >= self.limits.capacity)?;
+            Some(members.all[&victim].accepted + HANDSHAKE_TIME).filter(|it| *it > Instant::now())
+        };
+        while let Some(due) = next_due() {
+            timeout_at(due, self.departures.notified()).await.ok();
         }
-        members.insert(address(remote), Member { evict, _counted: Counted::new(&self.connections) })
+    }
+
+    /// Whether one address has over half of the pool, and this one is within its limit.
+    pub(crate) fn is_hogged_against(&self, remote: SocketAddr) -> bool {
+        let members = self.members();
+        let own = members.by_address.get(&address(remote)).map_or(0, BTreeSet::len);
+        own < self.limits.per_address
+            && members.ranking.last().is_some_and(|(most, ..)| 2 * most > self.limits.capacity)
+    }
+
+    fn insert(&self, remote: SocketAddr, evict: oneshot::Sender<()>) -> u64 {
+        let mut members = self.members();
+        if members.all.len() == self.limits.capacity {
+            self.evict_from(&mut members);
+        }
+        let (address, _counted) = (address(remote), Counted::new(&self.connections));
+        members.insert(Member { address, accepted: Instant::now(), evict, _counted })
+    }
+
+    fn evict_from(&self, members: &mut Members) -> bool {
+        static WARNINGS: Throttle = Throttle::new();
+        let victim = members.victim(self.limits.per_address).and_then(|id| members.remove(id));
+        let Some(Member { address, evict, .. }) = victim else { return false };
+        // The send fails only if the connection's task has just ended.
+        evict.send(()).ok();
+        self.evictions.inc();
+        if WARNINGS.allows() {
+            tracing::warn!(%address, "too many unauthenticated connections: closing the oldest");
+        }
+        true
     }
 
     fn members(&self) -> MutexGuard<'_, Members> {
@@ -154,7 +197,9 @@ impl Permit {
 
     /// Takes the connection out of the pool, once it has authenticated. No deadline applies then.
     pub(crate) fn release(&self) {
-        self.pool.members().remove(address(self.remote), self.id);
+        if self.pool.members().remove(self.id).is_some() {
+            self.pool.departures.notify_one();
+        }
     }
 
     /// Completes when the connection should close in good order, because it is about to be cut.
@@ -162,54 +207,59 @@ impl Permit {
     pub(crate) async fn overdue(&self) {
         let Limits { per_address, burst_time, deadline, .. } = self.pool.limits;
         sleep_until(self.accepted + burst_time).await;
-        if self.pool.members().count_older(address(self.remote), self.id) < per_address {
+        if !self.pool.members().has_older(self.id, per_address) {
             sleep_until(self.accepted + deadline).await;
         }
         self.wait_forever_unless_held().await;
     }
 
     async fn wait_forever_unless_held(&self) {
-        if !self.pool.members().contains(address(self.remote), self.id) {
+        if !self.pool.members().all.contains_key(&self.id) {
             std::future::pending::<()>().await;
         }
     }
 }
 
 impl Members {
-    fn insert(&mut self, address: IpAddr, member: Member) -> u64 {
-        (self.len, self.next_id) = (self.len + 1, self.next_id + 1);
-        self.by_address.entry(address).or_default().insert(self.next_id, member);
-        self.next_id
+    fn insert(&mut self, member: Member) -> u64 {
+        self.next_id += 1;
+        let id = self.next_id;
+        self.change(member.address, |ids| ids.insert(id));
+        self.all.insert(id, member);
+        id
     }
 
-    fn remove(&mut self, address: IpAddr, id: u64) -> Option<Member> {
-        let of_address = self.by_address.get_mut(&address)?;
-        let member = of_address.remove(&id)?;
-        if of_address.is_empty() {
-            self.by_address.remove(&address);
-        }
-        self.len -= 1;
+    fn remove(&mut self, id: u64) -> Option<Member> {
+        let member = self.all.remove(&id)?;
+        self.change(member.address, |ids| ids.remove(&id));
         Some(member)
     }
 
-    fn contains(&self, address: IpAddr, id: u64) -> bool {
-        self.by_address.get(&address).is_some_and(|of_address| of_address.contains_key(&id))
+    fn change(&mut self, address: IpAddr, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
+        let rank = |ids: &BTreeSet<u64>| Some((ids.len(), Reverse(*ids.first()?), address));
+        let mut ids = self.by_address.remove(&address).unwrap_or_default();
+        rank(&ids).map(|it| self.ranking.remove(&it));
+        change(&mut ids);
+        if let Some(rank) = rank(&ids) {
+            self.ranking.insert(rank);
+            self.by_address.insert(address, ids);
+        }
     }
 
-    fn count_older(&self, address: IpAddr, id: u64) -> usize {
-        self.by_address.get(&address).map_or(0, |of_address| of_address.range(..id).count())
+    /// Whether its address has this many older connections.
+    fn has_older(&self, id: u64, count: usize) -> bool {
+        let ids = self.all.get(&id).map(|it| &self.by_address[&it.address]);
+        ids.is_some_and(|ids| ids.range(..id).nth(count - 1).is_some())
     }
 
     /// The oldest connection of the address that is furthest over its limit, or else the oldest of
     /// all. Counts under the limit must not matter: an attacker with one connection from each of
     /// many addresses would turn the pool against any address that has two.
-    fn victim(&self, per_address: usize) -> (IpAddr, u64) {
-        let candidates = self.by_address.iter().map(|(address, of_address)| {
-            let (oldest, _) = of_address.first_key_value().expect("no address has an empty map");
-            (of_address.len().saturating_sub(per_address), Reverse(*oldest), *address)
-        });
-        let (_, Reverse(id), address) = candidates.max().expect("a full pool has members");
-        (address, id)
+    fn victim(&self, per_address: usize) -> Option<u64> {
+        match *self.ranking.last()? {
+            (count, Reverse(oldest), _) if count > per_address => Some(oldest),
+            _ => self.all.keys().next().copied(),
+        }
     }
 }
 

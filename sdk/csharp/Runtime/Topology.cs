@@ -7,8 +7,9 @@ namespace Edgeward
     /// <summary>The cluster's zones, sites and nodes.</summary>
     public sealed class Topology
     {
-        internal Topology(long catalogVersion, IReadOnlyList<Zone> zones, int answeringNode, Uri answeredAt = null)
+        internal Topology(long catalogVersion, IReadOnlyList<Zone> zones, int answeringNode, Uri answeredAt = null, bool oneSocket = false)
         {
+            OneSocket = oneSocket;
             CatalogVersion = catalogVersion;
             Zones = zones;
             AnsweredAt = answeredAt;
@@ -27,6 +28,9 @@ namespace Edgeward
         internal Node AnsweringNode { get; }
 
         internal Uri AnsweredAt { get; }
+
+        /// <summary>Whether this client keeps a stream to one node only, as a player does.</summary>
+        internal bool OneSocket { get; }
 
         internal bool HasSite(string site) => Zones.Any(zone => zone.Sites.Contains(site));
 

@@ -16,13 +16,13 @@ namespace Edgeward.Tests
         {
             foreach (Json testCase in World.Table["cases"].Items)
             {
-                suite.Test(testCase["name"].Text, () => Array.ForEach(Seeds, seed => RunCase(testCase["steps"].Items, seed)));
+                suite.Test(testCase["name"].Text, () => Array.ForEach(Seeds, seed => RunCase(testCase["steps"].Items, seed, testCase["player"].Boolean)));
             }
         }
 
-        private static void RunCase(IReadOnlyList<Json> steps, int seed)
+        private static void RunCase(IReadOnlyList<Json> steps, int seed, bool isPlayer)
         {
-            var world = new World(seed);
+            var world = new World(seed, isPlayer: isPlayer);
             for (int i = 0; i < steps.Count; i++)
             {
                 try
@@ -58,12 +58,15 @@ namespace Edgeward.Tests
                     break;
                 case "reply": world.Reply(call, Optional(step["leader"]), step["error"], (int)step["attempt"].Integer); break;
                 case "set": nodes.ForEach(node => node.Set(step)); break;
-                case "close": nodes.ForEach(node => node.Close(step["error"])); break;
+                case "close": nodes.FindAll(node => node.IsOpen).ForEach(node => node.Close(step["error"])); break;
                 case "outcome":
                     world.Run(1);
                     foreach (Task task in world.Calls(call)) CheckOutcome(task, step["state"].Text, step["error"], !step["placement"].IsNull);
                     break;
-                case "streams": Assert.Sequence(string.Join(" ", nodes.Select(node => node.Id)), world.OpenStreams); break;
+                case "streams":
+                    Assert.Sequence("", world.OpenStreams.Except(nodes.Select(node => node.Id)));
+                    Assert.Equal(Optional(step["count"]) ?? nodes.Count, world.OpenStreams.LongCount());
+                    break;
                 case "demand": Assert.Equal(step["calls"].Integer, nodes.Sum(node => node.Demand)); break;
                 default: throw new NotSupportedException("this runner does not know the step");
             }

@@ -114,7 +114,7 @@ namespace Edgeward.Tests
                 return;
             }
             ProtoWriter why = new ProtoWriter().Integer(1, (int)ParseEnum<ErrorReason>(error["reason"])).Integer(2, (int)ParseEnum<Fate>(error["fate"]));
-            ProtoWriter batch = new ProtoWriter().Blob(15, (Bytes)why.ToArray());
+            ProtoWriter batch = new ProtoWriter().Blob(15, (Bytes)why.Integer(6, error["retry_after_ms"].Integer).ToArray());
             _listener.OnMessage(new ProtoReader(batch.Buffer, 0, batch.Length));
         }
 

@@ -20,9 +20,9 @@ namespace Edgeward.Tests
         private Func<double> _turn;
         private Action<Exception> _onStopped;
 
-        public World(int seed = 1, int maxCalls = 200000)
+        public World(int seed = 1, int maxCalls = 200000, bool isPlayer = false)
         {
-            Topology topology = ReadTopology(id => $"https://n{id}");
+            Topology topology = ReadTopology(id => $"https://n{id}", isPlayer);
             Nodes = topology.Zones.SelectMany(zone => zone.Nodes).Select(node => new ScriptedNode(node.Id, OnAttempt)).ToList();
             var options = new ClientOptions { Token = "first", MaxCalls = maxCalls };
             Client = new EdgewardClient(this, new Random(seed), topology, Table["site"].Text, options);
@@ -40,7 +40,7 @@ namespace Edgeward.Tests
 
         public IEnumerable<int> OpenStreams => Nodes.Where(node => node.IsOpen).Select(node => node.Id);
 
-        public static Topology ReadTopology(Func<long, string> urlOf)
+        public static Topology ReadTopology(Func<long, string> urlOf, bool isPlayer = false)
         {
             IEnumerable<Zone> zones = Table["zones"].Items.Select((zone, index) =>
             {
@@ -50,7 +50,7 @@ namespace Edgeward.Tests
                 List<long> roundTrips = zone["round_trips_ms"].Items.Select(ms => ms.Integer).ToList();
                 return new Zone(index, zone["name"].Text, sites.Select(site => site["name"].Text).ToList(), nodes.ToList(), roundTrips);
             });
-            return new Topology(1, zones.ToList(), 0);
+            return new Topology(1, zones.ToList(), 0, oneSocket: isPlayer);
         }
 
         void IEventLoop.Start(Func<double> turn, Action<Exception> onStopped)

@@ -761,8 +761,10 @@ type Topology struct {
 	Node uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
 	// How many partitions the directory has.
 	DirectoryPartitions uint32 `protobuf:"varint,5,opt,name=directory_partitions,json=directoryPartitions,proto3" json:"directory_partitions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The caller is a player, and should keep a stream to one node only.
+	OneSocket     bool `protobuf:"varint,6,opt,name=one_socket,json=oneSocket,proto3" json:"one_socket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -828,6 +830,13 @@ func (x *Topology) GetDirectoryPartitions() uint32 {
 		return x.DirectoryPartitions
 	}
 	return 0
+}
+
+func (x *Topology) GetOneSocket() bool {
+	if x != nil {
+		return x.OneSocket
+	}
+	return false
 }
 
 // Asks for the keyspaces.
@@ -7253,13 +7262,15 @@ var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
 const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x19edgeward/v1/cluster.proto\x12\vedgeward.v1\x1a\x1aedgeward/v1/edgeward.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"\xfa\x04\n" +
+	"\x12GetTopologyRequest\"\x99\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x120\n" +
 	"\x05zones\x18\x03 \x03(\v2\x1a.edgeward.v1.Topology.ZoneR\x05zones\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x121\n" +
-	"\x14directory_partitions\x18\x05 \x01(\rR\x13directoryPartitions\x1a\xd4\x01\n" +
+	"\x14directory_partitions\x18\x05 \x01(\rR\x13directoryPartitions\x12\x1d\n" +
+	"\n" +
+	"one_socket\x18\x06 \x01(\bR\toneSocket\x1a\xd4\x01\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05sites\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.SiteR\x05sites\x12$\n" +

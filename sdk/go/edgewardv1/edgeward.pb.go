@@ -179,7 +179,8 @@ const (
 	Reason_REASON_TOO_MANY_WATCHES Reason = 5
 	// UNAVAILABLE. No node answered. Only SDKs give this.
 	Reason_REASON_UNREACHABLE Reason = 6
-	// RESOURCE_EXHAUSTED. The node has all the connections that it takes. Try another.
+	// RESOURCE_EXHAUSTED. The node has all the connections that it takes. Try another, and
+	// this one only after `retry_after_ms`.
 	Reason_REASON_TOO_MANY_CONNECTIONS Reason = 7
 	// UNAVAILABLE. The partition cannot be created or moved there just now, because nodes are down
 	// or have only just come up. If it exists, it goes on being served where it is.

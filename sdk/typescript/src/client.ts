@@ -39,7 +39,7 @@ export interface Issued<Results> extends Applied<Results> {
   readonly endsAt: Date;
 }
 
-/** Make one with `connect`, and share it. It keeps a stream open to each node of its zone. */
+/** Make one with `connect`, and share it. It has a stream to each node of its zone, or a player one. */
 export class Client {
   readonly #session: Session;
 

@@ -50,7 +50,8 @@ export async function findDetour(
       for (const it of standIn ? [standIn] : found.topology.nodes.values()) {
         nodes.set(it.id, { ...it, url: detour.url });
       }
-      return { ...found.topology, nodes };
+      // Only one node can be reached, and there is no time to search for it.
+      return { ...found.topology, nodes, oneSocket: false };
     },
   };
   return detour;

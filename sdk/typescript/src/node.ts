@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
 import { text } from "node:stream/consumers";
-import { type PeerCertificate, checkServerIdentity } from "node:tls";
+import { type PeerCertificate, type TLSSocket, checkServerIdentity } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 import { WebSocket } from "ws";
 import { parseAddresses } from "./address.js";
@@ -72,6 +72,8 @@ function isPlainAndRemote(address: string): boolean {
 
 function platform(seeds: string[], ca?: string, agent?: http.Agent): Platform {
   const names = new Names(clock.now);
+  /** By URL. Node's agents keep them for requests, but `ws` has no agent. */
+  const sessions = new Map<string, Buffer | undefined>();
   // A seed may be a tunnel, or one name for all nodes.
   const checkSeed = (host: string, certificate: PeerCertificate) =>
     checkServerIdentity(ANY_NODE, certificate) && checkServerIdentity(host, certificate);
@@ -110,8 +112,12 @@ function platform(seeds: string[], ca?: string, agent?: http.Agent): Platform {
     },
 
     open(url, protocol, { onOpen, onBytes, onMessage, onClose }) {
-      const socket = new WebSocket(url, protocol, { ...optionsFor(url), perMessageDeflate: false });
-      socket.on("upgrade", (response) => response.socket.prependListener("data", onBytes));
+      const options = { ...optionsFor(url), session: sessions.get(url), perMessageDeflate: false };
+      const socket = new WebSocket(url, protocol, options);
+      socket.on("upgrade", (response) => {
+        response.socket.prependListener("data", onBytes);
+        if (url.startsWith("wss:")) sessions.set(url, (response.socket as TLSSocket).getSession());
+      });
       socket.on("open", onOpen);
       socket.on("message", (message: Buffer) => onMessage(message));
       socket.on("error", (error) => onClose(causeOf(error).message));

@@ -15,6 +15,8 @@ export interface Topology {
   readonly zones: readonly Zone[];
   /** All nodes, by their numbers. */
   readonly nodes: ReadonlyMap<number, ClusterNode>;
+  /** Whether this client keeps a stream to one node only, as a player does. */
+  readonly oneSocket: boolean;
 }
 
 export interface Zone {
@@ -37,6 +39,7 @@ interface Answer {
   cluster?: string;
   catalog_version?: number;
   node?: number;
+  one_socket?: boolean;
   zones: {
     name: string;
     round_trips_ms?: number[];
@@ -134,5 +137,6 @@ function parse(answer: Answer, { urlOf }: Search) {
     roundTripsMs: round_trips_ms,
   }));
   const { cluster = "", catalog_version: catalogVersion = 0, node = 0 } = answer;
-  return { topology: { cluster, catalogVersion, zones, nodes }, node: nodes.get(node) };
+  const oneSocket = answer.one_socket ?? false;
+  return { topology: { cluster, catalogVersion, zones, nodes, oneSocket }, node: nodes.get(node) };
 }

@@ -21,7 +21,7 @@ interface Steps {
   set: { nodes: number[]; silent?: boolean; room?: number; refuse?: Partial<Failure> };
   close: { nodes: number[]; error?: Failure };
   outcome: { call: string; state: string; error?: Failure; placement?: boolean };
-  streams: { nodes: number[] };
+  streams: { nodes: number[]; count?: number };
   demand: { nodes: number[]; calls: number };
 }
 
@@ -56,8 +56,7 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
     }
   },
   close(world, { nodes, error }) {
-    for (const id of nodes) {
-      const { listeners } = world.node(id).connection!;
+    for (const { listeners } of nodes.flatMap((id) => world.node(id).connection ?? [])) {
       if (error) listeners.onMessage(encode("ReplyBatch", { error }));
       else listeners.onClose("it was reset");
     }
@@ -74,7 +73,12 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
       assert.equal(error!.requestId !== undefined, error!.fate === "unknown" && !placement);
     }
   },
-  streams: (world, { nodes }) => assert.deepEqual(world.openStreams, nodes),
+  streams({ openStreams: open }, { nodes, count = nodes.length }) {
+    assert(
+      open.length === count && open.every((id) => nodes.includes(id)),
+      `these are open: ${open}`,
+    );
+  },
   demand(world, { nodes, calls }) {
     assert.equal(
       nodes.reduce((sum, id) => sum + world.node(id).demand, 0),
@@ -83,10 +87,10 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
   },
 };
 
-for (const { name, steps } of TABLE.cases) {
+for (const { name, player, steps } of TABLE.cases) {
   test(name, async () => {
     for (const seed of SEEDS) {
-      const world = await World.create(seed);
+      const world = await World.create(seed, {}, player);
       for (const [index, { do: kind, ...step }] of (steps as { do: keyof Steps }[]).entries()) {
         try {
           await STEPS[kind](world, step as never);

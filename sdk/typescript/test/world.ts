@@ -15,7 +15,7 @@ import { decode, encode } from "./proto.js";
 interface Table {
   site: string;
   zones: { name: string; round_trips_ms: number[]; sites: { name: string; nodes: number[] }[] }[];
-  cases: { name: string; steps: unknown[] }[];
+  cases: { name: string; player?: boolean; steps: unknown[] }[];
 }
 
 export const TABLE: Table = JSON.parse(
@@ -62,7 +62,7 @@ export class World implements Platform {
   readonly calls = new Map<string, Started[]>();
   /** The attempts that no step has taken yet. */
   untaken: { name: string; node: number; timeoutMs: number }[] = [];
-  topology = { catalog_version: 1, zones: structuredClone(TABLE.zones) };
+  topology = { catalog_version: 1, one_socket: false, zones: structuredClone(TABLE.zones) };
   /** Once it is set, nobody gives the topology, and this collects who was asked. */
   askedInVain?: Set<string>;
   client!: Client;
@@ -73,8 +73,13 @@ export class World implements Platform {
   #seed = 0;
   readonly #timers = new Set<{ at: number; run(): void }>();
 
-  static async create(seed = 1, options: Partial<ConnectOptions> = {}): Promise<World> {
+  static async create(
+    seed = 1,
+    options: Partial<ConnectOptions> = {},
+    isPlayer = false,
+  ): Promise<World> {
     const world = new World();
+    world.topology.one_socket = isPlayer;
     world.#seed = seed;
     const all = { addresses: ["https://n0"], token: "first", site: TABLE.site, ...options };
     const opening = Session.open(world, all, (address) => `https://${address}`);

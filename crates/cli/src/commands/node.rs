@@ -101,7 +101,7 @@ struct Tuning {
     #[arg(long, env = "EDGEWARD_VM_CLOCK", value_name = "FILE", default_value = "/dev/vmclock0")]
     vm_clock: PathBuf,
     /// The most connections of clients that have shown a token
-    #[arg(long, env = "EDGEWARD_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 10_000)]
+    #[arg(long, env = "EDGEWARD_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 100_000)]
     max_connections: u32,
 }
 

@@ -11,6 +11,7 @@ mod faults;
 mod history;
 mod market;
 mod new_site;
+mod players;
 mod relay;
 mod repeats;
 mod rolling;

@@ -87,7 +87,7 @@ async fn a_snapshot_waits_out_a_players_rate() -> Result<()> {
     try_join_all(crate::sdk_names().into_iter().map(check)).await.map(drop)
 }
 
-fn player_token(cluster: &Cluster, subject: &str) -> Result<String> {
+pub(crate) fn player_token(cluster: &Cluster, subject: &str) -> Result<String> {
     let node = cluster.topology().nodes().next().context("there is no node")?;
     let output = Command::new(BINARY)
         .args(["token", "create", subject])

@@ -37,6 +37,8 @@ struct Site {
 #[derive(Deserialize)]
 struct Case {
     name: String,
+    #[serde(default)]
+    player: bool,
     steps: Vec<Step>,
 }
 
@@ -79,6 +81,7 @@ enum Step {
     },
     Streams {
         nodes: Vec<u32>,
+        count: Option<usize>,
     },
     Demand {
         nodes: Vec<u32>,
@@ -156,7 +159,8 @@ fn every_case_passes() {
 }
 
 fn run_case(case: &Case, seed: u64) -> Result<()> {
-    let mut world = World::new(&topology(), &TABLE.site, seed);
+    let topology = Topology { one_socket: case.player, ..topology() };
+    let mut world = World::new(&topology, &TABLE.site, seed);
     for (step, number) in case.steps.iter().zip(1..) {
         run_step(&mut world, step).with_context(|| format!("seed {seed}, step {number}"))?;
     }
@@ -185,8 +189,9 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
         Step::Close { nodes, error } => {
             let why = error.as_ref().and_then(Failure::error);
             let why = why.unwrap_or_else(|| Error::new(Reason::Unreachable, "reset"));
-            for node in nodes {
-                let id = world.node(*node).stream.take().context("it has no stream")?;
+            let open = Vec::from_iter(nodes.iter().filter_map(|it| world.node(*it).stream.take()));
+            ensure!(!open.is_empty(), "none has a stream");
+            for id in open {
                 world.dispatcher.handle_closed(world.now, id, why.clone());
             }
         }
@@ -195,10 +200,14 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
             let expected = error.as_ref().and_then(Failure::error);
             check_outcome(world, call, state, expected.as_ref(), *placement)?;
         }
-        Step::Streams { nodes } => {
+        Step::Streams { nodes, count } => {
             let open = world.nodes.iter().filter(|(_, it)| it.stream.is_some() && it.has_opened);
             let open: Vec<_> = open.map(|(node, _)| *node).collect();
-            ensure!(open == *nodes, "these are open: {open:?}");
+            let is_right = open.len() == count.unwrap_or(nodes.len());
+            ensure!(
+                is_right && open.iter().all(|it| nodes.contains(it)),
+                "these are open: {open:?}"
+            );
         }
         Step::Demand { nodes, calls } => {
             let demand: u64 = nodes.iter().map(|node| world.node(*node).demand).sum();

@@ -13,6 +13,7 @@ mod links;
 mod mistake;
 mod outbox;
 mod pending;
+mod seat;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -171,6 +172,7 @@ impl Dispatcher {
             return;
         }
         let ended = self.links.close(now, id.node);
+        self.links.put_off(id.node, Duration::from_millis(error.retry_after_ms.into()));
         // A batch that a node could not read says nothing about the calls that wait.
         let is_bad_batch = ended.is_some()
             && matches!(error.reason(), Reason::Malformed | Reason::RequestTooLarge);
@@ -231,7 +233,8 @@ impl Dispatcher {
         for node in self.links.in_reach().collect::<Vec<_>>() {
             self.check_stream(now, node, own_pause, is_lenient);
         }
-        self.links.maintain(now, own_pause);
+        let surplus = self.links.maintain(now, own_pause);
+        self.on_streams_ended(now, surplus);
         while self.parked.pop_front_if(|(_, id)| self.calls.get(*id).is_none()).is_some() {}
         if !self.parked.is_empty() {
             self.ticks.note_busy(now);

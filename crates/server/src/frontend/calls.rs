@@ -1,19 +1,22 @@
 //! Runs each HTTP/2 request in a task that can be cut off without its connection, which a proxy
 //! may share among many users.
 
+use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, abortable};
+
+use crate::doors::Home;
 
 tokio::task_local! {
     static CALL: AbortHandle;
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Executor;
+#[derive(Clone)]
+pub(super) struct Executor(pub(super) Home);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, call: F) {
         let (call, handle) = abortable(call);
-        tokio::spawn(CALL.scope(handle, call));
+        self.0.spawn(CALL.scope(handle, call).map(drop));
     }
 }
 

@@ -1,24 +1,28 @@
-//! What is known of one client's connection, and the limit on how many may be authenticated.
+//! What is known of one client's connection.
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use edgeward_api::{Error, Reason};
+use edgeward_api::{Access, Error, Reason};
 use edgeward_node::Catalog;
 use edgeward_topology::NodeId;
 use futures_util::future::AbortHandle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::allowance::{Allowance, Held, Resource};
 use super::backlog::Backlog;
 use super::calls;
 use super::inflow::Inflow;
 use super::intake::Intake;
+use super::places::{Place, Places, Rank};
 use super::quota::Quota;
 use super::token::Token;
 use crate::NodeHandle;
-use crate::listener::{ACCEPTS_PER_TURN, Counted, Throttle};
+use crate::doors::Home;
+use crate::listener::ACCEPTS_PER_TURN;
 use crate::unauthenticated::Permit;
 
 /// A connection is closed between one and two of these after its token has ended.
@@ -38,6 +42,8 @@ pub(super) struct Connection {
     pub(super) backlog: Arc<Backlog>,
     pub(super) inflow: Arc<Inflow>,
     pub(super) intake: Arc<Intake>,
+    pub(super) home: Home,
+    is_websocket: AtomicBool,
     state: Mutex<State>,
     node_proof: Option<NodeProof>,
     /// The last token that was verified here, with the hash of its text.
@@ -130,13 +136,6 @@ fn is_in_use(token: &Arc<Token>) -> bool {
     Arc::strong_count(token) > 1
 }
 
-/// `--max-connections`, which counts only connections that have shown a valid token.
-#[derive(Clone)]
-pub(super) struct ConnectionLimit {
-    handle: NodeHandle,
-    places: Arc<Semaphore>,
-}
-
 /// See [`Connection::in_turn`].
 pub(super) struct SharedTurns {
     opening: Semaphore,
@@ -150,11 +149,6 @@ impl Default for SharedTurns {
     }
 }
 
-struct Place {
-    _permit: OwnedSemaphorePermit,
-    _counted: Counted,
-}
-
 impl Connection {
     pub(super) fn new(
         permit: Permit,
@@ -163,6 +157,7 @@ impl Connection {
         backlog: Arc<Backlog>,
         inflow: Arc<Inflow>,
         intake: Arc<Intake>,
+        home: Home,
     ) -> Self {
         let (remote, state) = (permit.remote(), Mutex::new(State::Unauthenticated(permit)));
         Self {
@@ -171,6 +166,8 @@ impl Connection {
             backlog,
             inflow,
             intake,
+            home,
+            is_websocket: false.into(),
             state,
             node_proof,
             verified: Mutex::default(),
@@ -178,6 +175,10 @@ impl Connection {
             turns: Semaphore::new(REQUESTS_PER_TURN),
             place_in_line: tokio::sync::Mutex::new(0),
         }
+    }
+
+    pub(super) fn become_websocket(&self) {
+        self.is_websocket.store(true, Relaxed);
     }
 
     /// A certificate is shown once, and its node may have been removed since.
@@ -207,7 +208,7 @@ impl Connection {
     /// Notes that a request had a valid token. If the node has no place for the connection, it
     /// stays unauthenticated, and its deadline still applies. If that token is a player's, the
     /// connection counts against the player's allowance too.
-    pub(super) fn authenticate(&self, limit: &ConnectionLimit, shown: Shown) -> Result<(), Error> {
+    pub(super) fn authenticate(&self, places: &Places, shown: Shown) -> Result<(), Error> {
         let is_player = matches!(shown, Shown::PlayerToken(..));
         let mut state = self.state.lock().expect("no holder panics");
         match &mut *state {
@@ -217,7 +218,10 @@ impl Connection {
                     _ => Holder::Users { tokens: Vec::new(), player: None },
                 };
                 holder.pass_to(shown)?;
-                let _place = limit.take(self.remote)?;
+                let _place = places.take(self.rank(shown), self.remote)?;
+                if !is_player {
+                    self.home.move_in();
+                }
                 permit.release();
                 self.intake.authenticate(!is_player);
                 *state = State::Authenticated { _place, holder };
@@ -229,6 +233,17 @@ impl Connection {
         self.quota.set_players(is_player);
         self.intake.set_trusted(!is_player);
         Ok(())
+    }
+
+    fn rank(&self, shown: Shown) -> Rank {
+        let is_admin = |it: &Token| it.claims().scope().check_keyspace(Access::Admin, None).is_ok();
+        match shown {
+            Shown::PlayerToken(..) => {
+                Rank::Player { is_websocket: self.is_websocket.load(Relaxed) }
+            }
+            Shown::ServerToken(token) if !is_admin(token) => Rank::Server,
+            Shown::ServerToken(_) | Shown::Certificate => Rank::Operator,
+        }
     }
 
     /// Runs the handler of one request. Anybody can send a thousand requests at once that each cost
@@ -336,24 +351,4 @@ impl Connection {
 fn has_ended(token: &Token, handle: &NodeHandle) -> bool {
     // `NotServing` says only that this node cannot trust its clock yet, or has yet to sync a revocation.
     token.check(handle, &handle.catalog()).is_err_and(|error| error.reason() != Reason::NotServing)
-}
-
-impl ConnectionLimit {
-    pub(super) fn new(handle: NodeHandle, max_connections: u32) -> Self {
-        Self { handle, places: Arc::new(Semaphore::new(max_connections as usize)) }
-    }
-
-    fn take(&self, remote: SocketAddr) -> Result<Place, Error> {
-        static WARNINGS: Throttle = Throttle::new();
-        let metrics = self.handle.metrics();
-        let Ok(_permit) = self.places.clone().try_acquire_owned() else {
-            metrics.refused_clients.inc();
-            if WARNINGS.allows() {
-                tracing::warn!(%remote, "refused a client: --max-connections, memory or open files allow no more");
-            }
-            let message = "this node has all the connections that it takes: try another";
-            return Err(Error::new(Reason::TooManyConnections, message));
-        };
-        Ok(Place { _permit, _counted: Counted::new(&metrics.client_connections) })
-    }
 }

@@ -36,6 +36,7 @@ mod keyspaces;
 mod openapi;
 mod other_nodes;
 mod overview;
+mod places;
 mod player;
 mod quota;
 mod refusal;
@@ -80,14 +81,16 @@ pub(crate) use self::cluster::{
     OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, renew_when_due,
 };
 pub use self::cluster::{proposed_host, settled_host};
-use self::connection::{Connection, ConnectionLimit, NodeProof, SharedTurns};
+use self::connection::{Connection, NodeProof, SharedTurns};
 use self::gate::Gate;
 use self::head::Head;
 pub(crate) use self::inflow::Inflow;
 use self::intake::{Intake, Intakes, Socket};
 use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
+use self::places::Places;
 use self::quota::{Pools, Quota};
+use crate::doors::Home;
 use crate::listener::Throttle;
 use crate::metrics::Names;
 use crate::tls::Tls;
@@ -169,8 +172,8 @@ impl Frontend {
             .route(monitor::NAMED_METRICS_PATH, named_metrics)
             .merge(grpc)
             .fallback(refusal::no_such_route);
-        let limit = ConnectionLimit::new(handle.clone(), max_connections.min(memory.connections()));
-        let gate = Gate::new(handle.clone(), keys, limit, is_plaintext);
+        let places = Places::new(handle.clone(), max_connections, memory);
+        let gate = Gate::new(handle.clone(), keys, places, is_plaintext);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()))
@@ -208,7 +211,7 @@ impl Frontend {
         permit: Permit,
     ) {
         let (stream, inflow) = Inflow::of(stream);
-        self.serve_secured(stream, inflow, permit).await;
+        self.serve_secured(stream, inflow, permit, Home::default()).await;
     }
 
     /// Likewise, for a stream that lies on top of the socket that `inflow` follows.
@@ -217,6 +220,7 @@ impl Frontend {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         inflow: Arc<Inflow>,
         permit: Permit,
+        home: Home,
     ) {
         let intake = Intake::new(&self.intakes);
         let (intermission, reader) = (self.handle.intermission().clone(), intake.clone());
@@ -226,7 +230,7 @@ impl Frontend {
                     intermission.on_input(read.len());
                 }
             });
-        let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
+        let (quota, backlog) = (Quota::new(self.pools.clone()), Backlog::new(&self.backlogs));
         let connection = Arc::new(Connection::new(
             permit.clone(),
             self.node_proof,
@@ -234,36 +238,13 @@ impl Frontend {
             backlog,
             inflow,
             intake,
+            home,
         ));
-        let (connection, remote) =
-            (scopeguard::guard(connection, |it| it.close()), permit.remote());
-        let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);
-        let routes = check_origin.layer(self.router.clone());
-        let (upgrades, mut upgraded) = mpsc::channel::<websocket::Upgrade>(1);
-        let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            if request.uri().path() == websocket::PATH {
-                request.extensions_mut().insert(upgrades.clone());
-            }
-            handle(request, routes.clone(), Arc::clone(&connection), self.turns.clone())
-        });
-        let builder = http_settings();
-        let http = async {
-            let mut serving =
-                pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-            tokio::select! {
-                biased;
-                ended = &mut serving => return ended,
-                () = self.handle.stopping() => {}
-                () = permit.overdue() => {}
-            }
-            serving.as_mut().graceful_shutdown();
-            serving.await
-        };
+        let connection = scopeguard::guard(connection, |it| it.close());
         let serving = async {
-            http.await.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
-            if let Ok(upgrade) = upgraded.try_recv() {
+            // Boxed, so that a connection carries the state of only one of its protocols.
+            if let Some(upgrade) = Box::pin(self.serve_http(stream, &connection, &permit)).await {
                 let router = self.router.clone();
-                // Boxed, so that other connections do not carry its state.
                 Box::pin(websocket::serve(upgrade, router, &connection, &permit, &self.handle))
                     .await;
             }
@@ -280,6 +261,44 @@ impl Frontend {
             () = stopped => {}
             () = connection.outlived_token(&self.handle) => {}
         }
+    }
+
+    /// Ends with the connection, or with a request that makes it a WebSocket.
+    async fn serve_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        connection: &Arc<Connection>,
+        permit: &Permit,
+    ) -> Option<websocket::Upgrade> {
+        let origins = self.origins.clone();
+        let check_origin = axum::middleware::from_fn_with_state(origins, cors::check_origin);
+        let routes = check_origin.layer(self.router.clone());
+        let (upgrades, mut upgraded) = mpsc::channel::<websocket::Upgrade>(1);
+        let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
+            if request.uri().path() == websocket::PATH {
+                request.extensions_mut().insert(upgrades.clone());
+            }
+            handle(request, routes.clone(), connection.clone(), self.turns.clone())
+        });
+        let builder = http_settings(connection.home.clone());
+        let mut serving =
+            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        let ended = tokio::select! {
+            biased;
+            ended = &mut serving => Some(ended),
+            () = self.handle.stopping() => None,
+            () = permit.overdue() => None,
+        };
+        let ended = match ended {
+            Some(ended) => ended,
+            None => {
+                serving.as_mut().graceful_shutdown();
+                serving.await
+            }
+        };
+        let remote = connection.remote;
+        ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
+        upgraded.try_recv().ok()
     }
 }
 
@@ -302,8 +321,8 @@ async fn held_too_much(connection: &Connection) {
     }
 }
 
-fn http_settings() -> auto::Builder<calls::Executor> {
-    let mut builder = auto::Builder::new(calls::Executor);
+fn http_settings(home: Home) -> auto::Builder<calls::Executor> {
+    let mut builder = auto::Builder::new(calls::Executor(home));
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -197,7 +197,8 @@ namespace Edgeward.Dispatch
             {
                 if (link.Stream != null) Check(now, link, ownPauseMs, isLenient);
             }
-            _links.Maintain(now, ownPauseMs);
+            List<NodeStream> surplus = _links.Maintain(now, ownPauseMs);
+            if (surplus.Count > 0) OnStreamsEnded(surplus);
             _tickAt = now + (_calls.Count > _watches ? BusyTickMs : IdleTickMs);
         }
 

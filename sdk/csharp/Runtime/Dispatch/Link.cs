@@ -25,9 +25,9 @@ namespace Edgeward.Dispatch
     internal sealed class Link : IConnectionListener
     {
         public const int HandshakeRoundTrips = 3;
+        public const double FirstReconnectMs = 20;
 
         private const double ConnectTimeoutMs = 3000;
-        private const double FirstReconnectMs = 20;
         private const double MaxReconnectMs = 500;
 
         private readonly IEventLoop _loop;
@@ -37,7 +37,6 @@ namespace Edgeward.Dispatch
 
         /// <summary>When it began to open, or when it is to be opened again.</summary>
         private double _since = double.NegativeInfinity;
-        private int _failures;
 
         public Link(Node node, IEventLoop loop, ILinkOwner owner, Random random)
         {
@@ -64,21 +63,23 @@ namespace Edgeward.Dispatch
 
         public bool IsOpening => _connection != null && Stream == null;
 
-        public bool HasFailed => _failures > 0;
+        /// <summary>How many connections have failed in a row.</summary>
+        public int Failures { get; set; }
 
-        /// <summary>Opens the connection if that is due, or gives up on one that is taking too long.</summary>
-        public void Maintain(double now, double ownPauseMs)
+        public bool IsDue(double now) => _connection == null && now >= _since;
+
+        public void Open(double now)
         {
-            if (_connection == null && now >= _since)
-            {
-                _since = now;
-                _connection = _loop.Open(Node.Url, _owner.Hello, this);
-            }
-            else if (IsOpening)
-            {
-                _since = Math.Min(now, _since + ownPauseMs);
-                if (now - _since >= ConnectTimeoutMs) OnClosed("it did not answer");
-            }
+            _since = now;
+            _connection = _loop.Open(Node.Url, _owner.Hello, this);
+        }
+
+        /// <summary>Gives up on a connection that is taking too long to open.</summary>
+        public void CheckOpening(double now, double ownPauseMs)
+        {
+            if (!IsOpening) return;
+            _since = Math.Min(now, _since + ownPauseMs);
+            if (now - _since >= ConnectTimeoutMs) OnClosed("it did not answer");
         }
 
         /// <summary>Closes it as if it had never been opened, and returns its stream if it had one.</summary>
@@ -89,17 +90,17 @@ namespace Edgeward.Dispatch
             _connection = null;
             Stream = null;
             _since = double.NegativeInfinity;
-            _failures = 0;
+            Failures = 0;
             return stream;
         }
 
         /// <summary>Ends a connection that has failed. The pause before the next grows with each failure.</summary>
         public void Fail(Failure why)
         {
-            int failures = _failures;
+            int failures = Failures;
             NodeStream stream = Reset();
-            _since = _loop.Now + _random.Jitter(Math.Min(FirstReconnectMs * Math.Pow(2, failures), MaxReconnectMs));
-            _failures = failures + 1;
+            _since = _loop.Now + why.RetryAfterMs + _random.Jitter(Math.Min(FirstReconnectMs * Math.Pow(2, failures), MaxReconnectMs));
+            Failures = failures + 1;
             _owner.OnClosed(stream, why);
         }
 
@@ -132,7 +133,7 @@ namespace Edgeward.Dispatch
             double measuredMs = (now - _since) / (2 * HandshakeRoundTrips);
             Stream = new NodeStream(Node, _connection, new Keepalive(now, Math.Max(RoundTripMs, measuredMs)), _owner.Timers);
             Stream.Advise(first);
-            _failures = 0;
+            Failures = 0;
             _owner.OnOpened();
         }
     }

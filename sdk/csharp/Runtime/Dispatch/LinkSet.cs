@@ -16,6 +16,15 @@ namespace Edgeward.Dispatch
         /// <summary>How long a tier has to give a stream, beyond its round trips, before the next is tried too.</summary>
         private const double TierPatienceMs = 100;
 
+        /// <summary>How long a node has to give a player a stream before another is dialled too.</summary>
+        private const double SeatPatienceMs = 500;
+        private const double LongestDialGapMs = 2000;
+
+        /// <summary>A player passes over a tier in which so many nodes have yet to answer.</summary>
+        private const int MostOpening = 2;
+
+        private static readonly List<NodeStream> NoStreams = new List<NodeStream>();
+
         private readonly Func<Node, Link> _createLink;
         private readonly Random _random;
         private Dictionary<int, Link> _links = new Dictionary<int, Link>();
@@ -27,6 +36,14 @@ namespace Edgeward.Dispatch
         /// <summary>How many tiers should have streams, and since when.</summary>
         private int _reach = HomeTiers;
         private double _reachedAt;
+
+        /// <summary>All tiers are in a player's reach, but one node has a stream.</summary>
+        private bool _isPlayer;
+
+        /// <summary>A player's dials since it last had a node of its own zone, the last one's time, and the gap after it.</summary>
+        private int _dials;
+        private double _dialledAt;
+        private double _dialGapMs;
 
         /// <summary>A site's partitions are led from few nodes, so this is the best guess for a new partition.</summary>
         private int? _siteLeader;
@@ -75,6 +92,7 @@ namespace Edgeward.Dispatch
             {
                 addTier(zone, zone.Nodes.OrderBy(node => isKept(node) ? -1 : _random.NextDouble()).Take(NodesPerFarZone));
             }
+            _isPlayer = topology.OneSocket;
             SetReach(now, Math.Min(_reach, _tiers.Count));
             return Reset(old.Values.Except(InReach));
         }
@@ -84,6 +102,7 @@ namespace Edgeward.Dispatch
         {
             SetReach(now, HomeTiers);
             _siteLeader = null;
+            _dials = 0;
             return Reset(_links.Values);
         }
 
@@ -143,11 +162,19 @@ namespace Edgeward.Dispatch
             return best?.Stream;
         }
 
-        /// <summary>Opens what is due. The client itself was not running for the last <paramref name="ownPauseMs"/>.</summary>
-        public void Maintain(double now, double ownPauseMs)
+        /// <summary>
+        /// Opens what is due, and returns the streams that it has ended. The client itself was not running for the last <paramref name="ownPauseMs"/>.
+        /// </summary>
+        public List<NodeStream> Maintain(double now, double ownPauseMs)
         {
+            foreach (Link link in InReach) link.CheckOpening(now, ownPauseMs);
+            if (_isPlayer) return KeepOne(now);
             AdjustReach(now);
-            foreach (Link link in InReach) link.Maintain(now, ownPauseMs);
+            foreach (Link link in InReach)
+            {
+                if (link.IsDue(now)) link.Open(now);
+            }
+            return NoStreams;
         }
 
         /// <summary>Each flaw outweighs all later ones together.</summary>
@@ -165,11 +192,42 @@ namespace Edgeward.Dispatch
 
         private bool IsHome(int node) => _links.TryGetValue(node, out Link link) && link.Tier < HomeTiers;
 
+        /// <summary>Keeps the nearest usable stream, and looks for another while that is not in the client's zone.</summary>
+        private List<NodeStream> KeepOne(double now)
+        {
+            Link kept = Array.Find(InReach, link => link.IsUsable);
+            int wanted = kept == null ? _tiers.Count : kept.Tier < HomeTiers ? 0 : HomeTiers;
+            List<NodeStream> ended = NoStreams;
+            foreach (Link link in InReach)
+            {
+                if (link.Tier < wanted || link == kept) continue;
+                NodeStream stream = link.IsOpening || link.IsUsable || link.Stream?.IsIdle == true ? link.Reset() : null;
+                if (stream != null) ended = new List<NodeStream>(ended) { stream };
+                link.Failures = 0;
+            }
+            if (wanted == 0) _dials = 0;
+            else DialOne(now, _tiers.GetRange(0, wanted));
+            return ended;
+        }
+
+        /// <summary>A whole crowd looks at once when its node dies, so each dials one at a time, ever more slowly.</summary>
+        private void DialOne(double now, List<Link[]> tiers)
+        {
+            double patienceMs = tiers.Any(tier => tier.Any(link => link.IsOpening)) ? SeatPatienceMs : 0;
+            if (_dials > 0 && now - _dialledAt < Math.Max(_dialGapMs, patienceMs)) return;
+            Link next = tiers.Where(tier => tier.Count(link => link.IsOpening) < MostOpening).SelectMany(tier => tier).Where(link => link.IsDue(now))
+                .OrderBy(link => link.Failures).ThenBy(link => link.Tier + _random.NextDouble()).FirstOrDefault();
+            if (next == null) return;
+            _dialGapMs = _random.Jitter(Math.Min(Link.FirstReconnectMs * Math.Pow(2, _dials++), LongestDialGapMs));
+            _dialledAt = now;
+            next.Open(now);
+        }
+
         private void SetReach(double now, int reach)
         {
-            _reach = reach;
+            _reach = _isPlayer ? _tiers.Count : reach;
             _reachedAt = now;
-            InReach = _tiers.Take(reach).SelectMany(tier => tier).ToArray();
+            InReach = _tiers.Take(_reach).SelectMany(tier => tier).ToArray();
         }
 
         /// <summary>Reaches further out, or less far, as the nearer tiers allow.</summary>
@@ -180,7 +238,7 @@ namespace Edgeward.Dispatch
             if (nearest == null)
             {
                 double patienceMs = TierPatienceMs + Link.HandshakeRoundTrips * (InReach.LastOrDefault()?.RoundTripMs ?? 0);
-                bool isHopeless = InReach.All(link => link.HasFailed) || now - _reachedAt >= patienceMs;
+                bool isHopeless = InReach.All(link => link.Failures > 0) || now - _reachedAt >= patienceMs;
                 if (isHopeless && _reach < _tiers.Count) SetReach(now, _reach + 1);
             }
             else if (_reach > Math.Max(HomeTiers, nearest.Tier + 1) && last.All(link => link.Stream == null || link.Stream.IsIdle))

@@ -185,7 +185,10 @@ namespace Edgeward.Net
             IReadOnlyList<Json> zones = json["zones"].Items;
             if (zones.Count == 0) throw new FormatException("The answer is not a topology.");
             FollowDetour(zones, source);
-            return new Topology(json["catalog_version"].Integer, zones.Select(ReadZone).ToList(), (int)json["node"].Integer, source);
+
+            // With a detour only one node can be reached, and there is no time to search for it.
+            bool oneSocket = json["one_socket"].Boolean && _detourSeed == null;
+            return new Topology(json["catalog_version"].Integer, zones.Select(ReadZone).ToList(), (int)json["node"].Integer, source, oneSocket);
         }
 
         /// <summary>The seed that answered last is used, and takes another node's place if its own has been removed.</summary>

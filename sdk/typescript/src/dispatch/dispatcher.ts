@@ -162,7 +162,8 @@ export class Dispatcher {
     if (mayRunTimers) for (const call of this.#timers.takeDue(now)) this.#onTimer(now, call);
     const isLenient = now < this.#linkSlowUntil || this.#links.isZoneStarved(now);
     for (const stream of this.#links.streams) this.#check(now, stream, ownPauseMs, isLenient);
-    this.#links.maintain(now, ownPauseMs);
+    const surplus = this.#links.maintain(now, ownPauseMs);
+    if (surplus.length > 0) this.#onStreamsEnded(now, surplus);
   }
 
   /** A lost leader's successor has elections to win, so a backlog is left to the nearest nodes. */

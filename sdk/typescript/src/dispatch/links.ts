@@ -19,6 +19,11 @@ const MAX_RECONNECT_MS = 500;
 /** How long a tier has to give a stream, beyond its round trips, before the next is tried too. */
 const TIER_PATIENCE_MS = 100;
 const HANDSHAKE_ROUND_TRIPS = 3;
+/** How long a node has to give a player a stream before another is dialled too. */
+const SEAT_PATIENCE_MS = 500;
+const LONGEST_DIAL_GAP_MS = 2000;
+/** A player passes over a tier in which so many nodes have yet to answer. */
+const MOST_OPENING = 2;
 
 /** What the links need from the dispatcher, and tell it. */
 export interface Owner {
@@ -46,8 +51,12 @@ interface Tier {
   readonly roundTripMs: number;
 }
 
+/** A player's dials since it last had a node of its own zone, the last one's time, and the gap after it. */
+const SEATED = { dials: 0, at: -Infinity, gapMs: 0 };
+
 const standingOf = (link: Link) => link.stream?.standing ?? Standing.Unreachable;
 const isUsable = (link: Link) => standingOf(link) <= Standing.Slow;
+const isOpening = (link: Link) => link.socket !== undefined && !link.stream;
 
 export class Links {
   readonly #platform: Platform;
@@ -59,6 +68,8 @@ export class Links {
   #reach = HOME_TIERS;
   #inReach: readonly Link[] = [];
   #reachedAt = 0;
+  /** Only a player has one. All tiers are then in its reach, but one node has a stream. */
+  #seat: typeof SEATED | undefined;
   #siteLeader: number | undefined;
   /** All of them, in reach or not. */
   #nodes: Topology["nodes"] = new Map();
@@ -84,6 +95,7 @@ export class Links {
       });
       return { links, roundTripMs };
     });
+    this.#seat = topology.oneSocket ? (this.#seat ?? SEATED) : undefined;
     this.#setReach(Math.min(this.#reach, tiers.length));
     this.#reachedAt = now;
     const inReach = new Set(this.#inReach);
@@ -92,6 +104,7 @@ export class Links {
 
   /** Ends every connection, to be opened again at once, and gives the streams among them. */
   closeAll(now: number): Stream[] {
+    this.#seat &&= SEATED;
     this.#setReach(HOME_TIERS);
     this.#reachedAt = now;
     this.#siteLeader = undefined;
@@ -104,7 +117,7 @@ export class Links {
     const { failures } = link;
     const [stream] = this.#rest(now, link);
     const pauseMs = Math.min(FIRST_RECONNECT_MS * 2 ** failures, MAX_RECONNECT_MS);
-    link.since = now + jitter(this.#platform, pauseMs);
+    link.since = now + (why.retryAfterMs ?? 0) + jitter(this.#platform, pauseMs);
     link.failures = failures + 1;
     this.#owner.onClosed(stream, why);
   }
@@ -124,7 +137,7 @@ export class Links {
   /** Whether a node is usable, and the others that calls might go to are open or have failed. */
   get isSettled(): boolean {
     const links = this.#inReach;
-    return links.some(isUsable) && !links.some((link) => link.socket && !link.stream);
+    return links.some(isUsable) && !links.some(isOpening);
   }
 
   /** A site's partitions are led from few nodes, so this is the best guess for a new partition. */
@@ -190,23 +203,57 @@ export class Links {
     return best;
   }
 
-  /** Opens what is due. The client itself was not running for the last `ownPauseMs`. */
-  maintain(now: number, ownPauseMs: number): void {
-    this.#adjustReach(now);
-    for (const link of this.#inReach) {
-      if (!link.socket) {
-        if (now >= link.since) this.#open(now, link);
-      } else if (!link.stream) {
-        link.since = Math.min(now, link.since + ownPauseMs);
-        if (now - link.since < CONNECT_TIMEOUT_MS) continue;
-        this.close(now, link.node.id, retryable("unreachable", `${link.node.url} did not answer`));
-      }
+  /**
+   * Opens what is due, and gives the streams that it has ended. The client itself was not running for
+   * the last `ownPauseMs`.
+   */
+  maintain(now: number, ownPauseMs: number): Stream[] {
+    for (const link of this.#inReach.filter(isOpening)) {
+      link.since = Math.min(now, link.since + ownPauseMs);
+      if (now - link.since < CONNECT_TIMEOUT_MS) continue;
+      this.close(now, link.node.id, retryable("unreachable", `${link.node.url} did not answer`));
     }
+    if (this.#seat) return this.#keepOne(now);
+    this.#adjustReach(now);
+    for (const link of this.#inReach) if (!link.socket && now >= link.since) this.#open(now, link);
+    return [];
+  }
+
+  /** Keeps the nearest usable stream, and looks for another while that is not in the client's zone. */
+  #keepOne(now: number): Stream[] {
+    const kept = this.#inReach.find(isUsable);
+    const wanted = !kept ? Infinity : kept.tier < HOME_TIERS ? 0 : HOME_TIERS;
+    const ended: Stream[] = [];
+    for (const link of this.#inReach) {
+      if (link.tier < wanted || link === kept) continue;
+      const isSurplus = isOpening(link) || isUsable(link) || link.stream?.isIdle;
+      if (isSurplus) ended.push(...this.#rest(now, link));
+      link.failures = 0;
+    }
+    if (wanted === 0) this.#seat = SEATED;
+    else this.#dialOne(now, this.#tiers.slice(0, wanted));
+    return ended;
+  }
+
+  /** A whole crowd looks at once when its node dies, so each dials one at a time, ever more slowly. */
+  #dialOne(now: number, tiers: readonly Tier[]): void {
+    const { dials, at, gapMs } = this.#seat!;
+    const patienceMs = tiers.some((tier) => tier.links.some(isOpening)) ? SEAT_PATIENCE_MS : 0;
+    if (now - at < Math.max(gapMs, patienceMs)) return;
+    const [first] = tiers
+      .flatMap(({ links }) => (links.filter(isOpening).length < MOST_OPENING ? links : []))
+      .filter((link) => !link.socket && now >= link.since)
+      .map((link) => ({ link, lot: link.tier + this.#platform.random() }))
+      .sort((a, b) => a.link.failures - b.link.failures || a.lot - b.lot);
+    if (!first) return;
+    const longestMs = Math.min(FIRST_RECONNECT_MS * 2 ** dials, LONGEST_DIAL_GAP_MS);
+    this.#seat = { dials: dials + 1, at: now, gapMs: jitter(this.#platform, longestMs) };
+    this.#open(now, first.link);
   }
 
   #setReach(reach: number): void {
-    this.#reach = reach;
-    this.#inReach = this.#tiers.slice(0, reach).flatMap((tier) => tier.links);
+    this.#reach = this.#seat ? this.#tiers.length : reach;
+    this.#inReach = this.#tiers.slice(0, this.#reach).flatMap((tier) => tier.links);
   }
 
   /** Reaches further out, or less far, as the nearer tiers allow. */

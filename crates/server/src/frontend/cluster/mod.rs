@@ -71,14 +71,15 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetTopologyRequest>,
     ) -> Answer<api::Topology> {
-        let handle = &Caller::provisional(&request)?.handle;
+        let caller = Caller::provisional(&request)?;
+        let (handle, one_socket) = (&caller.handle, caller.player().is_some());
         if handle.status().is_some_and(|it| it.is_cut_off()) {
             tokio::time::sleep(CUT_OFF_HANDICAP).await;
         }
         let catalog = handle.catalog();
         // A client takes the node that answers for its neighbour.
         check_not_removed(&catalog, handle.me())?;
-        Ok(Response::new(topology(&catalog, handle.me())))
+        Ok(Response::new(api::Topology { one_socket, ..topology(&catalog, handle.me()) }))
     }
 
     async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
@@ -384,5 +385,6 @@ fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
         zones: topology.zones().iter().map(zone).collect(),
         node: number(me),
         directory_partitions: topology.file().directory_partitions.into(),
+        one_socket: false,
     }
 }

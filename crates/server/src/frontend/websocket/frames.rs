@@ -6,16 +6,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_api::{Error, MAX_REQUEST_BYTES, Reason};
-use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt};
 
 use super::meter::{MAX_BYTES_BEFORE_HELLO, Meter};
 use crate::frontend::allowance::Allowance;
 use crate::frontend::backlog::Backlog;
 use crate::frontend::refusal::too_large;
 use crate::frontend::upload::Partial;
+use crate::read_ahead::ReadAhead;
 
 /// It has room for the longest token.
 const MAX_HELLO_BYTES: usize = 16 << 10;
+const READ_BYTES: usize = 8 << 10;
 const MAX_CONTROL_BYTES: u64 = 125;
 
 const CONTINUATION: u8 = 0;
@@ -36,7 +38,7 @@ pub(super) enum Received {
 type Read<T> = Result<T, Option<Error>>;
 
 pub(super) struct Frames<R> {
-    input: BufReader<Meter<R>>,
+    input: ReadAhead<Meter<R>>,
     backlog: Arc<Backlog>,
     player: Option<Allowance>,
     max_message_bytes: usize,
@@ -54,7 +56,7 @@ struct Header {
 impl<R: AsyncRead + Unpin> Frames<R> {
     /// For a client that has shown no token.
     pub(super) fn new(input: R, backlog: Arc<Backlog>) -> Self {
-        let input = BufReader::new(Meter::new(input));
+        let input = ReadAhead::new(READ_BYTES, Meter::new(input));
         Self { input, backlog, player: None, max_message_bytes: MAX_HELLO_BYTES, message: None }
     }
 

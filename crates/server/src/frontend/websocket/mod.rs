@@ -39,6 +39,7 @@ pub(super) async fn serve(
 ) {
     let Ok((io, encoding)) = upgrade.finish().await else { return };
     let (mut reader, mut writer) = socket::split(TokioIo::new(io), encoding, &connection.intake);
+    connection.become_websocket();
     let converse = async {
         let hello = tokio::select! {
             biased;
@@ -46,13 +47,14 @@ pub(super) async fn serve(
             () = permit.overdue() => return Err(no_hello().into()),
             () = handle.stopping() => return Err(Ending::NodeStopping),
         };
-        let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
+        let (calls, replies) = Box::pin(grpc::open(router, connection.clone(), &hello)).await?;
         writer.set_in_parts(hello.in_parts);
         reader.authenticate(&connection.intake, replies.allowance().cloned());
+        drop(hello);
         Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
     };
     let (Ok(ending) | Err(ending)) = converse.await;
-    socket::close(reader, writer, ending).await;
+    Box::pin(socket::close(reader, writer, ending)).await;
 }
 
 async fn read_hello(reader: &mut Reader, writer: &mut Writer) -> Result<StreamHello, Ending> {
