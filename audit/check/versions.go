@@ -63,7 +63,7 @@ func (j *judge) versions() {
 			owners[version] = w
 		}
 	}
-	for _, attempt := range j.Attempts {
+	for _, attempt := range slices.Concat(j.Attempts, j.NearbyReads) {
 		if get := attempt.Reply.GetGet(); get != nil {
 			see(get.Version, attempt.Call.GetGet().Key, get.Item.GetValue(), attempt)
 			if get.Item != nil {
@@ -84,13 +84,14 @@ func readAt(a *record.Attempt) (version uint64, isRead bool) {
 	return max(get.GetVersion(), scan.GetVersion(), count.GetVersion()), get != nil || scan != nil || count != nil
 }
 
-func (j *judge) versionsNeverGoBack() {
-	type sighting struct {
-		start, end time.Duration
-		version    uint64
-		source     any
-	}
-	var byStart []sighting
+// sighting is a linearizable read or a write, with the version that it was told.
+type sighting struct {
+	start, end time.Duration
+	version    uint64
+	source     any
+}
+
+func (j *judge) sightings() (byStart []sighting) {
 	for _, a := range j.Attempts {
 		if version, isRead := readAt(a); isRead {
 			byStart = append(byStart, sighting{a.Start, a.End, version, a})
@@ -101,6 +102,11 @@ func (j *judge) versionsNeverGoBack() {
 			byStart = append(byStart, sighting{w.start, w.acknowledged, w.result.Version, w.attempts})
 		}
 	}
+	return byStart
+}
+
+func (j *judge) versionsNeverGoBack() {
+	byStart := j.sightings()
 	byEnd := slices.Clone(byStart)
 	slices.SortFunc(byStart, func(a, b sighting) int { return cmp.Compare(a.start, b.start) })
 	slices.SortFunc(byEnd, func(a, b sighting) int { return cmp.Compare(a.end, b.end) })

@@ -165,6 +165,7 @@ A promise is *kept* if the audit's rows beside it were, and no known issue break
 | P155 | T: `named_nodes_form_a_cluster_on_debian_and_outlast_their_names`, `one_forwarded_port_is_enough_if_the_authority_vouches_for_it` |
 | P156 | T: `watching` |
 | P161 | T: `trades`, for the token; the rest only in the simulator and in `crates/store/tests` |
+| P171 | A: No answer is older than it says; T: `nearby`, `seeds_with_reads_from_nearby_keep_every_promise` |
 | P170 | A: A feed has every change, in order (`feeds`); T: `recovery::feeds` |
 
 ## By subject

@@ -37,9 +37,16 @@ func encodeMessage(buffer []byte, request *pb.Call) ([]byte, error) {
 	return buffer, nil
 }
 
-func encodeGet(buffer []byte, p Partition, key string) ([]byte, error) {
+func encodeGet(buffer []byte, p Partition, key string, within bounds) ([]byte, error) {
 	buffer, start := beginRequest(buffer, callGet, p)
-	return endMessage(appendBytes(buffer, 3, key), start), checkKeyspace(p)
+	buffer = appendBytes(buffer, 3, key)
+	if within.maxAgeMs != nil {
+		buffer = appendVarint(buffer, 4, uint64(*within.maxAgeMs))
+	}
+	if within.atLeast != nil {
+		buffer = appendVarint(buffer, 5, *within.atLeast)
+	}
+	return endMessage(buffer, start), checkKeyspace(p)
 }
 
 func encodeTransact(buffer []byte, p Partition, id RequestID, t Transaction) ([]byte, error) {

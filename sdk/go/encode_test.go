@@ -48,7 +48,7 @@ func TestNestedLengthsAreRightAtEverySizeOfTheirPrefix(t *testing.T) {
 			text := strings.Repeat("x", size)
 			encoded, err := encodeTransact(nil, p, "", Do(Put("", []byte(text)), Get("")))
 			expectCall(t, encoded, err, fmt.Sprintf(`transact {keyspace: "k" partition: "p" actions: [{put {value: %q}}, {get {}}]}`, text))
-			encoded, err = encodeGet(nil, p, text)
+			encoded, err = encodeGet(nil, p, text, bounds{})
 			expectCall(t, encoded, err, fmt.Sprintf(`get {keyspace: "k" partition: "p" key: %q}`, text))
 		}
 	}

@@ -33,6 +33,9 @@ type Lookup struct {
 	Found bool
 	// AsOf is the partition's version.
 	AsOf uint64
+	// Age is zero unless the read was [Nearby]. It has every write that was acknowledged this long
+	// before the call, or earlier.
+	Age time.Duration
 }
 
 // Range selects keys. Its zero value selects them all.
@@ -61,6 +64,8 @@ type Page struct {
 	AsOf uint64
 	// Next is the Start of the next page, or its End in a reverse scan. It is empty after the last.
 	Next string
+	// Age is as in a [Lookup].
+	Age time.Duration
 }
 
 // Keyspace is the name of the partition's keyspace.
@@ -73,27 +78,35 @@ func (p Partition) String() string { return p.keyspace + "/" + p.name }
 
 // Get reads one key. A key that is not there is no error, and nor is a partition that is not.
 func (p Partition) Get(ctx context.Context, key string) (Lookup, error) {
-	reply, err := p.callWith(ctx, kindRead, "", func(buffer []byte) ([]byte, error) { return encodeGet(buffer, p, key) })
+	return p.get(ctx, key, bounds{})
+}
+
+func (p Partition) get(ctx context.Context, key string, within bounds) (Lookup, error) {
+	reply, err := p.callWith(ctx, kindRead, "", func(buffer []byte) ([]byte, error) { return encodeGet(buffer, p, key, within) })
 	got := reply.GetGet()
-	return Lookup{Item: itemFrom(got.GetItem()), Found: got.GetItem() != nil, AsOf: got.GetVersion()}, err
+	return Lookup{Item: itemFrom(got.GetItem()), Found: got.GetItem() != nil, AsOf: got.GetVersion(), Age: ageFrom(got.GetAgeMs())}, err
 }
 
 // ScanPage reads the first page of a range.
 func (p Partition) ScanPage(ctx context.Context, keys Range) (Page, error) {
-	return pageFrom(p.call(ctx, kindRead, "", p.scanRequest(keys)))
+	return p.scanPage(ctx, keys, bounds{})
 }
 
-func (p Partition) scanRequest(keys Range) *pb.Call {
+func (p Partition) scanPage(ctx context.Context, keys Range, within bounds) (Page, error) {
+	return pageFrom(p.call(ctx, kindRead, "", p.scanRequest(keys, within)))
+}
+
+func (p Partition) scanRequest(keys Range, within bounds) *pb.Call {
 	scan := &pb.ScanRequest{
 		Keyspace: p.keyspace, Partition: []byte(p.name),
 		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(),
-		Limit: keys.PageSize, Reverse: keys.Reverse,
+		Limit: keys.PageSize, Reverse: keys.Reverse, MaxAgeMs: within.maxAgeMs, AtLeast: within.atLeast,
 	}
 	return &pb.Call{Request: &pb.Call_Scan{Scan: scan}}
 }
 
 func pageFrom(reply *pb.Reply, err error) (Page, error) {
-	page := Page{AsOf: reply.GetScan().GetVersion(), Next: string(reply.GetScan().GetNext())}
+	page := Page{AsOf: reply.GetScan().GetVersion(), Next: string(reply.GetScan().GetNext()), Age: ageFrom(reply.GetScan().GetAgeMs())}
 	for _, item := range reply.GetScan().GetItems() {
 		page.Items = append(page.Items, itemFrom(item))
 	}
@@ -102,9 +115,14 @@ func pageFrom(reply *pb.Reply, err error) (Page, error) {
 
 // Count gives the number of keys in a range. It costs the same however many there are.
 func (p Partition) Count(ctx context.Context, keys Range) (uint64, error) {
+	return p.count(ctx, keys, bounds{})
+}
+
+func (p Partition) count(ctx context.Context, keys Range, within bounds) (uint64, error) {
 	count := &pb.CountRequest{
 		Keyspace: p.keyspace, Partition: []byte(p.name),
 		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(),
+		MaxAgeMs: within.maxAgeMs, AtLeast: within.atLeast,
 	}
 	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Count{Count: count}})
 	return reply.GetCount().GetCount(), err
@@ -113,8 +131,12 @@ func (p Partition) Count(ctx context.Context, keys Range) (uint64, error) {
 // Scan gives a range's keys in order, and ends after the first error. Each page is read when it is
 // needed, so a write may fall between two: [Partition.Snapshot] rules that out.
 func (p Partition) Scan(ctx context.Context, keys Range) iter.Seq2[Item, error] {
+	return p.scan(ctx, keys, bounds{})
+}
+
+func (p Partition) scan(ctx context.Context, keys Range, within bounds) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		for page, err := range p.pages(ctx, keys) {
+		for page, err := range p.pages(ctx, keys, within) {
 			if err != nil {
 				yield(Item{}, err)
 				return
@@ -128,12 +150,15 @@ func (p Partition) Scan(ctx context.Context, keys Range) iter.Seq2[Item, error] 
 	}
 }
 
-func (p Partition) pages(ctx context.Context, keys Range) iter.Seq2[Page, error] {
+func (p Partition) pages(ctx context.Context, keys Range, first bounds) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		for rest := keys; ; {
-			page, err := p.ScanPage(ctx, rest)
+		for rest, within := keys, first; ; {
+			page, err := p.scanPage(ctx, rest, within)
 			if !yield(page, err) || page.Next == "" {
 				return
+			}
+			if within.any() {
+				within.atLeast = &page.AsOf
 			}
 			if rest.Reverse {
 				rest.End = page.Next

@@ -1,9 +1,11 @@
 package edgeward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -57,6 +59,8 @@ const (
 type Snapshot struct {
 	Version uint64
 	Items   map[string][]byte
+	// Age is as in a [Lookup], until an update is applied.
+	Age time.Duration
 }
 
 // Watch gives every change to the keys with a prefix from now on: in order, once, with transactions
@@ -126,26 +130,28 @@ func editFrom(edit *pb.Edit) Edit {
 // Snapshot reads all the keys with a prefix as of one version, however many pages that takes and
 // however busy the partition is.
 func (p Partition) Snapshot(ctx context.Context, prefix string) (*Snapshot, error) {
+	return p.snapshotOnce(ctx, prefix, bounds{})
+}
+
+func (p Partition) snapshotOnce(ctx context.Context, prefix string, within bounds) (*Snapshot, error) {
 	timeout := p.client.timeout
 	if deadline, limited := ctx.Deadline(); limited {
 		timeout = max(time.Until(deadline), 1)
 	}
-	return p.snapshot(ctx, prefix, timeout, func(err error) error { return err })
+	return p.snapshot(ctx, prefix, within, timeout, func(err error) error { return err })
 }
 
 // snapshot makes a call that has failed again, for as long as judge gives nil for its error.
-func (p Partition) snapshot(ctx context.Context, prefix string, timeout time.Duration, judge func(error) error) (*Snapshot, error) {
+func (p Partition) snapshot(ctx context.Context, prefix string, within bounds, timeout time.Duration, judge func(error) error) (*Snapshot, error) {
 	step := func(after *uint64) (Update, error) {
 		return repeat(judge, func() (Update, error) { return p.changes(ctx, timeout, prefix, after) })
 	}
 	snapshot := &Snapshot{Items: map[string][]byte{}}
 	for rest := (Range{Prefix: prefix, PageSize: snapshotPageSize}); ; {
-		// A partition keeps its changes only for a while after somebody has asked for them.
-		if _, err := step(nil); err != nil {
-			return nil, err
-		}
-		page, err := repeat(judge, func() (Page, error) {
-			return pageFrom(p.callPatiently(ctx, kindRead, timeout, p.scanRequest(rest)))
+		page, err := snapshotPage(rest.Start == "", within, step, func(within bounds) (Page, error) {
+			return repeat(judge, func() (Page, error) {
+				return pageFrom(p.callPatiently(ctx, kindRead, timeout, p.scanRequest(rest, within)))
+			})
 		})
 		if err != nil {
 			return nil, err
@@ -154,7 +160,7 @@ func (p Partition) snapshot(ctx context.Context, prefix string, timeout time.Dur
 			snapshot.Items[item.Key] = item.Value
 		}
 		if rest.Start == "" {
-			snapshot.Version = page.AsOf
+			snapshot.Version, snapshot.Age = page.AsOf, page.Age
 		}
 		// Edits set whole values, so replaying those since the last page gives every key its last value.
 		for snapshot.Version < page.AsOf {
@@ -168,6 +174,29 @@ func (p Partition) snapshot(ctx context.Context, prefix string, timeout time.Dur
 			return snapshot, nil
 		}
 	}
+}
+
+// snapshotPage gives the only page from nearby, or else one after whose version the changes are kept.
+// They are only for a while after a mark.
+func snapshotPage(isFirst bool, within bounds, step func(*uint64) (Update, error), read func(bounds) (Page, error)) (Page, error) {
+	if isFirst && within.any() {
+		if page, err := read(within); err != nil || page.Next == "" {
+			return page, err
+		}
+	}
+	// The first page is asked for at once, and again only if a write came between the two.
+	var page Page
+	var pageErr error
+	var early sync.WaitGroup
+	if isFirst {
+		early.Go(func() { page, pageErr = read(bounds{}) })
+	}
+	mark, err := step(nil)
+	early.Wait()
+	if err = cmp.Or(err, pageErr); err != nil || isFirst && page.AsOf >= mark.Through {
+		return page, err
+	}
+	return read(bounds{})
 }
 
 func repeat[T any](judge func(error) error, call func() (T, error)) (T, error) {
@@ -186,10 +215,15 @@ func repeat[T any](judge func(error) error, call func() (T, error)) (T, error) {
 // has changed. A copy is good only until the loop goes on. If the mirror falls too far behind, it
 // takes a new snapshot by itself. It ends with [ErrChangesGone] only if its snapshots cannot keep up.
 func (p Partition) Mirror(ctx context.Context, prefix string) iter.Seq2[*Snapshot, error] {
+	return p.mirrorWithin(ctx, prefix, bounds{})
+}
+
+func (p Partition) mirrorWithin(ctx context.Context, prefix string, first bounds) iter.Seq2[*Snapshot, error] {
 	return func(yield func(*Snapshot, error) bool) {
-		for snapshots := 1; ; snapshots++ {
-			err := p.mirror(ctx, prefix, func(s *Snapshot) bool {
-				snapshots = 0
+		for snapshots, within := 1, first; ; snapshots++ {
+			err := p.mirror(ctx, prefix, within, func(s *Snapshot) bool {
+				// A later snapshot from nearby could be older than this one.
+				snapshots, within = 0, bounds{}
 				return yield(s, nil)
 			})
 			if err == nil {
@@ -204,8 +238,8 @@ func (p Partition) Mirror(ctx context.Context, prefix string) iter.Seq2[*Snapsho
 }
 
 // mirror gives nil once show has had enough.
-func (p Partition) mirror(ctx context.Context, prefix string, show func(*Snapshot) bool) error {
-	snapshot, err := p.snapshot(ctx, prefix, p.client.timeout, func(err error) error { return waitOut(ctx, err) })
+func (p Partition) mirror(ctx context.Context, prefix string, within bounds, show func(*Snapshot) bool) error {
+	snapshot, err := p.snapshot(ctx, prefix, within, p.client.timeout, func(err error) error { return waitOut(ctx, err) })
 	if err != nil || !show(snapshot) {
 		return err
 	}
@@ -234,5 +268,5 @@ func (s *Snapshot) Apply(update Update) {
 			}
 		}
 	}
-	s.Version = update.Through
+	s.Version, s.Age = update.Through, 0
 }

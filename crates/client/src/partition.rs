@@ -201,6 +201,38 @@ impl Operation<WriteResponse> {
     }
 }
 
+/// The responses to the reads that may be [from nearby](Operation::max_age).
+pub trait Reading {}
+
+impl Reading for api::GetResponse {}
+impl Reading for api::ScanResponse {}
+impl Reading for api::CountResponse {}
+
+impl<T: Reading> Operation<T> {
+    /// Lets the answer lack the writes of the last `max_age`, so that the nearest node can give it.
+    /// Its `age_ms` says how old it may be.
+    pub fn max_age(mut self, max_age: Duration) -> Self {
+        *self.bounds().0 = Some(max_age.as_millis().try_into().unwrap_or(u32::MAX));
+        self
+    }
+
+    /// Takes any answer with this version or a later one, such as that of the caller's last write.
+    /// It may be of any age, unless [`Self::max_age`] is given too.
+    pub fn at_least(mut self, version: u64) -> Self {
+        *self.bounds().1 = Some(version);
+        self
+    }
+
+    fn bounds(&mut self) -> (&mut Option<u32>, &mut Option<u64>) {
+        match &mut self.request {
+            Request::Get(it) => (&mut it.max_age_ms, &mut it.at_least),
+            Request::Scan(it) => (&mut it.max_age_ms, &mut it.at_least),
+            Request::Count(it) => (&mut it.max_age_ms, &mut it.at_least),
+            _ => unreachable!("only these are readings"),
+        }
+    }
+}
+
 impl Scan {
     /// Begins at this key, such as the last page's `next`.
     pub fn start(self, key: impl Into<Bytes>) -> Self {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_api::{Change, Error, Fate, WatchResponse, edit};
+use edgeward_api::{Change, Error, Fate, ScanResponse, WatchResponse, edit};
 use rand::Rng;
 
-use crate::{Partition, Pending};
+use crate::{Partition, Pending, Scan};
 
 /// Longer than a node holds a step that has no changes.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -47,10 +47,8 @@ impl Partition {
         let prefix = prefix.into();
         let (mut snapshot, mut next) = (Snapshot::default(), Some(Bytes::new()));
         while let Some(start) = next {
-            // A partition keeps its changes only for a while after somebody has asked for them.
-            self.changes(prefix.clone(), None).await?;
             let is_first = start.is_empty();
-            let page = self.scan(prefix.clone()).start(start).limit(PAGE_KEYS).patiently().await?;
+            let page = self.watched_page(&prefix, start).await?;
             snapshot.items.extend(page.items.into_iter().map(|item| (item.key, item.value)));
             if is_first {
                 snapshot.version = page.version;
@@ -64,6 +62,43 @@ impl Partition {
             next = page.next;
         }
         Ok(snapshot)
+    }
+
+    /// Like [`Self::snapshot`], but one of a single page comes [from nearby](crate::Operation::max_age), with its
+    /// `age_ms`. A watch after that may fail as [`crate::Reason::ChangesGone`], and must then [restart](Watch::restart).
+    pub async fn snapshot_within(
+        &self,
+        prefix: impl Into<Bytes>,
+        max_age: Option<Duration>,
+        at_least: u64,
+    ) -> Result<(Snapshot, u32), Error> {
+        let prefix = prefix.into();
+        let scan = self.page(&prefix, Bytes::new()).at_least(at_least);
+        let page = max_age.into_iter().fold(scan, Scan::max_age).await?;
+        if page.next.is_some() {
+            return Ok((self.snapshot(prefix).await?, 0));
+        }
+        let items = page.items.into_iter().map(|item| (item.key, item.value)).collect();
+        Ok((Snapshot { version: page.version, items }, page.age_ms.unwrap_or(0)))
+    }
+
+    fn page(&self, prefix: &Bytes, start: Bytes) -> Scan {
+        self.scan(prefix.clone()).start(start).limit(PAGE_KEYS).patiently()
+    }
+
+    /// A page after whose version the changes are kept, which they are only for a while after a mark.
+    async fn watched_page(&self, prefix: &Bytes, start: Bytes) -> Result<ScanResponse, Error> {
+        let mark = self.changes(prefix.clone(), None).into_future();
+        // The first page is asked for at once, and again only if a write came between the two.
+        let early = start.is_empty().then(|| self.page(prefix, Bytes::new()).into_future());
+        let through = mark.await?.through;
+        if let Some(early) = early
+            && let page = early.await?
+            && page.version >= through
+        {
+            return Ok(page);
+        }
+        self.page(prefix, start).await
     }
 }
 

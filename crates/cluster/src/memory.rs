@@ -1,6 +1,6 @@
 //! A node's one memory budget, and the share of it that each use gets.
 //!
-//! The shares add up to 50 of 64 parts. The rest is for the table of partitions, the state engine,
+//! The shares add up to 51 of 64 parts. The rest is for the table of partitions, the state engine,
 //! each connection's buffers, the copies that are made on the way to the disk, and what the allocator has yet to give back.
 
 /// How much memory a node may use. Every limit on bytes in memory is derived from it.
@@ -43,6 +43,11 @@ impl MemoryBudget {
     /// For the requests that the node has yet to answer.
     pub fn requests(self) -> usize {
         self.parts(2)
+    }
+
+    /// For the answers that are kept for reads that may be old.
+    pub fn kept_answers(self) -> usize {
+        self.parts(1)
     }
 
     /// For what the gets of proposed transactions may add to the remembered results.

@@ -151,6 +151,23 @@ pub enum Operation {
     Trade(Box<Trade>),
     /// Asks one node for the changes of all that it leads in the keyspace. The address names no partition.
     Feed(Box<Poll>),
+    /// A driver gives it to `edgeward_nearby`, which answers with [`Answer::Recent`]. A node never passes it on,
+    /// and heeds no age: if it leads and has the version, it answers like a `Read` but asks no quorum.
+    Recent(Box<Recent>),
+}
+
+/// A read whose answer may be old.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recent {
+    pub read: Read,
+    /// It must have every write that was acknowledged this long before it came, or earlier.
+    pub max_age_ms: Option<u32>,
+    pub at_least: Version,
+}
+
+impl Recent {
+    /// The age of an answer of which only the version is known.
+    pub const UNKNOWN_AGE: u32 = u32::MAX;
 }
 
 /// One transaction across partitions.
@@ -251,6 +268,8 @@ pub enum Answer {
     ExportedChanges(Box<ExportedChanges>),
     /// To `Feed`.
     Fed(Box<Batch>),
+    /// To `Recent`, with its age in milliseconds. It is never sent to a peer.
+    Recent(Box<Found>, u32),
 }
 
 /// A stretch of changes for a backup.
@@ -495,6 +514,9 @@ pub enum Failure {
          maxes there conditions and puts"
     )]
     ResultsAbroad(String),
+    /// It is never sent to a peer.
+    #[error("at_least is above the partition's version, which is {0}: is it another partition's?")]
+    NoSuchVersion(u64),
 }
 
 impl Failure {
@@ -531,6 +553,7 @@ impl Failure {
             | Self::NoTradesYet
             | Self::NoVersionsYet
             | Self::ResultsAbroad(_)
+            | Self::NoSuchVersion(_)
             | Self::Rejected(_) => Fate::Refused,
         }
     }

@@ -9,7 +9,6 @@ use edgeward_flow::{Lateness, Window};
 use edgeward_node::{
     Catalog, Client, Failure, Level, MoveRecord, Operation, Request, Response, Status,
 };
-use edgeward_store::Read;
 use edgeward_topology::NodeId;
 use time::OffsetDateTime;
 use tokio::sync::{mpsc, watch};
@@ -112,6 +111,10 @@ pub(crate) struct Shared {
     /// As of the node's last turn, and when its next is due.
     lateness: Mutex<(Lateness, u64)>,
     terms: Mutex<Option<Terms>>,
+    /// Takes the reads that may be old. The connections' quotas bound it.
+    nearby: mpsc::UnboundedSender<Submission>,
+    /// Its other end, until a task serves it.
+    unserved: Mutex<Option<mpsc::UnboundedReceiver<Submission>>>,
 }
 
 impl NodeHandle {
@@ -125,6 +128,7 @@ impl NodeHandle {
         me: NodeId,
         catalog: Arc<Catalog>,
     ) -> (Self, NodePort) {
+        let (nearby, unserved) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             me,
             program,
@@ -149,6 +153,8 @@ impl NodeHandle {
             is_recovering: AtomicBool::new(false),
             lateness: Mutex::new((Lateness::default(), u64::MAX)),
             terms: Mutex::default(),
+            nearby,
+            unserved: Mutex::new(Some(unserved)),
         });
         let (sender, submissions) = mpsc::unbounded_channel();
         (Self { shared: shared.clone(), submissions: sender }, NodePort { submissions, shared })
@@ -159,13 +165,42 @@ impl NodeHandle {
     }
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
-    pub(crate) fn submit(&self, client: Client, requests: Vec<(u64, Request)>, sink: &ReplySink) {
+    pub(crate) fn submit(
+        &self,
+        client: Client,
+        mut requests: Vec<(u64, Request)>,
+        sink: &ReplySink,
+    ) {
+        let is_recent = |it: &mut (u64, Request)| matches!(it.1.operation, Operation::Recent(_));
+        let recent: Vec<_> = requests.extract_if(.., is_recent).collect();
+        if recent.is_empty() || !requests.is_empty() {
+            self.submit_to_node(client, requests, sink);
+        }
+        if !recent.is_empty() {
+            let (sink, submitted_us) = (sink.clone(), edgeward_link::now_us());
+            let submission = Submission { requests: recent, sink, client, submitted_us };
+            self.shared.nearby.send(submission).unwrap_or_else(|it| it.0.turn_away());
+        }
+    }
+
+    /// Likewise, but the reads that may be old go there too.
+    pub(crate) fn submit_to_node(
+        &self,
+        client: Client,
+        requests: Vec<(u64, Request)>,
+        sink: &ReplySink,
+    ) {
         let (sink, submitted_us) = (sink.clone(), edgeward_link::now_us());
         self.shared.intermission.on_input(1);
         let submission = Submission { requests, sink, client, submitted_us };
         if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
             submission.turn_away();
         }
+    }
+
+    /// The reads that may be old, for the one task that serves them.
+    pub(crate) fn take_recent_reads(&self) -> mpsc::UnboundedReceiver<Submission> {
+        self.shared.unserved.lock().expect("no holder panics").take().expect("only one asks")
     }
 
     /// Submits one request and waits for its response, though not for a node that is far behind.
@@ -484,12 +519,9 @@ pub(crate) fn payload(request: &Request) -> usize {
             trade.parts.iter().map(|it| it.address.name().len() + it.body.size()).sum()
         }
         Operation::Feed(poll) => poll.receipt.size(),
-        Operation::Read(Read::Get { key }) | Operation::Changes { prefix: key, .. } => key.len(),
-        Operation::Read(
-            Read::Scan { start, end, .. }
-            | Read::ReverseScan { start, end, .. }
-            | Read::Count { start, end },
-        ) => start.len() + end.as_ref().map_or(0, |end| end.len()),
+        Operation::Changes { prefix, .. } => prefix.len(),
+        Operation::Read(read) => read.key_bytes(),
+        Operation::Recent(it) => it.read.key_bytes(),
         _ => 0,
     };
     request.address.name().len() + own

@@ -33,6 +33,7 @@ mod keys;
 mod lost_zone;
 mod machine;
 mod matches;
+mod nearby;
 mod network;
 mod nodes;
 mod operator;

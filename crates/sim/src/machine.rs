@@ -17,6 +17,7 @@ use crate::agenda::{Event, MS, Micros};
 use crate::checks::{Unsynced, heads_touched_by};
 use crate::crew::Shuffler;
 use crate::dice::Dice;
+use crate::nearby::Front;
 use crate::stopwatch::stopwatch;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Plan, Rare, Violation};
@@ -49,6 +50,7 @@ pub(crate) struct Machine {
 
 pub(crate) struct Process {
     pub(crate) node: Node,
+    front: Front,
     /// The last of each peer's synced votes that a frame has vouched for.
     pub(crate) heard: BTreeMap<Member, Lsn>,
     log: Log,
@@ -360,6 +362,7 @@ impl Cluster {
         };
         let process = self.machines[id.index()].process.insert(Process {
             node,
+            front: Front::new(id, self.plan.settings.memory.kept_answers()),
             heard: BTreeMap::new(),
             log,
             seal,
@@ -392,8 +395,13 @@ impl Cluster {
     fn take_inbox(&mut self, id: NodeId) -> Now {
         let started = self.running(id).started;
         let now = self.clocks(id, started);
-        let Process { node, inbox, .. } = self.running(id);
-        inbox.drain(..).for_each(|input| input.give(node, now));
+        let Process { node, front, inbox, .. } = self.running(id);
+        for input in inbox.drain(..) {
+            match input {
+                Input::Request(ticket, request) => front.submit(ticket, request, node, now),
+                input => input.give(node, now),
+            }
+        }
         now
     }
 
@@ -456,11 +464,7 @@ impl Cluster {
         {
             return self.handle_disk_error(id, &error);
         }
-        while let Some((ticket, response, _)) = self.running(id).node.poll_response() {
-            if !self.running(id).has_thawed || self.checks.answers.is_owed(ticket) {
-                self.handle_response(id, ticket, response)?;
-            }
-        }
+        self.drain_responses(id, now)?;
         while let Some((to, lane, frame)) = self.running(id).node.poll_frame() {
             self.send(id, to, lane, frame)?;
         }
@@ -468,6 +472,23 @@ impl Cluster {
         self.flush_within(id, delay);
         self.follow_phase(id)?;
         self.spring_ambush();
+        Ok(())
+    }
+
+    fn drain_responses(&mut self, id: NodeId, now: Now) -> Result<(), Violation> {
+        let mut has_asked = false;
+        while let Process { node, front, .. } = self.running(id)
+            && let Some((ticket, response)) = front.poll_response(node, now, &mut has_asked)
+        {
+            if !self.running(id).has_thawed || self.checks.answers.is_owed(ticket) {
+                self.handle_response(id, ticket, response)?;
+            }
+        }
+        match self.running(id).front.next_due_us() {
+            _ if has_asked => self.flush_within(id, 0),
+            u64::MAX => {}
+            due_us => self.flush_within(id, due_us.saturating_sub(now.instant.0)),
+        }
         Ok(())
     }
 

@@ -60,6 +60,8 @@ pub struct Plan {
     pub(crate) publishes_editions: bool,
     /// Whether its keyspaces get feeds, with consumers.
     pub(crate) has_feeds: bool,
+    /// Whether the load has reads with a greatest age or a least version.
+    pub has_recent_reads: bool,
     /// How many partitions the directory has.
     pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
@@ -118,6 +120,9 @@ impl Plan {
     /// From this seed on, most have feeds.
     pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
 
+    /// From this seed on, some reads may be old.
+    pub const FIRST_SEED_WITH_RECENT_READS: u64 = 600_000_000;
+
     /// The share of the seeds that make limits smaller.
     pub(crate) const SHRUNK_PERCENT: u64 = 67;
 
@@ -144,6 +149,7 @@ impl Plan {
             has_thaws: false,
             publishes_editions: false,
             has_feeds: false,
+            has_recent_reads: false,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -213,6 +219,7 @@ impl Plan {
         Self {
             has_trades: true,
             has_feeds: self.seed >= Self::FIRST_SEED_WITH_FEEDS && dice.percent(75),
+            has_recent_reads: self.seed >= Self::FIRST_SEED_WITH_RECENT_READS,
             drops_keyspace,
             raises_level,
             has_thaws,

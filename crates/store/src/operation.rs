@@ -34,7 +34,7 @@ impl RequestId {
 ///
 /// Servers share their request IDs, and each player has its own, so one ID of a client's can be
 /// remembered under either of two. The request bears the one that suits its present token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sender {
     /// A hash of the token's subject, and never zero. It is remembered with the result.
     #[serde(with = "postcard::fixint::le")]
@@ -322,7 +322,7 @@ pub enum Action {
 }
 
 /// A question that changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields' names say it")]
 pub enum Read {
     /// One key.
@@ -343,6 +343,18 @@ pub enum Read {
 }
 
 impl Read {
+    /// The size of the keys that it names.
+    pub fn key_bytes(&self) -> usize {
+        match self {
+            Self::Get { key } => key.len(),
+            Self::GetBoth { key, other } => key.len() + other.len(),
+            Self::Scan { start, end, .. }
+            | Self::ReverseScan { start, end, .. }
+            | Self::Count { start, end } => start.len() + end.as_ref().map_or(0, Bytes::len),
+            Self::Outcome(_) | Self::OutcomeFor(..) => 0,
+        }
+    }
+
     /// The write that it asks about, if it asks about one.
     pub fn request_id(&self) -> Option<RequestId> {
         if let Self::Outcome(id) | Self::OutcomeFor(id, _) = self { Some(*id) } else { None }

@@ -286,8 +286,8 @@ mod tests {
             for (name, key) in NAMES.iter().flat_map(|it| NAMES.iter().map(move |key| (*it, *key)))
             {
                 let (keyspace, partition, key) = (keyspace.to_owned(), name.into(), key.into());
-                let get = GetRequest { keyspace, partition, key };
-                let GetRequest { keyspace, partition, key } = get.clone();
+                let get = GetRequest { keyspace, partition, key, ..Default::default() };
+                let GetRequest { keyspace, partition, key, .. } = get.clone();
                 let put = PutRequest { keyspace, partition, key, ..Default::default() };
                 let GetRequest { keyspace, partition, .. } = get.clone();
                 let delete = DeletePartitionRequest { keyspace, partition, ..Default::default() };

@@ -79,6 +79,8 @@ namespace Edgeward.Conformance
                 case "get":
                     Lookup lookup = await timed.LookUpAsync(order["key"].Text);
                     return Version(lookup.Version) + ",\"results\":[" + DescribeGet(lookup.Item) + "]";
+                case "nearby":
+                    return await ReadNearbyAsync(timed, order);
                 case "write":
                     return Describe(await timed.TransactAsync(TransactionOf(order), order["id"].Text));
                 case "trade":
@@ -118,6 +120,18 @@ namespace Edgeward.Conformance
                 default:
                     using (var crash = new CancellationTokenSource(timeout)) return Count(await TransferAsync(client, partition, order, crash.Token));
             }
+        }
+
+        private static async Task<string> ReadNearbyAsync(Partition partition, Json order)
+        {
+            NearbyReader nearby = partition.WithAtLeast(order["least_version"].IsNull ? 0 : order["least_version"].Integer);
+            if (!order["max_age_ms"].IsNull) nearby = nearby.WithMaxAge(TimeSpan.FromMilliseconds(order["max_age_ms"].Integer));
+            Lookup got = await nearby.LookUpAsync(order["key"].Text);
+            Page page = await nearby.ScanPageAsync(KeyRange.All);
+            Snapshot snapshot = await nearby.SnapshotAsync();
+            long ageMs = (long)new[] { got.Age, page.Age, snapshot.Age }.Min().TotalMilliseconds;
+            return Version(new[] { got.Version, page.Version, snapshot.Version }.Min()) + ",\"results\":[" + DescribeGet(got.Item) + "]" +
+                Count(await nearby.CountAsync(KeyRange.All)) + ",\"age_ms\":" + Number(ageMs);
         }
 
         private static async Task<int> TransferAsync(EdgewardClient client, Partition partition, Json order, CancellationToken crash)

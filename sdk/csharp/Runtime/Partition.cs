@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
 using Edgeward.Dispatch;
@@ -38,31 +39,49 @@ namespace Edgeward
         /// <summary>The same partition, with another limit on how long each call may take, retries included.</summary>
         public Partition WithTimeout(TimeSpan timeout) => new Partition(Client, _route, Durations.CheckTimeout(timeout, nameof(timeout)));
 
+        /// <summary>Reads whose answers may lack the writes that were acknowledged within this time before the call.</summary>
+        public NearbyReader WithMaxAge(TimeSpan maxAge) => new NearbyReader(this, default).WithMaxAge(maxAge);
+
+        /// <summary>Reads that take any answer with this version or a later one, such as that of the caller's last write, whatever its age.</summary>
+        public NearbyReader WithAtLeast(long version) => new NearbyReader(this, default).WithAtLeast(version);
+
         /// <summary>Reads one key, and returns null if it is absent. A partition that does not exist reads as empty.</summary>
         public Task<Item> GetAsync(Bytes key, CancellationToken cancellationToken = default) =>
             CallAsync(RequestType.Get, GetRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, key), null, Responses.Item, cancellationToken);
 
         /// <summary>Like <see cref="GetAsync"/>, but also returns the version of the partition that was read.</summary>
         public Task<Lookup> LookUpAsync(Bytes key, CancellationToken cancellationToken = default) =>
-            CallAsync(RequestType.Get, GetRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, key), null, Responses.Lookup, cancellationToken);
+            LookUpWithinAsync(default, key, cancellationToken);
+
+        internal Task<Lookup> LookUpWithinAsync(Bounds bounds, Bytes key, CancellationToken cancellationToken) =>
+            CallAsync(
+                RequestType.Get, GetRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, key, bounds.MaxAgeMs, bounds.AtLeast),
+                null, Responses.Lookup, cancellationToken);
 
         /// <summary>Reads one page of a range, from its lowest key up or, in reverse, from its highest down.</summary>
-        public Task<Page> ScanPageAsync(KeyRange range, int limit = 100, bool reverse = false, CancellationToken cancellationToken = default)
+        public Task<Page> ScanPageAsync(KeyRange range, int limit = 100, bool reverse = false, CancellationToken cancellationToken = default) =>
+            ScanPageWithinAsync(default, range, limit, reverse, cancellationToken);
+
+        internal Task<Page> ScanPageWithinAsync(Bounds bounds, KeyRange range, int limit, bool reverse, CancellationToken cancellationToken)
         {
             if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
-            return PageAsync(range.Copy(), limit, reverse, isPatient: false, cancellationToken);
+            return PageAsync(bounds, range.Copy(), limit, reverse, isPatient: false, cancellationToken);
         }
 
         /// <summary>Reads a range up to a limit, in as many pages as that takes. Writes may come between the pages.</summary>
-        public async Task<IReadOnlyList<Item>> ScanAsync(
-            KeyRange range, int limit = int.MaxValue, bool reverse = false, CancellationToken cancellationToken = default)
+        public Task<IReadOnlyList<Item>> ScanAsync(
+            KeyRange range, int limit = int.MaxValue, bool reverse = false, CancellationToken cancellationToken = default) =>
+            ScanWithinAsync(default, range, limit, reverse, cancellationToken);
+
+        internal async Task<IReadOnlyList<Item>> ScanWithinAsync(Bounds bounds, KeyRange range, int limit, bool reverse, CancellationToken cancellationToken)
         {
             var items = new List<Item>();
             for (KeyRange? rest = range; rest.HasValue && items.Count < limit;)
             {
                 int wanted = Math.Min(limit - items.Count, LargestPage);
-                Page page = await ScanPageAsync(rest.Value, wanted, reverse, cancellationToken).ConfigureAwait(false);
+                Page page = await ScanPageWithinAsync(bounds, rest.Value, wanted, reverse, cancellationToken).ConfigureAwait(false);
                 items.AddRange(page.Items);
+                if (bounds.AreAny) bounds = new Bounds(bounds.MaxAgeMs, page.Version);
                 rest = page.Rest;
             }
             return items;
@@ -70,8 +89,12 @@ namespace Edgeward
 
         /// <summary>Counts the keys of a range, at about the cost of two gets however many there are.</summary>
         public Task<long> CountAsync(KeyRange range, CancellationToken cancellationToken = default) =>
+            CountWithinAsync(default, range, cancellationToken);
+
+        internal Task<long> CountWithinAsync(Bounds bounds, KeyRange range, CancellationToken cancellationToken) =>
             CallAsync(
-                RequestType.Count, CountRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, range.Start, range.End, range.KeyPrefix),
+                RequestType.Count,
+                CountRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, range.Start, range.End, range.KeyPrefix, bounds.MaxAgeMs, bounds.AtLeast),
                 null, Responses.Count, cancellationToken);
 
         /// <summary>Sets one key, and returns the partition's new version. With a time to live, the key is removed that much later.</summary>
@@ -138,16 +161,26 @@ namespace Edgeward
         public Watcher Watch(Bytes prefix = default, long? after = null) => new Watcher(this, prefix, after);
 
         /// <summary>Reads all keys with a prefix as of one version, however many pages that takes. A watch can follow on from it.</summary>
-        public async Task<Snapshot> SnapshotAsync(Bytes prefix = default, CancellationToken cancellationToken = default)
+        public Task<Snapshot> SnapshotAsync(Bytes prefix = default, CancellationToken cancellationToken = default) =>
+            SnapshotWithinAsync(default, prefix, cancellationToken);
+
+        internal async Task<Snapshot> SnapshotWithinAsync(Bounds bounds, Bytes prefix, CancellationToken cancellationToken)
         {
             prefix = prefix.Copy();
+            Func<Bounds, KeyRange, Task<Page>> read = (within, range) => PageAsync(within, range, LargestPage, false, true, cancellationToken);
+            Page only = bounds.AreAny ? await read(bounds, KeyRange.Prefix(prefix)).ConfigureAwait(false) : null;
+            if (only != null && !only.Rest.HasValue) return new Snapshot(only.Version, only.Items.ToDictionary(item => item.Key), only.Age);
+
             var items = new Dictionary<Bytes, Item>();
             long? version = null;
             for (KeyRange? rest = KeyRange.Prefix(prefix); rest.HasValue;)
             {
-                // A partition keeps its changes only for a while after somebody has asked for them.
-                await WatchStepAsync(prefix, null, cancellationToken).ConfigureAwait(false);
-                Page page = await PageAsync(rest.Value, LargestPage, reverse: false, isPatient: true, cancellationToken).ConfigureAwait(false);
+                // A partition keeps its changes only for a while after a mark. The first page is asked for at once,
+                // and again only if a write came between the two.
+                Task<Update> mark = WatchStepAsync(prefix, null, cancellationToken);
+                Task<Page> early = version.HasValue ? Task.FromResult<Page>(null) : read(default, rest.Value);
+                await Task.WhenAll(mark, early).ConfigureAwait(false);
+                Page page = early.Result?.Version >= mark.Result.Through ? early.Result : await read(default, rest.Value).ConfigureAwait(false);
                 foreach (Item item in page.Items) items[item.Key] = item;
 
                 // Edits set whole values, so replaying those since the last page gives every key its last value.
@@ -159,7 +192,7 @@ namespace Edgeward
                 }
                 rest = page.Rest;
             }
-            return new Snapshot(version.Value, items);
+            return new Snapshot(version.Value, items, TimeSpan.Zero);
         }
 
         /// <summary>Creates the partition at a site, by default the client's, unless it exists. That spares its first write the wait.</summary>
@@ -201,9 +234,10 @@ namespace Edgeward
                 RequestType.Watch, WatchRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, prefix, after),
                 null, Responses.Update, cancellationToken, isPatient: true);
 
-        private Task<Page> PageAsync(KeyRange range, int limit, bool reverse, bool isPatient, CancellationToken cancellationToken)
+        private Task<Page> PageAsync(Bounds bounds, KeyRange range, int limit, bool reverse, bool isPatient, CancellationToken cancellationToken)
         {
-            ProtoWriter request = ScanRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, range.Start, range.End, range.KeyPrefix, limit, reverse);
+            ProtoWriter request = ScanRequestMessage.Encode(
+                Session.BeginRequest(), Keyspace, Name, range.Start, range.End, range.KeyPrefix, limit, reverse, bounds.MaxAgeMs, bounds.AtLeast);
             return CallAsync(RequestType.Scan, request, null, body => Responses.ReadPage(body, range, reverse), cancellationToken, isPatient);
         }
 

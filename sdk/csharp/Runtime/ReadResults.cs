@@ -30,10 +30,11 @@ namespace Edgeward
     /// <summary>One key, and the state of the partition in which it was read.</summary>
     public sealed class Lookup
     {
-        internal Lookup(long version, Item item)
+        internal Lookup(long version, Item item, TimeSpan age)
         {
             Version = version;
             Item = item;
+            Age = age;
         }
 
         /// <summary>The partition's version. Every write that changes a key raises it by one.</summary>
@@ -41,16 +42,23 @@ namespace Edgeward
 
         /// <summary>Null if the key is absent.</summary>
         public Item Item { get; }
+
+        /// <summary>
+        /// It has every write that was acknowledged this long before the call, or earlier. That is zero but for a
+        /// <see cref="NearbyReader"/>, and <see cref="TimeSpan.MaxValue"/> if only the version is known.
+        /// </summary>
+        public TimeSpan Age { get; }
     }
 
     /// <summary>One page of a scan. It may be short and still not be the last.</summary>
     public sealed class Page
     {
-        internal Page(long version, IReadOnlyList<Item> items, KeyRange? rest)
+        internal Page(long version, IReadOnlyList<Item> items, KeyRange? rest, TimeSpan age)
         {
             Version = version;
             Items = items;
             Rest = rest;
+            Age = age;
         }
 
         /// <summary>The partition's version. Pages with the same version are one snapshot.</summary>
@@ -61,15 +69,19 @@ namespace Edgeward
 
         /// <summary>What is left of the range, to scan next. It is null after the last page.</summary>
         public KeyRange? Rest { get; }
+
+        /// <summary>As in <see cref="Lookup.Age"/>.</summary>
+        public TimeSpan Age { get; }
     }
 
     /// <summary>The keys with a prefix, as they were at one version.</summary>
     public sealed class Snapshot
     {
-        internal Snapshot(long version, IReadOnlyDictionary<Bytes, Item> items)
+        internal Snapshot(long version, IReadOnlyDictionary<Bytes, Item> items, TimeSpan age)
         {
             Version = version;
             Items = items;
+            Age = age;
         }
 
         /// <summary>The version to watch after.</summary>
@@ -77,6 +89,9 @@ namespace Edgeward
 
         /// <summary>The items by key, in no particular order.</summary>
         public IReadOnlyDictionary<Bytes, Item> Items { get; }
+
+        /// <summary>As in <see cref="Lookup.Age"/>.</summary>
+        public TimeSpan Age { get; }
     }
 
     /// <summary>Where a partition is, as its leader sees it.</summary>

@@ -4,6 +4,11 @@
 // and is linearizable: one order of writes, and a read sees every write acknowledged before it.
 // Any node takes any request, and forwards it to the partition's leader if it must.
 //
+// Reads from nearby. A get, scan or count with `max_age_ms` or `at_least` need not be linearizable, so the
+// node that is asked can answer it from what it has kept. The answer has a version of `at_least` or more,
+// and every write that was acknowledged `age_ms` or longer before the call came. That is no more than
+// `max_age_ms`. With only `at_least`, the age may be unknown, and is then 4294967295.
+//
 // Metadata, on every call:
 //   authorization: Bearer TOKEN   Required. A JWT: see docs/reference/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients
@@ -733,10 +738,13 @@ func (x *Item) GetExpiresAtMs() uint64 {
 
 // Asks for one key.
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key       []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// See "Reads from nearby", above.
+	MaxAgeMs      *uint32 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3,oneof" json:"max_age_ms,omitempty"`
+	AtLeast       *uint64 `protobuf:"varint,5,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +800,20 @@ func (x *GetRequest) GetKey() []byte {
 	return nil
 }
 
+func (x *GetRequest) GetMaxAgeMs() uint32 {
+	if x != nil && x.MaxAgeMs != nil {
+		return *x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *GetRequest) GetAtLeast() uint64 {
+	if x != nil && x.AtLeast != nil {
+		return *x.AtLeast
+	}
+	return 0
+}
+
 // One key.
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +823,9 @@ type GetResponse struct {
 	// The number of the node that leads the partition, if known.
 	Leader *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	// Absent if the key is.
-	Item          *Item `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
+	Item *Item `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
+	// If the request had `max_age_ms` or `at_least`.
+	AgeMs         *uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +881,13 @@ func (x *GetResponse) GetItem() *Item {
 	return nil
 }
 
+func (x *GetResponse) GetAgeMs() uint32 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
 // Asks for keys in order.
 type ScanRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -871,7 +902,10 @@ type ScanRequest struct {
 	// The most keys in the page; 100 if zero. A page may be shorter and still not be the last.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Gives the same range from its highest key down.
-	Reverse       bool `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// As for a get.
+	MaxAgeMs      *uint32 `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3,oneof" json:"max_age_ms,omitempty"`
+	AtLeast       *uint64 `protobuf:"varint,9,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +989,20 @@ func (x *ScanRequest) GetReverse() bool {
 	return false
 }
 
+func (x *ScanRequest) GetMaxAgeMs() uint32 {
+	if x != nil && x.MaxAgeMs != nil {
+		return *x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetAtLeast() uint64 {
+	if x != nil && x.AtLeast != nil {
+		return *x.AtLeast
+	}
+	return 0
+}
+
 // One page. Pages with the same `version` are one snapshot.
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -962,7 +1010,9 @@ type ScanResponse struct {
 	Leader  *uint32                `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Items   []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// The `start` of the next page, or its `end` if the scan is in reverse. Absent after the last.
-	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// As for a get.
+	AgeMs         *uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,14 +1075,24 @@ func (x *ScanResponse) GetNext() []byte {
 	return nil
 }
 
+func (x *ScanResponse) GetAgeMs() uint32 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
 // Asks how many keys a range holds. The range is given as for a scan.
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Start         []byte                 `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
-	Prefix        []byte                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Start     []byte                 `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End       []byte                 `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	Prefix    []byte                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// As for a get.
+	MaxAgeMs      *uint32 `protobuf:"varint,6,opt,name=max_age_ms,json=maxAgeMs,proto3,oneof" json:"max_age_ms,omitempty"`
+	AtLeast       *uint64 `protobuf:"varint,7,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,12 +1162,28 @@ func (x *CountRequest) GetPrefix() []byte {
 	return nil
 }
 
+func (x *CountRequest) GetMaxAgeMs() uint32 {
+	if x != nil && x.MaxAgeMs != nil {
+		return *x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *CountRequest) GetAtLeast() uint64 {
+	if x != nil && x.AtLeast != nil {
+		return *x.AtLeast
+	}
+	return 0
+}
+
 // The exact number of keys, at one version.
 type CountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Leader        *uint32                `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
-	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Leader  *uint32                `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	Count   uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// As for a get.
+	AgeMs         *uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1235,13 @@ func (x *CountResponse) GetLeader() uint32 {
 func (x *CountResponse) GetCount() uint64 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *CountResponse) GetAgeMs() uint32 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
 	}
 	return 0
 }
@@ -5610,17 +5693,24 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12'\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01B\x10\n" +
-	"\x0e_expires_at_ms\"X\n" +
+	"\x0e_expires_at_ms\"\xb7\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"v\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12!\n" +
+	"\n" +
+	"max_age_ms\x18\x04 \x01(\rH\x00R\bmaxAgeMs\x88\x01\x01\x12\x1e\n" +
+	"\bat_least\x18\x05 \x01(\x04H\x01R\aatLeast\x88\x01\x01B\r\n" +
+	"\v_max_age_msB\v\n" +
+	"\t_at_least\"\x9d\x01\n" +
 	"\vGetResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12%\n" +
-	"\x04item\x18\x03 \x01(\v2\x11.edgeward.v1.ItemR\x04itemB\t\n" +
-	"\a_leader\"\xc4\x01\n" +
+	"\x04item\x18\x03 \x01(\v2\x11.edgeward.v1.ItemR\x04item\x12\x1a\n" +
+	"\x06age_ms\x18\x04 \x01(\rH\x01R\x05ageMs\x88\x01\x01B\t\n" +
+	"\a_leaderB\t\n" +
+	"\a_age_ms\"\xa3\x02\n" +
 	"\vScanRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
@@ -5628,27 +5718,41 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
-	"\areverse\x18\a \x01(\bR\areverseB\x06\n" +
-	"\x04_end\"\x9b\x01\n" +
+	"\areverse\x18\a \x01(\bR\areverse\x12!\n" +
+	"\n" +
+	"max_age_ms\x18\b \x01(\rH\x01R\bmaxAgeMs\x88\x01\x01\x12\x1e\n" +
+	"\bat_least\x18\t \x01(\x04H\x02R\aatLeast\x88\x01\x01B\x06\n" +
+	"\x04_endB\r\n" +
+	"\v_max_age_msB\v\n" +
+	"\t_at_least\"\xc2\x01\n" +
 	"\fScanResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12'\n" +
 	"\x05items\x18\x03 \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x17\n" +
-	"\x04next\x18\x04 \x01(\fH\x01R\x04next\x88\x01\x01B\t\n" +
+	"\x04next\x18\x04 \x01(\fH\x01R\x04next\x88\x01\x01\x12\x1a\n" +
+	"\x06age_ms\x18\x05 \x01(\rH\x02R\x05ageMs\x88\x01\x01B\t\n" +
 	"\a_leaderB\a\n" +
-	"\x05_next\"\x95\x01\n" +
+	"\x05_nextB\t\n" +
+	"\a_age_ms\"\xf4\x01\n" +
 	"\fCountRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\fR\x06prefixB\x06\n" +
-	"\x04_end\"g\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12!\n" +
+	"\n" +
+	"max_age_ms\x18\x06 \x01(\rH\x01R\bmaxAgeMs\x88\x01\x01\x12\x1e\n" +
+	"\bat_least\x18\a \x01(\x04H\x02R\aatLeast\x88\x01\x01B\x06\n" +
+	"\x04_endB\r\n" +
+	"\v_max_age_msB\v\n" +
+	"\t_at_least\"\x8e\x01\n" +
 	"\rCountResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05countB\t\n" +
-	"\a_leader\"i\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1a\n" +
+	"\x06age_ms\x18\x04 \x01(\rH\x01R\x05ageMs\x88\x01\x01B\t\n" +
+	"\a_leaderB\t\n" +
+	"\a_age_ms\"i\n" +
 	"\x0eOutcomeRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1d\n" +
@@ -6329,6 +6433,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 		return
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[0].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[1].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[2].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[3].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[4].OneofWrappers = []any{}

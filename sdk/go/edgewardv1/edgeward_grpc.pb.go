@@ -4,6 +4,11 @@
 // and is linearizable: one order of writes, and a read sees every write acknowledged before it.
 // Any node takes any request, and forwards it to the partition's leader if it must.
 //
+// Reads from nearby. A get, scan or count with `max_age_ms` or `at_least` need not be linearizable, so the
+// node that is asked can answer it from what it has kept. The answer has a version of `at_least` or more,
+// and every write that was acknowledged `age_ms` or longer before the call came. That is no more than
+// `max_age_ms`. With only `at_least`, the age may be unknown, and is then 4294967295.
+//
 // Metadata, on every call:
 //   authorization: Bearer TOKEN   Required. A JWT: see docs/reference/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients

@@ -10,18 +10,19 @@ import type {
   Applied,
   CallOptions,
   Change,
+  Freshness,
   Item,
   Location,
   Lookup,
   Page,
   Rejected,
 } from "./types.js";
-import type { Range, Update, Versioned, WriteOptions, Written } from "./types.js";
+import type { Range, ReadOptions, Update, Versioned, WriteOptions, Written } from "./types.js";
 import * as watches from "./watch.js";
 import type { Responses } from "./wire/replies.js";
 import * as requests from "./wire/requests.js";
 
-export interface ScanOptions extends Range, CallOptions {
+export interface ScanOptions extends Range, ReadOptions {
   /** Goes from the highest key down. */
   reverse?: boolean;
   /** The most keys to give. The default is all of them for `scan`, and 100 for `page`. */
@@ -51,13 +52,13 @@ export class Partition {
   }
 
   /** Reads one key. A partition that does not exist reads as empty. */
-  async get(key: Bytes, options?: CallOptions): Promise<Item | undefined> {
+  async get(key: Bytes, options?: ReadOptions): Promise<Item | undefined> {
     return (await this.lookUp(key, options)).item;
   }
 
   /** Like {@link get}, but also gives the version of the partition that was read. */
-  async lookUp(key: Bytes, options?: CallOptions): Promise<Lookup> {
-    return this.#call<"get">("read", requests.get(this, key), options);
+  async lookUp(key: Bytes, options?: ReadOptions): Promise<Lookup> {
+    return this.#call<"get">("read", requests.get(this, key, options), options);
   }
 
   /** Reads a range, a page at a time. Writes may come between pages: {@link snapshot} allows none. */
@@ -66,10 +67,18 @@ export class Partition {
   }
 
   async *#scan(options: ScanOptions): AsyncGenerator<Item, void> {
-    let { limit: left = Infinity, start, end } = options;
+    let { limit: left = Infinity, start, end, atLeast } = options;
     while (left > 0) {
       const limit = Math.min(left, PAGE_KEYS);
-      const { items, next } = await this.page({ ...options, start, end, limit });
+      const { items, next, version, ageMs } = await this.page({
+        ...options,
+        start,
+        end,
+        limit,
+        atLeast,
+      });
+      // No page from nearby is older than the one before.
+      if (ageMs !== undefined) atLeast = version;
       yield* items;
       if (next === undefined) return;
       left -= items.length;
@@ -85,7 +94,7 @@ export class Partition {
   }
 
   /** Counts the keys of a range, at about the cost of two gets however many there are. */
-  async count(options: Range & CallOptions = {}): Promise<number> {
+  async count(options: Range & ReadOptions = {}): Promise<number> {
     return (await this.#call<"count">("read", requests.count(this, options), options)).count;
   }
 
@@ -163,13 +172,18 @@ export class Partition {
     return watches.updates(this.#source, copied(options));
   }
 
-  /** Reads all keys with a prefix as of one version, however many pages that takes. */
-  snapshot(options: watches.SnapshotOptions = {}): Promise<watches.Snapshot> {
+  /**
+   * Reads all keys with a prefix as of one version, however many pages that takes. One of a single
+   * page can come from nearby, and a watch after that may fail as `"changes_gone"`.
+   */
+  snapshot(options: watches.SnapshotOptions & Freshness = {}): Promise<watches.Snapshot> {
     return watches.snapshot(this.#source, copied(options));
   }
 
   /** Gives a snapshot at once, and a new one whenever its keys change. Only a refusal ends it. */
-  mirror(options: watches.SnapshotOptions = {}): AsyncGenerator<watches.Snapshot, void> {
+  mirror(
+    options: watches.SnapshotOptions & Freshness = {},
+  ): AsyncGenerator<watches.Snapshot, void> {
     return watches.mirror(this.#source, copied(options));
   }
 
@@ -275,7 +289,8 @@ function copied(options: StepOptions): Record<keyof StepOptions, unknown> & Step
   const copy = (bytes?: Bytes) => (bytes instanceof Uint8Array ? toText(bytes) : bytes);
   const { prefix, start, end, as, reverse, limit, after, signal, timeoutMs, onTrace } = options;
   const keys = { prefix: copy(prefix), start: copy(start), end: copy(end), as: copy(as) };
-  return { ...keys, reverse, limit, after, signal, timeoutMs, onTrace };
+  const { maxAgeMs, atLeast } = options;
+  return { ...keys, maxAgeMs, atLeast, reverse, limit, after, signal, timeoutMs, onTrace };
 }
 
 async function* changesOf(updates: AsyncGenerator<Update, void>): AsyncGenerator<Change, void> {

@@ -50,6 +50,16 @@ export interface CallOptions {
   onTrace?: (trace: Trace) => void;
 }
 
+/** With either, the nearest node may answer from what it has, and the read is not linearizable. */
+export interface Freshness {
+  /** The answer may lack the writes that were acknowledged within this time before the call. */
+  maxAgeMs?: number;
+  /** It has this version or a later one, such as that of the caller's last write. */
+  atLeast?: bigint;
+}
+
+export interface ReadOptions extends CallOptions, Freshness {}
+
 export interface WriteOptions extends CallOptions {
   /**
    * Repeats a write whose fate was unknown. If the repeat fails, its fate is unknown too, unless the
@@ -66,12 +76,21 @@ export interface Versioned {
   readonly leader: number | undefined;
 }
 
-export interface Lookup extends Versioned {
+/** What a read with a {@link Freshness} also says. */
+export interface Aged {
+  /**
+   * It has every write that was acknowledged this long before the call, or earlier. With only
+   * `atLeast`, that may be `Infinity`.
+   */
+  readonly ageMs?: number;
+}
+
+export interface Lookup extends Versioned, Aged {
   readonly item: Item | undefined;
 }
 
 /** Pages with the same `version` are one snapshot. */
-export interface Page extends Versioned {
+export interface Page extends Versioned, Aged {
   readonly items: readonly Item[];
   /** The `start` of the next page, or its `end` in reverse. The last page has none. */
   readonly next: string | undefined;

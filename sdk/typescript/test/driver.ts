@@ -17,6 +17,7 @@ interface Step {
 
 type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
   | { do: "get"; key: string }
+  | { do: "nearby"; key: string; max_age_ms: number | null; least_version: number | null }
   | { do: "scan"; key: string; page_length: number }
   | { do: "write"; id: string | null; at_least: Step | null; steps: Step[] }
   | {
@@ -67,6 +68,18 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
         version: Number(page.version),
         items: page.items.map(describeItem),
         next: page.next,
+      };
+    }
+    case "nearby": {
+      const atLeast = order.least_version === null ? undefined : BigInt(order.least_version);
+      const options = { maxAgeMs: order.max_age_ms ?? undefined, atLeast, timeoutMs };
+      const got = await partition.lookUp(order.key, options);
+      const all = [got, await partition.page(options), await partition.snapshot(options)];
+      return {
+        version: Math.min(...all.map((it) => Number(it.version))),
+        results: [describeResult(got.item)],
+        count: await partition.count(options),
+        age_ms: Math.min(...all.map((it) => it.ageMs ?? 0), 2 ** 32 - 1),
       };
     }
     case "write": {

@@ -14,7 +14,7 @@ function source(fail: (call: string) => void): Source {
     },
     async step(_, after) {
       fail(after === undefined ? "mark" : "changes");
-      return { through: 2n, changes: [] };
+      return { through: after === undefined ? 1n : 2n, changes: [] };
     },
     async pause() {},
   };

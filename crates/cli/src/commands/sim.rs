@@ -17,7 +17,7 @@ pub(crate) struct Args {
     /// Run this many seeds, and print a summary
     #[arg(long, group = "which", value_name = "N")]
     seeds: Option<u64>,
-    /// The first of those seeds [default: 500000000, from which they draw every kind of call]
+    /// The first of those seeds [default: 600000000, from which they draw every kind of call]
     #[arg(long, conflicts_with = "seed", value_name = "M")]
     from: Option<u64>,
     /// How many run at once [default: one for each core]
@@ -62,7 +62,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if let Some(zones) = args.zones {
         return run_fleet(zones, args, threads.get());
     }
-    let first = args.from.unwrap_or(Plan::FIRST_SEED_WITH_FEEDS);
+    let first = args.from.unwrap_or(Plan::FIRST_SEED_WITH_RECENT_READS);
     let end = first.saturating_add(args.seeds.unwrap_or_default());
     let summary = run_seeds(first..end, threads.get());
     println!("{summary}");

@@ -222,7 +222,12 @@ async fn streams_that_are_idle_after_a_large_reply_stop_no_node() {
     let client = siege.connect().await.unwrap();
     client.partition("local", "p").put("k", vec![0; 1 << 20]).await.unwrap();
     let token = siege.token("reader --access read --keyspace local");
-    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    let get = GetRequest {
+        keyspace: "local".into(),
+        partition: "p".into(),
+        key: "k".into(),
+        ..Default::default()
+    };
     let idle = (0..700).filter_map(|_| siege.call(&token, call::Request::Get(get.clone())));
     siege.serves("idle after a large reply", idle.collect()).await;
 }
@@ -259,7 +264,12 @@ async fn a_few_players_stop_no_node() {
 fn a_thawed_node_needs_few_turns_for_the_calls_that_wait_in_a_socket() {
     const CALLS: usize = 250;
     let siege = Siege::start();
-    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    let get = GetRequest {
+        keyspace: "local".into(),
+        partition: "p".into(),
+        key: "k".into(),
+        ..Default::default()
+    };
     let get = call::Request::Get(get);
     let mut socket = siege.call(&siege.cluster.token().unwrap(), get.clone()).unwrap();
     let turns = || siege.cluster.metric(TARGET, "edgeward_turn_seconds_count").unwrap();

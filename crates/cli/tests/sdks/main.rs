@@ -10,6 +10,7 @@ mod bank;
 mod faults;
 mod history;
 mod market;
+mod nearby;
 mod new_site;
 mod players;
 mod relay;

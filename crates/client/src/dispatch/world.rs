@@ -103,7 +103,9 @@ impl World {
             "put" => {
                 call::Request::Put(PutRequest { keyspace, partition, key, ..Default::default() })
             }
-            "get" => call::Request::Get(GetRequest { keyspace, partition, key }),
+            "get" => {
+                call::Request::Get(GetRequest { keyspace, partition, key, ..Default::default() })
+            }
             "watch" => call::Request::Watch(WatchRequest {
                 keyspace,
                 partition,

@@ -70,9 +70,12 @@ impl Draft {
 impl Query {
     pub(super) fn request(&self, (keyspace, partition): (String, Bytes)) -> Request {
         match self {
-            Self::Get(key) => {
-                Request::Get(api::GetRequest { keyspace, partition, key: key_bytes(*key) })
-            }
+            Self::Get(key) => Request::Get(api::GetRequest {
+                keyspace,
+                partition,
+                key: key_bytes(*key),
+                ..Default::default()
+            }),
             Self::Scan { keys, limit } => Request::Scan(api::ScanRequest {
                 reverse: false,
                 keyspace,
@@ -81,6 +84,7 @@ impl Query {
                 end: (keys.end != Key::MAX).then(|| key_bytes(keys.end)),
                 prefix: Bytes::new(),
                 limit: *limit,
+                ..Default::default()
             }),
         }
     }

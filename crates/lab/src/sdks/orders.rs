@@ -46,6 +46,13 @@ pub enum Task {
         key: String,
         page_length: u32,
     },
+    /// Makes a get, a scan of one page, a count and a snapshot from nearby. Gives the get's result,
+    /// the count, and the lowest version and the lowest `age_ms` of all but the count.
+    Nearby {
+        key: String,
+        max_age_ms: Option<u32>,
+        least_version: Option<u64>,
+    },
     /// One transaction, whose only condition is that a key holds `at_least` a number. Without an
     /// ID, the SDK makes one.
     Write {
@@ -149,6 +156,7 @@ pub struct Answer {
     pub next: Option<String>,
     pub changes: Vec<Change>,
     pub count: u64,
+    pub age_ms: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use edgeward_client::api::{self, action_result, edit, outcome_response};
 use edgeward_client::{
-    BoxFuture, Client, Compare, Connector, Io, Operation, Partition, Tcp, Transaction,
+    BoxFuture, Client, Compare, Connector, Io, Operation, Partition, Reading, Tcp, Transaction,
 };
 use futures_util::future::join_all;
 use tokio::sync::mpsc::unbounded_channel;
@@ -80,6 +80,9 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
             (answer.version, answer.next) = (page.version, page.next.as_deref().map(text));
             answer.items = page.items.iter().map(item).collect();
         }
+        Task::Nearby { key, max_age_ms, least_version } => {
+            answer = nearby(&at, key, (max_age_ms, least_version), limit).await?;
+        }
         Task::Write { id, at_least, steps } => {
             answer = write(at.transact(transaction(at_least, steps)).timeout(limit), id).await?;
         }
@@ -132,6 +135,25 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
         }
     }
     Ok(answer)
+}
+
+async fn nearby(
+    at: &Partition,
+    key: String,
+    (max_age_ms, least): (Option<u32>, Option<u64>),
+    limit: Duration,
+) -> Result<Answer> {
+    fn bound<T: Reading>(read: Operation<T>, it: (Option<Duration>, Option<u64>)) -> Operation<T> {
+        it.1.into_iter().fold(it.0.into_iter().fold(read, Operation::max_age), Operation::at_least)
+    }
+    let bounds = (max_age_ms.map(|it| Duration::from_millis(it.into())), least);
+    let got = bound(at.get(key), bounds).timeout(limit).await?;
+    let page = bound(at.scan(""), bounds).timeout(limit).await?;
+    let count = bound(at.count(""), bounds).timeout(limit).await?.count;
+    let (snapshot, age_ms) = at.snapshot_within("", bounds.0, least.unwrap_or(0)).await?;
+    let version = got.version.min(page.version).min(snapshot.version);
+    let age_ms = age_ms.min(got.age_ms.min(page.age_ms).unwrap_or(0)).into();
+    Ok(Answer { version, results: vec![lookup(got.item)], count, age_ms, ..Answer::default() })
 }
 
 async fn write(mut call: Operation<api::WriteResponse>, id: Option<String>) -> Result<Answer> {

@@ -83,6 +83,7 @@ fn cost_nanos(answer: &Answer) -> usize {
         | Answer::Located(_)
         | Answer::Inspected(_)
         | Answer::Fed(_)
+        | Answer::Recent(..)
         | Answer::Records(..) => 0,
     }
 }

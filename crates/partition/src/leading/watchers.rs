@@ -226,6 +226,13 @@ fn keep_changes(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     keep_for(KEEP_CHANGES_MS - RENEW_CHANGES_MS, RENEW_CHANGES_MS, generation, core, env);
 }
 
+/// The same while a watch's first mark waits for its quorum, so that it waits for one round trip and not two.
+pub(super) fn keep_changes_early(generation: &mut Generation, core: &mut Core, env: &mut Env) {
+    if core.is_current() && core.content().cached().is_some_and(|it| it.stage() == Stage::Open) {
+        keep_changes(generation, core, env);
+    }
+}
+
 /// Like [`keep_for`]. A backup asks for less than a watcher, since no partition retires meanwhile.
 pub(super) fn keep_for_backup(
     keep_ms: u32,

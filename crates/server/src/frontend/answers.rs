@@ -19,7 +19,10 @@ impl Asked {
         match operation {
             Operation::Write { id, .. } => Self::Write(*id),
             Operation::Trade(trade) => Self::Write(trade.id),
-            Operation::Read(_) | Operation::Changes { .. } | Operation::Locate => Self::Question,
+            Operation::Read(_)
+            | Operation::Recent(_)
+            | Operation::Changes { .. }
+            | Operation::Locate => Self::Question,
             _ => Self::Placement,
         }
     }
@@ -29,7 +32,8 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
     let leader = response.leader.map(number);
     match response.result {
         Ok(Answer::Written(it)) => Reply::Write(written(it, leader)),
-        Ok(Answer::Found(it)) => found(it, leader),
+        Ok(Answer::Found(it)) => found(it, leader, None),
+        Ok(Answer::Recent(it, age_ms)) => found(*it, leader, Some(age_ms)),
         Ok(Answer::Changes(it)) => {
             let changes = it.changes.into_iter().map(change).collect();
             Reply::Watch(api::WatchResponse { through: it.through.0, leader, changes })
@@ -121,6 +125,7 @@ fn reason(failure: &Failure) -> Reason {
         Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
         Failure::CannotPlace(_) | Failure::ResultsAbroad(_) => Reason::CannotPlace,
+        Failure::NoSuchVersion(_) => Reason::Malformed,
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::NoName(_) => Reason::PartitionFull,
@@ -201,16 +206,20 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
     api::WriteResponse { version: version.0, leader, applied, failed_condition, results }
 }
 
-fn found(found: Found, leader: Option<u32>) -> Reply {
+fn found(found: Found, leader: Option<u32>, age_ms: Option<u32>) -> Reply {
     use api::outcome_response::Outcome;
     let version = found.version.0;
     match found.finding {
-        Finding::Item(it) => Reply::Get(api::GetResponse { version, leader, item: it.map(item) }),
+        Finding::Item(it) => {
+            Reply::Get(api::GetResponse { version, leader, item: it.map(item), age_ms })
+        }
         Finding::Items { items, next } => {
             let items = items.into_iter().map(item).collect();
-            Reply::Scan(api::ScanResponse { version, leader, items, next })
+            Reply::Scan(api::ScanResponse { version, leader, items, next, age_ms })
         }
-        Finding::Count(count) => Reply::Count(api::CountResponse { version, leader, count }),
+        Finding::Count(count) => {
+            Reply::Count(api::CountResponse { version, leader, count, age_ms })
+        }
         Finding::Outcome(outcome) => {
             let outcome = outcome.map(|outcome| match outcome {
                 Ok(it) => Outcome::Written(written(it, leader)),

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use edgeward_api::call::Request;
 use edgeward_api::{self as api, Error, Reason};
-use edgeward_node::{Catalog, Operation, Trade, edition};
+use edgeward_node::{Catalog, Operation, Recent, Trade, edition};
 use edgeward_store::{
     Action, Body, Compare, Condition, Read, RequestId, Test, Transaction, Version, Write, limits,
 };
@@ -71,11 +71,13 @@ pub(super) fn operation(
     let one =
         |action| Write::Transaction(Transaction { conditions: vec![], actions: vec![action] });
     let (id, write) = match request {
-        Request::Get(get) => return read(Read::Get { key: copy_key(&get.key)? }),
-        Request::Scan(it) => return read(scan(&it)?),
+        Request::Get(it) => {
+            return recent(Read::Get { key: copy_key(&it.key)? }, it.max_age_ms, it.at_least);
+        }
+        Request::Scan(it) => return recent(scan(&it)?, it.max_age_ms, it.at_least),
         Request::Count(it) => {
             let (start, end) = range(&it.start, it.end.as_deref(), &it.prefix)?;
-            return read(Read::Count { start, end });
+            return recent(Read::Count { start, end }, it.max_age_ms, it.at_least);
         }
         Request::Outcome(it) => return read(Read::Outcome(request_id(&it.request_id)?)),
         Request::Watch(watch) => {
@@ -140,6 +142,16 @@ fn request_id(bytes: &[u8]) -> Result<RequestId, Error> {
 fn read(read: Read) -> Result<Operation, Error> {
     read.check().map_err(|it| rejection(&it))?;
     Ok(Operation::Read(read))
+}
+
+/// With neither bound it is linearizable.
+fn recent(it: Read, max_age_ms: Option<u32>, at_least: Option<u64>) -> Result<Operation, Error> {
+    if max_age_ms.is_none() && at_least.is_none() {
+        return read(it);
+    }
+    it.check().map_err(|it| rejection(&it))?;
+    let at_least = Version(at_least.unwrap_or(0));
+    Ok(Operation::Recent(Box::new(Recent { read: it, max_age_ms, at_least })))
 }
 
 /// Copies a key or a prefix, for the same reason as a partition's name.

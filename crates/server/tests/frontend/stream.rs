@@ -69,7 +69,7 @@ pub(crate) async fn read(
 
 pub(crate) fn get() -> Request {
     let (keyspace, partition, key) = ("local".into(), "p".into(), "k".into());
-    Request::Get(GetRequest { keyspace, partition, key })
+    Request::Get(GetRequest { keyspace, partition, key, ..Default::default() })
 }
 
 #[tokio::test]

@@ -422,7 +422,12 @@ async fn a_large_batch_comes_in_parts_to_a_client_that_asks() {
     let mut socket = Socket::connect(&server, PROTOBUF).await;
     let hello = StreamHello { token: server.token.clone(), in_parts: true, ..Default::default() };
     socket.send(&hello).await;
-    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    let get = GetRequest {
+        keyspace: "local".into(),
+        partition: "p".into(),
+        key: "k".into(),
+        ..Default::default()
+    };
     socket.send(&batch([Request::Get(get)])).await;
     let mut joined = Vec::new();
     loop {

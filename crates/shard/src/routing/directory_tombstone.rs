@@ -261,6 +261,7 @@ pub(super) fn answer(
         | Operation::Trade(_)
         | Operation::LearnEnd(_)
         | Operation::Feed(_)
+        | Operation::Recent(_)
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(read) => nothing(read),
     };

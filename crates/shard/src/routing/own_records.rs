@@ -1,7 +1,7 @@
-//! The requests that a node answers from its own records, whoever leads. A recovery asks these.
+//! The requests that a node answers from its own records, whoever leads. A recovery asks most of these.
 
 use edgeward_cluster::View;
-use edgeward_partition::{DirectoryTask, Input};
+use edgeward_partition::{DirectoryTask, Input, read_own_state};
 use edgeward_schema::creation::is_spent;
 use edgeward_schema::issued::registry_zone;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
@@ -25,6 +25,7 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
             | Operation::Adopt(_)
             | Operation::LearnEnd(_)
             | Operation::Records { .. }
+            | Operation::Recent(_)
             | Operation::Export { own_copy: true, .. }
     )
 }
@@ -50,15 +51,21 @@ pub(super) fn answer(
         (Operation::Records { start, only_forked }, _) => {
             Some(Ok(names(&request.address, *start, *only_forked, partitions)))
         }
+        (Operation::Recent(recent), Some(index)) => {
+            let found =
+                partitions.run(index, traffic, view, |it, env| read_own_state(it, recent, env));
+            Some(found?.map(Answer::Found).ok_or(Failure::NoSuchPartition))
+        }
         (Operation::ExportPieces { start }, Some(index)) => {
             partitions.run(index, traffic, view, |it, env| it.export_pieces(start, env)).map(Ok)
         }
         (Operation::Export { start, .. }, Some(index)) => {
             partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))
         }
-        (Operation::Export { .. } | Operation::ExportPieces { .. }, None) => {
-            Some(Err(Failure::NoSuchPartition))
-        }
+        (
+            Operation::Export { .. } | Operation::ExportPieces { .. } | Operation::Recent(_),
+            None,
+        ) => Some(Err(Failure::NoSuchPartition)),
         (operation, Some(index)) => {
             if *operation == Operation::StopRetrying {
                 partitions.handle(index, Input::StopRetrying, traffic, view);

@@ -39,6 +39,7 @@ impl Replaced {
         let version = match answer {
             Answer::Written(written) => written.version,
             Answer::Found(found) => found.version,
+            Answer::Recent(found, _) => found.version,
             _ => return Ok(()),
         };
         // The first version is the empty partition's, which awaits its restore.

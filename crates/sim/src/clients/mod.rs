@@ -4,6 +4,7 @@
 //! there can be; `Harm::Pause` holds them up instead.
 
 mod consumers;
+mod recent;
 mod reuse;
 mod trading;
 mod workload;
@@ -21,6 +22,7 @@ use workload::Workload;
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;
 use crate::machine::Input;
+use crate::nearby::claim;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Plan, Rare, Violation};
 
@@ -222,19 +224,27 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let (number, began) = self.clients.attempts.remove(&ticket).expect("it was owed");
         let call = &self.clients.calls[number];
-        let (span, operation) = (began..self.agenda.now(), &call.operation);
+        let span = began..self.agenda.now();
+        let claim = match &call.operation {
+            Operation::Recent(it) => Some(claim((it, span.clone()), &result, &mut self.tally)?),
+            _ => None,
+        };
+        let (span, operation, seen) = match &claim {
+            Some(it) => (it.span.clone(), &it.operation, &it.result),
+            None => (span, &call.operation, &result),
+        };
         if let Some(it) = call.partition {
-            self.checks.editions.ended((&self.addresses[it], operation), began, &result)?;
+            self.checks.editions.ended((&self.addresses[it], operation), span.start, seen)?;
         }
         match call.partition {
             _ if let (Operation::Trade(trade), true) = (operation, self.plan.has_trades) => {
                 self.checks.trades.answered((ticket, trade), &result, self.plan.first_level())?;
             }
             Some(it) if it < self.plan.partitions.len() => {
-                self.checks.history.note(it, span, operation, &result)?;
+                self.checks.history.note(it, span, operation, seen)?;
             }
             Some(it) => {
-                self.checks.matches.note((it, &self.addresses[it]), span, operation, &result)?;
+                self.checks.matches.note((it, &self.addresses[it]), span, operation, seen)?;
             }
             None => {}
         }

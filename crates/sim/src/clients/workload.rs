@@ -145,6 +145,9 @@ impl Cluster {
         if self.plan.has_trades && self.dice.percent(30) {
             self.next_trading_call();
         }
+        if self.plan.has_recent_reads && self.dice.percent(20) {
+            self.next_recent_reads();
+        }
         if self.plan.has_matches && self.dice.percent(70) {
             return self.next_call_to_a_match();
         }
@@ -215,6 +218,9 @@ impl Cluster {
             let call = Call::new(partition, Operation::Read(Read::Get { key }), site);
             // A moment later, or the history would take it to overlap the write.
             self.begin_call(Call { via: Some(node), ..call }, 1);
+            if let Some(partition) = partition.filter(|_| self.plan.has_recent_reads) {
+                self.read_nearby_after_write((partition, site), node);
+            }
             if self.plan.has_trades {
                 let view = Call::new(partition, self.view_from(site, partition.as_slice()), site);
                 self.begin_call(Call { via: Some(node), ..view }, 1);

@@ -96,7 +96,10 @@ impl Client {
 
     pub(super) fn get(&mut self, partition: usize, now: Micros) {
         let (keyspace, partition) = self.name(partition);
-        self.start(call::Request::Get(GetRequest { keyspace, partition, key: KEY }), now);
+        self.start(
+            call::Request::Get(GetRequest { keyspace, partition, key: KEY, ..Default::default() }),
+            now,
+        );
     }
 
     pub(super) fn hear(&mut self, link: LinkId, batch: ReplyBatch, now: Micros) {

@@ -89,7 +89,7 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::InspectLog => Operation::ExportPieces { start },
         Operation::ExportPieces { .. } => Operation::Records { start: 0, only_forked: false },
         Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
-        Operation::Adopt(_) | Operation::LearnEnd(_) => return None,
+        Operation::Adopt(_) | Operation::LearnEnd(_) | Operation::Recent(_) => return None,
     })
 }
 

@@ -20,6 +20,7 @@ const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
 ];
 const OF_SEEDS_WITH_FEEDS: [Rare; 4] =
     [Rare::Fed, Rare::FedTrade, Rare::FedSettings, Rare::FeedHadGap];
+const OF_SEEDS_WITH_RECENT_READS: [Rare; 2] = [Rare::ReadNearby, Rare::ReadByVersion];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
@@ -27,6 +28,7 @@ fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     assert!(summary.violations.is_empty(), "{summary}");
     let comes_later = |it: &Rare| {
         [&OF_LATER_SEEDS[..], &OF_SEEDS_WITH_TRADES, &OF_SEEDS_WITH_FEEDS].concat().contains(it)
+            || OF_SEEDS_WITH_RECENT_READS.contains(it)
     };
     assert!(summary.unreached().iter().all(comes_later), "{summary}");
 }
@@ -52,6 +54,14 @@ fn seeds_with_feeds_keep_every_promise() {
     let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
     assert!(OF_SEEDS_WITH_FEEDS.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
+}
+
+#[test]
+fn seeds_with_reads_from_nearby_keep_every_promise() {
+    let seeds = Plan::FIRST_SEED_WITH_RECENT_READS..Plan::FIRST_SEED_WITH_RECENT_READS + 80;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert!(OF_SEEDS_WITH_RECENT_READS.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
 #[test]

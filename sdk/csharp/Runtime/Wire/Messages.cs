@@ -62,8 +62,8 @@ namespace Edgeward.Wire
 
     internal struct GetRequestMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? key = null) =>
-            to.Text(1, keyspace).Blob(2, partition).Blob(3, key);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? key = null, int? maxAgeMs = null, long? atLeast = null) =>
+            to.Text(1, keyspace).Blob(2, partition).Blob(3, key).Integer(4, maxAgeMs).Integer(5, atLeast);
     }
 
     internal struct PutRequestMessage
@@ -80,8 +80,8 @@ namespace Edgeward.Wire
 
     internal struct ScanRequestMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? start = null, Bytes? end = null, Bytes? prefix = null, int? limit = null, bool? reverse = null) =>
-            to.Text(1, keyspace).Blob(2, partition).Blob(3, start).Blob(4, end).Blob(5, prefix).Integer(6, limit).Boolean(7, reverse);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? start = null, Bytes? end = null, Bytes? prefix = null, int? limit = null, bool? reverse = null, int? maxAgeMs = null, long? atLeast = null) =>
+            to.Text(1, keyspace).Blob(2, partition).Blob(3, start).Blob(4, end).Blob(5, prefix).Integer(6, limit).Boolean(7, reverse).Integer(8, maxAgeMs).Integer(9, atLeast);
     }
 
     internal struct TransactRequestMessage
@@ -142,8 +142,8 @@ namespace Edgeward.Wire
 
     internal struct CountRequestMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? start = null, Bytes? end = null, Bytes? prefix = null) =>
-            to.Text(1, keyspace).Blob(2, partition).Blob(3, start).Blob(4, end).Blob(5, prefix);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? start = null, Bytes? end = null, Bytes? prefix = null, int? maxAgeMs = null, long? atLeast = null) =>
+            to.Text(1, keyspace).Blob(2, partition).Blob(3, start).Blob(4, end).Blob(5, prefix).Integer(6, maxAgeMs).Integer(7, atLeast);
     }
 
     internal struct IssuePartitionRequestMessage
@@ -349,9 +349,11 @@ namespace Edgeward.Wire
         public long Version => _version.Integer;
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public ItemMessage? Item => _item.Field == 3 ? new ItemMessage(_item.Message()) : (ItemMessage?)null;
+        public int? AgeMs => _ageMs.Field == 4 ? _ageMs.Int32 : (int?)null;
         private readonly ProtoReader _version;
         private readonly ProtoReader _leader;
         private readonly ProtoReader _item;
+        private readonly ProtoReader _ageMs;
         public GetResponseMessage(ProtoReader from) : this()
         {
             while (from.MoveNext())
@@ -361,6 +363,7 @@ namespace Edgeward.Wire
                     case 1: _version = from; break;
                     case 2: _leader = from; break;
                     case 3: _item = from; break;
+                    case 4: _ageMs = from; break;
                 }
             }
         }
@@ -402,9 +405,11 @@ namespace Edgeward.Wire
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public T[] ReadItems<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(3, read);
         public Bytes? Next => _next.Field == 4 ? _next.Blob() : (Bytes?)null;
+        public int? AgeMs => _ageMs.Field == 5 ? _ageMs.Int32 : (int?)null;
         private readonly ProtoReader _version;
         private readonly ProtoReader _leader;
         private readonly ProtoReader _next;
+        private readonly ProtoReader _ageMs;
         private readonly ProtoReader _allFields;
         public ScanResponseMessage(ProtoReader from) : this()
         {
@@ -416,6 +421,7 @@ namespace Edgeward.Wire
                     case 1: _version = from; break;
                     case 2: _leader = from; break;
                     case 4: _next = from; break;
+                    case 5: _ageMs = from; break;
                 }
             }
         }
@@ -523,9 +529,11 @@ namespace Edgeward.Wire
         public long Version => _version.Integer;
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public long Count => _count.Integer;
+        public int? AgeMs => _ageMs.Field == 4 ? _ageMs.Int32 : (int?)null;
         private readonly ProtoReader _version;
         private readonly ProtoReader _leader;
         private readonly ProtoReader _count;
+        private readonly ProtoReader _ageMs;
         public CountResponseMessage(ProtoReader from) : this()
         {
             while (from.MoveNext())
@@ -535,6 +543,7 @@ namespace Edgeward.Wire
                     case 1: _version = from; break;
                     case 2: _leader = from; break;
                     case 3: _count = from; break;
+                    case 4: _ageMs = from; break;
                 }
             }
         }

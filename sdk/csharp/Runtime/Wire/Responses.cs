@@ -10,7 +10,7 @@ namespace Edgeward.Wire
 
         public static readonly Func<ReplyMessage, Item> Item = reply => ReadItem(Expect(reply.Get).Item);
 
-        public static readonly Func<ReplyMessage, Lookup> Lookup = reply => new Lookup(Expect(reply.Get).Version, Item(reply));
+        public static readonly Func<ReplyMessage, Lookup> Lookup = reply => new Lookup(Expect(reply.Get).Version, Item(reply), Age(Expect(reply.Get).AgeMs));
 
         public static readonly Func<ReplyMessage, long> Count = reply => Expect(reply.Count).Count;
 
@@ -50,7 +50,7 @@ namespace Edgeward.Wire
             Bytes? next = page.Next;
             KeyRange? rest = null;
             if (next.HasValue) rest = reverse ? range.Before(next.Value) : range.From(next.Value);
-            return new Page(page.Version, page.ReadItems(item => ReadItem(new ItemMessage(item))), rest);
+            return new Page(page.Version, page.ReadItems(item => ReadItem(new ItemMessage(item))), rest, Age(page.AgeMs));
         }
 
         public static WriteResult ReadWrite(WriteResponseMessage write) =>
@@ -66,6 +66,9 @@ namespace Edgeward.Wire
         /// <summary>A huge time to live gives the latest date.</summary>
         public static DateTimeOffset Time(long unixMs) =>
             DateTimeOffset.FromUnixTimeMilliseconds(unixMs < 0 ? MaxUnixMilliseconds : Math.Min(unixMs, MaxUnixMilliseconds));
+
+        /// <summary>The reader gives no number above <see cref="int.MaxValue"/>, and nor is any greatest age.</summary>
+        private static TimeSpan Age(int? ms) => ms == int.MaxValue ? TimeSpan.MaxValue : TimeSpan.FromMilliseconds(ms ?? 0);
 
         private static DateTimeOffset? OptionalTime(long? unixMs) => unixMs.HasValue ? Time(unixMs.Value) : (DateTimeOffset?)null;
 

@@ -20,23 +20,25 @@ import (
 )
 
 type order struct {
-	N          uint64
-	Site       string
-	At, To     [2]string
-	TimeoutMs  int64 `json:"timeout_ms"`
-	Do         string
-	Key        string
-	ID         edgeward.RequestID
-	Zone       string
-	AtLeast    *step `json:"at_least"`
-	Steps      []step
-	TheirSteps []step `json:"their_steps"`
-	NewSite    string `json:"new_site"`
-	DawdleMs   int64  `json:"dawdle_ms"`
-	PageLength uint32 `json:"page_length"`
-	Writers    int
-	Width      int
-	DurationMs int64 `json:"duration_ms"`
+	N            uint64
+	Site         string
+	At, To       [2]string
+	TimeoutMs    int64 `json:"timeout_ms"`
+	Do           string
+	Key          string
+	ID           edgeward.RequestID
+	Zone         string
+	AtLeast      *step `json:"at_least"`
+	Steps        []step
+	TheirSteps   []step `json:"their_steps"`
+	NewSite      string `json:"new_site"`
+	DawdleMs     int64  `json:"dawdle_ms"`
+	PageLength   uint32 `json:"page_length"`
+	MaxAgeMs     *int64 `json:"max_age_ms"`
+	LeastVersion uint64 `json:"least_version"`
+	Writers      int
+	Width        int
+	DurationMs   int64 `json:"duration_ms"`
 }
 
 type step struct {
@@ -55,6 +57,7 @@ type answer struct {
 	Next            string   `json:"next,omitempty"`
 	Changes         []change `json:"changes,omitempty"`
 	Count           uint64   `json:"count"`
+	AgeMs           int64    `json:"age_ms"`
 }
 
 type failure struct {
@@ -134,6 +137,8 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 			a.Items = append(a.Items, itemFrom(found))
 		}
 		tell(a, err)
+	case "nearby":
+		tell(readNearby(ctx, at, o))
 	case "write":
 		written, err := at.Transact(ctx, transaction(o), edgeward.WithRequestID(o.ID))
 		tell(writtenAnswer(written), err)
@@ -193,6 +198,27 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 	default:
 		log.Fatalf("there is no order %q", o.Do)
 	}
+}
+
+func readNearby(ctx context.Context, at edgeward.Partition, o order) (answer, error) {
+	nearby := at.AtLeast(o.LeastVersion)
+	if o.MaxAgeMs != nil {
+		nearby = nearby.MaxAge(time.Duration(*o.MaxAgeMs) * time.Millisecond)
+	}
+	got, err := nearby.Get(ctx, o.Key)
+	if err != nil {
+		return answer{}, err
+	}
+	page, pageErr := nearby.ScanPage(ctx, edgeward.Range{})
+	count, countErr := nearby.Count(ctx, edgeward.Range{})
+	snapshot, err := nearby.Snapshot(ctx, "")
+	if err = errors.Join(pageErr, countErr, err); err != nil {
+		return answer{}, err
+	}
+	return answer{
+		Version: min(got.AsOf, page.AsOf, snapshot.Version), AgeMs: min(got.Age, page.Age, snapshot.Age).Milliseconds(),
+		Results: []result{{Found: got.Found, Item: itemFrom(got.Item)}}, Count: count,
+	}, nil
 }
 
 // flood counts the puts that succeed while each writer makes one after another.

@@ -208,12 +208,16 @@ export interface GetRequestOut {
   readonly keyspace: string;
   readonly partition: Bytes;
   readonly key: Bytes;
+  readonly maxAgeMs?: number;
+  readonly atLeast?: bigint;
 }
 
 export function writeGetRequest(to: Writer, it: GetRequestOut): Writer {
   to.text(1, it.keyspace);
   to.bytes(2, it.partition);
   to.bytes(3, it.key);
+  to.uint32(4, it.maxAgeMs);
+  to.uint64(5, it.atLeast);
   return to;
 }
 
@@ -259,6 +263,8 @@ export interface ScanRequestOut {
   readonly prefix: Bytes;
   readonly limit?: number;
   readonly reverse?: boolean;
+  readonly maxAgeMs?: number;
+  readonly atLeast?: bigint;
 }
 
 export function writeScanRequest(to: Writer, it: ScanRequestOut): Writer {
@@ -269,6 +275,8 @@ export function writeScanRequest(to: Writer, it: ScanRequestOut): Writer {
   to.bytes(5, it.prefix);
   to.uint32(6, it.limit);
   to.bool(7, it.reverse);
+  to.uint32(8, it.maxAgeMs);
+  to.uint64(9, it.atLeast);
   return to;
 }
 
@@ -405,6 +413,8 @@ export interface CountRequestOut {
   readonly start: Bytes;
   readonly end?: Bytes;
   readonly prefix: Bytes;
+  readonly maxAgeMs?: number;
+  readonly atLeast?: bigint;
 }
 
 export function writeCountRequest(to: Writer, it: CountRequestOut): Writer {
@@ -413,6 +423,8 @@ export function writeCountRequest(to: Writer, it: CountRequestOut): Writer {
   to.bytes(3, it.start);
   to.optionalBytes(4, it.end);
   to.bytes(5, it.prefix);
+  to.uint32(6, it.maxAgeMs);
+  to.uint64(7, it.atLeast);
   return to;
 }
 
@@ -693,14 +705,16 @@ export interface GetResponse {
   version: bigint;
   leader: number | undefined;
   item: Item | undefined;
+  ageMs: number | undefined;
 }
 
 export function readGetResponse(from: Reader): GetResponse {
-  const it: GetResponse = { version: 0n, leader: undefined, item: undefined };
+  const it: GetResponse = { version: 0n, leader: undefined, item: undefined, ageMs: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.version = from.uint64();
     else if (field === 2) it.leader = from.uint();
     else if (field === 3) it.item = from.message(readItem);
+    else if (field === 4) it.ageMs = from.uint();
   }
   return it;
 }
@@ -730,15 +744,17 @@ export interface ScanResponse {
   leader: number | undefined;
   items: Item[];
   next: string | undefined;
+  ageMs: number | undefined;
 }
 
 export function readScanResponse(from: Reader): ScanResponse {
-  const it: ScanResponse = { version: 0n, leader: undefined, items: [], next: undefined };
+  const it: ScanResponse = { version: 0n, leader: undefined, items: [], next: undefined, ageMs: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.version = from.uint64();
     else if (field === 2) it.leader = from.uint();
     else if (field === 3) it.items.push(from.message(readItem));
     else if (field === 4) it.next = from.text();
+    else if (field === 5) it.ageMs = from.uint();
   }
   return it;
 }
@@ -815,14 +831,16 @@ export interface CountResponse {
   version: bigint;
   leader: number | undefined;
   count: number;
+  ageMs: number | undefined;
 }
 
 export function readCountResponse(from: Reader): CountResponse {
-  const it: CountResponse = { version: 0n, leader: undefined, count: 0 };
+  const it: CountResponse = { version: 0n, leader: undefined, count: 0, ageMs: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.version = from.uint64();
     else if (field === 2) it.leader = from.uint();
     else if (field === 3) it.count = from.uint();
+    else if (field === 4) it.ageMs = from.uint();
   }
   return it;
 }

@@ -4,7 +4,7 @@ import type { Failure } from "../errors.js";
 import type { ActionResult } from "../transaction.js";
 import { Item, STAGES } from "../types.js";
 import type { Applied, Change, Edit, Location, Lookup, Page, Stages } from "../types.js";
-import type { FeedRecord, Update, Versioned, Written } from "../types.js";
+import type { Aged, FeedRecord, Update, Versioned, Written } from "../types.js";
 import * as wire from "./messages.js";
 import { Reader, Writer } from "./protobuf.js";
 
@@ -110,9 +110,12 @@ function response(it: wire.Reply): Response | undefined {
   if (it.write) return written(it.write);
   if (it.get) {
     const { version, leader, item: found } = it.get;
-    return { version, leader, item: found && item(found) };
+    return { version, leader, item: found && item(found), ...age(it.get) };
   }
-  if (it.scan) return { ...it.scan, items: it.scan.items.map(item) };
+  if (it.scan) {
+    const { version, leader, items, next } = it.scan;
+    return { version, leader, items: items.map(item), next, ...age(it.scan) };
+  }
   if (it.watch) return { ...it.watch, changes: it.watch.changes.map(change) };
   if (it.feed) return { ...it.feed, records: it.feed.records.map(record) };
   if (it.outcome) {
@@ -125,6 +128,11 @@ function response(it: wire.Reply): Response | undefined {
   }
   return it.issued ? issued(it.issued) : it.count;
 }
+
+const UNKNOWN_AGE_MS = 2 ** 32 - 1;
+
+const age = ({ ageMs }: { ageMs: number | undefined }): Aged =>
+  ageMs === undefined ? {} : { ageMs: ageMs === UNKNOWN_AGE_MS ? Infinity : ageMs };
 
 const failure = ({ reason, fate, message, leader, retryAfterMs }: wire.Error): Failure => ({
   reason: REASON_NAMES.get(reason) ?? "unspecified",

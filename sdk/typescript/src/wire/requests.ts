@@ -3,7 +3,7 @@
 import type { Bytes } from "../bytes.js";
 import { EdgewardError, refused } from "../errors.js";
 import type { Action, Condition } from "../transaction.js";
-import type { Range } from "../types.js";
+import type { Freshness, Range } from "../types.js";
 import * as wire from "./messages.js";
 import { type Writer, encode } from "./protobuf.js";
 
@@ -37,18 +37,26 @@ function request(call: wire.CallOut): Request {
   return bytes;
 }
 
-export const get = ({ keyspace, name }: Address, key: Bytes) =>
-  request({ get: { keyspace, partition: name, key } });
+export const get = ({ keyspace, name }: Address, key: Bytes, fresh: Freshness = {}) =>
+  request({ get: { keyspace, partition: name, key, ...freshness(fresh) } });
 
 export const scan = (
   { keyspace, name }: Address,
-  range: Range,
+  range: Range & Freshness,
   limit?: number,
   reverse?: boolean,
-) => request({ scan: { keyspace, partition: name, limit, reverse, ...bounds(range) } });
+) =>
+  request({
+    scan: { keyspace, partition: name, limit, reverse, ...bounds(range), ...freshness(range) },
+  });
 
-export const count = ({ keyspace, name }: Address, range: Range) =>
-  request({ count: { keyspace, partition: name, ...bounds(range) } });
+export const count = ({ keyspace, name }: Address, range: Range & Freshness) =>
+  request({ count: { keyspace, partition: name, ...bounds(range), ...freshness(range) } });
+
+function freshness({ maxAgeMs, atLeast }: Freshness): Freshness {
+  if (maxAgeMs !== undefined && !(maxAgeMs >= 0)) throw new RangeError("maxAgeMs is 0 or more");
+  return { maxAgeMs: maxAgeMs && Math.min(Math.floor(maxAgeMs), 2 ** 32 - 1), atLeast };
+}
 
 export const outcome = ({ keyspace, name }: Address, requestId: string) =>
   request({ outcome: { keyspace, partition: name, requestId } });

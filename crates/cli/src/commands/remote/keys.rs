@@ -13,6 +13,7 @@ use edgeward_client::api::{Change, Edit, Item, WriteResponse, edit};
 use edgeward_client::{Error, Fate, Operation, Partition, RequestId, Transaction};
 
 use super::long_scan::LongScan;
+use super::nearby::Nearby;
 use super::output::{Output, printable, relative_time};
 use super::{Run, Target, bytes};
 use crate::connection::Options;
@@ -53,12 +54,14 @@ pub(crate) struct Get {
     /// Print the value's bytes as they are, with no newline
     #[arg(long, conflicts_with = "json")]
     raw: bool,
+    #[command(flatten)]
+    nearby: Nearby,
 }
 
 impl Run for Get {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let (partition, key) = (self.target.open(options).await?, bytes(self.key));
-        let found = partition.get(key.clone()).await?;
+        let found = self.nearby.allow(partition.get(key.clone())).await?;
         match &found.item {
             _ if output.is_json => output.show(&found, "")?,
             Some(item) if self.raw => output.raw(&item.value)?,
@@ -229,6 +232,8 @@ pub(crate) struct Count {
     prefix: Option<OsString>,
     #[command(flatten)]
     bounds: Bounds,
+    #[command(flatten)]
+    nearby: Nearby,
 }
 
 impl Run for Count {
@@ -236,6 +241,7 @@ impl Run for Count {
         let (partition, (start, end)) =
             (self.target.open(options).await?, self.bounds.into_bytes());
         let count = partition.count(bytes(self.prefix.unwrap_or_default())).start(start);
+        let count = self.nearby.allow(count);
         let counted = end.into_iter().fold(count, |count, end| count.end(end)).await?;
         output.show(&counted, &counted.count.to_string())?;
         Ok(true)
@@ -256,6 +262,8 @@ pub(crate) struct Scan {
     /// The most keys to list
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
+    #[command(flatten)]
+    nearby: Nearby,
 }
 
 impl Run for Scan {
@@ -263,7 +271,8 @@ impl Run for Scan {
         let partition = self.target.open(options).await?;
         let prefix = bytes(self.prefix.unwrap_or_default());
         let ((start, end), reverse, limit) = (self.bounds.into_bytes(), self.reverse, self.limit);
-        let all = LongScan { prefix, start, end, reverse, limit }.read(&partition).await?;
+        let all =
+            LongScan { prefix, start, end, reverse, limit }.read(&partition, &self.nearby).await?;
         let mut text = "KEY\tVERSION\tEXPIRES\tVALUE\n".to_owned();
         for item in &all.items {
             let (key, value) = (printable(&item.key), printable(&item.value));

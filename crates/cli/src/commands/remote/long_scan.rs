@@ -9,6 +9,8 @@ use bytes::Bytes;
 use edgeward_client::api::{Change, Edit, Item, ScanResponse, edit};
 use edgeward_client::{Error, Operation, Partition};
 
+use super::nearby::Nearby;
+
 const PAGE_KEYS: u32 = 1000;
 
 pub(super) struct LongScan {
@@ -20,8 +22,12 @@ pub(super) struct LongScan {
 }
 
 impl LongScan {
-    pub(super) async fn read(&self, partition: &Partition) -> Result<ScanResponse, Error> {
-        let only = self.page(partition, None, self.limit).await?;
+    pub(super) async fn read(
+        &self,
+        partition: &Partition,
+        nearby: &Nearby,
+    ) -> Result<ScanResponse, Error> {
+        let only = nearby.allow(self.page(partition, None, self.limit)).await?;
         if only.next.is_none() || only.items.len() >= self.limit as usize {
             return Ok(only);
         }

@@ -15,6 +15,7 @@ mod keyspace;
 mod lines;
 mod long_scan;
 mod lost;
+mod nearby;
 mod outage;
 mod output;
 mod pacing;
