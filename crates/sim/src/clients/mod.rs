@@ -157,7 +157,10 @@ impl Cluster {
             self.checks.trades.asked(ticket, trade, now);
         }
         let is_view = matches!(&request.operation, Operation::Trade(it) if it.only_reads());
-        request.name_author("client", &catalog);
+        // A server names no author in the steps of a restore.
+        if !matches!(request.operation, Operation::Write { id: RequestId::REPEATABLE, .. }) {
+            request.name_author("client", &catalog);
+        }
         self.input(node, Input::Request(ticket, request))?;
         if let Some(partition) = partition.filter(|_| is_view) {
             self.maybe_pause_after_view(node, partition);
