@@ -4,7 +4,7 @@
 //! more writes. A node is given leaders while it has room, and sheds them only once it is busy or crowded.
 
 use edgeward_schema::{Load, Pauses};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, SiteId};
 
 use crate::view::{View, pauses_of};
 
@@ -13,6 +13,8 @@ pub(super) const BUSY_US: u16 = 700;
 /// Under this, the thread has room for more leaders.
 pub(super) const ROOMY_US: u16 = BUSY_US / 4 * 3;
 /// At this point a client is better served by another site than by waiting.
+pub(super) const OVERFLOWING_US: u16 = BUSY_US / 4 * 5;
+/// Here calls begin to run out of time, so relief comes before other work.
 pub const SATURATED_US: u16 = 5 * BUSY_US;
 /// This bounds the elections after a node's loss. A lower limit would shorten those, but would split a
 /// site of ordinary size, which costs every write more.
@@ -56,6 +58,14 @@ pub(super) fn is_crowded(load: Load) -> bool {
 /// Whether the node should be given nothing, even if it is the only one at its site.
 pub(super) fn is_full(load: Load) -> bool {
     !is_well_under(load.busy_us, SATURATED_US)
+}
+
+/// Whether leaders may go back from this node to another site of its zone. That site sheds them back only at a
+/// far longer wait, and only if it is then the busier by far.
+pub(super) fn has_time_for_more(site: SiteId, view: View) -> bool {
+    let most_us = ROOMY_US.max(view.load(view.me().node).busy_us / 2);
+    let has_time = |it: &NodeId| view.peers().is_node_up(*it) && view.load(*it).busy_us < most_us;
+    view.topology().site(site).nodes.iter().any(has_time)
 }
 
 /// Whether the node has as many replicas as fit in memory, if it has as much as this one.

@@ -7,7 +7,7 @@ use edgeward_schema::{Address, Catalog, Failure, Header, Health, IncarnationReco
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
-use super::room::takes_arrivals;
+use super::room::{SATURATED_US, takes_arrivals};
 use super::{Busyness, Profile, Quota, Rule, Target, Wish, place};
 use crate::marks::Marks;
 use crate::peers::Route;
@@ -46,6 +46,7 @@ enum Given {
     Members([u16; 3]),
     Asked(u16),
     Drawn(u16),
+    DrawnBack(u16),
     Pinned(u16),
     /// The partition's own requests a second.
     Rate(f32),
@@ -111,6 +112,9 @@ impl Placed {
                 }
                 Given::Drawn(site) if is_away(site) => {
                     profile.wish = Some(Wish::Drawn(SiteId(site)));
+                }
+                Given::DrawnBack(site) if is_away(site) => {
+                    profile.wish = Some(Wish::DrawnBack(SiteId(site)));
                 }
                 Given::Pinned(site) => profile.pinned = Some(SiteId(site)),
                 Given::Rate(rate) => profile.rate = rate,
@@ -260,6 +264,9 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Drawn(1)], &[(Follow, 3, [0, 3, 6])]),
         (&[Drawn(1), Pinned(0)], &[]),
         (&[Drawn(1), Serves(3, 80_000), Serves(4, 80_000), Serves(5, 80_000)], &[]),
+        (&[Drawn(1), Serves(3, 16_000), Serves(4, 16_000), Serves(5, 16_000)], &[(Follow, 3, [0, 3, 6])]),
+        (&[DrawnBack(1), Serves(3, 16_000), Serves(4, 16_000), Serves(5, 16_000)], &[]),
+        (&[DrawnBack(1), Serves(3, 16_000), Serves(4, 16_000), Serves(5, 14_000)], &[(Follow, 3, [0, 3, 6])]),
         (&[Pinned(2)], &[(Pin, 6, [0, 3, 6])]),
         (&[Pinned(3), Down(9, 1), Down(10, 1), Down(11, 1)], &[]),
         (&[Draining(0), Down(2, 1)], &[(Drain, 1, [1, 3, 6])]),
@@ -290,9 +297,11 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Serves(0, 30_000), Pinned(0), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Pinned(0)], &[]),
         (&[Serves(0, 30_000), Rate(25_000.0)], &[]),
-        (&[Serves(0, 30_000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
+        (&[Serves(0, 24_000), Serves(1, 22_000), Serves(2, 22_000)], &[]),
         (&[Serves(0, 15_000)], &[]),
         (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Moved(11)], &[(Shed, 3, [0, 3, 6])]),
+        (&[Serves(0, 30_000), Serves(1, 25_000), Serves(2, 25_000), Moved(11)], &[(Shed, 3, [0, 3, 6])]),
+        (&[Serves(0, 30_000), Serves(1, 25_000), Serves(2, 19_000)], &[]),
         (&[Serves(0, 30_000), Serves(1, 14_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Serves(1, 16_000), Moved(11)], &[(Shed, 2, [2, 3, 6])]),
         (&[Leads(0, 1500)], &[]),
@@ -496,7 +505,7 @@ fn run_second(partitions: &mut [(Placed, u32)], trouble: &[Given]) -> usize {
     (0..NODES).map(NodeId).map(run_node).sum()
 }
 
-/// The three nodes of site 0 with a thousand leaders between them. As on real nodes, a thread's wait grows
+/// The three nodes of site 0 with a thousand leaders between them, and no other site to shed to. As on real nodes, a thread's wait grows
 /// with the square of its work, swings widely for seconds at a time, and falls in full only once the
 /// followers have changed too.
 struct Site {
@@ -521,7 +530,7 @@ impl Site {
 
     fn run_second(&mut self, work: f32) -> u32 {
         let [led, earlier] = [1, 30].map(|ago| self.led[self.led.len() - ago]);
-        let mut givens = Vec::new();
+        let mut givens = Vec::from_iter((3..NODES).map(|it| Given::Down(it, 1)));
         for (node, (busyness, swing)) in self.threads.iter_mut().enumerate() {
             *swing = 0.7 * *swing + self.rng.random_range(-0.5..0.5);
             let work = work * (led[node] + earlier[node]) as f32 / 2000.0;
@@ -574,6 +583,70 @@ fn a_site_that_has_split_seldom_sheds_while_players_come_and_go() {
         site.run(work, 600)
     });
     assert!(handoffs.iter().sum::<u32>() < 2000, "{handoffs:?} handoffs for 10,800 moves each");
+}
+
+/// Three sites of one node each. Every leader has four requests a second, all from the first site.
+struct Stadium {
+    led: [u32; 3],
+    threads: [(Busyness, f32); 3],
+    most_busy_us: u16,
+    rng: SmallRng,
+}
+
+impl Stadium {
+    const PLAYERS: u32 = 50_000;
+    const NODES: [u16; 3] = [0, 3, 6];
+
+    /// Counts the handoffs. A node that led all the players would have this `work`, and 1 makes it busy.
+    fn run_second(&mut self, work: f32) -> u32 {
+        let absent = (0..NODES).filter(|it| !Self::NODES.contains(it));
+        let mut givens = Vec::from_iter(absent.map(|it| Given::Down(it, 1)));
+        let all: u32 = self.led.iter().sum();
+        for ((node, led), (busyness, swing)) in
+            Self::NODES.into_iter().zip(self.led).zip(&mut self.threads)
+        {
+            *swing = 0.7 * *swing + self.rng.random_range(-0.2..0.2);
+            // A follower does a quarter of a leader's work.
+            let work = work * (all + 3 * led) as f32 / (4 * Self::PLAYERS) as f32;
+            let busy_us = busyness.on_second((700.0 * work * work * swing.exp()) as u16);
+            self.most_busy_us = self.most_busy_us.max(busy_us);
+            givens.push(Given::Serves(node, (u32::from(busy_us) * 200).div_ceil(7)));
+            givens.push(Given::Leads(node, led));
+        }
+        let (led, mut handoffs) = (self.led, 0);
+        for (from, node) in Self::NODES.into_iter().enumerate() {
+            let known = knowledge(NodeId(node), &givens);
+            let view = known.view(Instant(0) + LONG);
+            let mut quota = Quota::new(4.0 * led[from] as f32, view);
+            for _ in 0..led[from] {
+                let is_drawn = from > 0 && quota.allows_return(SiteId(0), view);
+                let back = is_drawn.then_some((NodeId(0), Rule::Follow));
+                let Some((to, rule)) = back.or(quota.shed_to(4.0)) else { break };
+                quota.spend(rule, 4.0);
+                self.led[from] -= 1;
+                self.led[to.index() / 3] += 1;
+                handoffs += 1;
+            }
+        }
+        handoffs
+    }
+}
+
+#[test]
+fn a_site_overflows_as_fast_as_a_crowd_arrives_and_has_it_back_once_that_is_quiet() {
+    for work in [1.3, 1.6, 2.0, 2.5] {
+        let (threads, rng) = (Default::default(), SmallRng::seed_from_u64(1));
+        let mut it = Stadium { led: [0; 3], threads, most_busy_us: 0, rng };
+        for _ in 0..50 {
+            it.led[0] += Stadium::PLAYERS / 50;
+            it.run_second(work);
+        }
+        assert!(it.most_busy_us < SATURATED_US, "{} µs at a load of {work}", it.most_busy_us);
+        let mut run = |work, seconds| (0..seconds).map(|_| it.run_second(work)).sum::<u32>();
+        let [_, at_rest, _] = [run(work, 120), run(work, 600), run(0.5, 300)];
+        assert!(at_rest < Stadium::PLAYERS / 10, "{at_rest} handoffs at a load of {work}");
+        assert_eq!(it.led, [Stadium::PLAYERS, 0, 0]);
+    }
 }
 
 mod known_issues {

@@ -94,6 +94,10 @@ impl<P> Contest<P> {
         self.gain
     }
 
+    pub(super) fn has_served_home(&self) -> bool {
+        self.served > 0
+    }
+
     pub(super) fn is_home_heaviest(&self) -> bool {
         self.weights().iter().all(|(_, weight)| *weight <= self.home)
     }

@@ -68,6 +68,11 @@ impl Demand {
         (self.zones, self.sites) = (Contest::after(zone), Contest::after(site));
     }
 
+    /// Whether any request has come from the leader's own site.
+    pub fn has_served_own_site(&self) -> bool {
+        self.sites.has_served_home()
+    }
+
     /// Recent requests a second.
     pub fn rate(&self, now: Instant) -> f32 {
         let filled = 1.0 - fade(now - self.since).min(0.99);
