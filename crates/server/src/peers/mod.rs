@@ -61,6 +61,12 @@ pub(crate) struct Network<F> {
 pub(crate) struct Peers<F> {
     pub(crate) arrivals: mpsc::UnboundedReceiver<Arrival<F>>,
     network: Arc<Network<F>>,
+    outlet: Outlet<F>,
+}
+
+/// A way to send frames.
+pub(crate) struct Outlet<F> {
+    network: Arc<Network<F>>,
     /// By [`link_index`], so that sending takes no lock.
     queues: Vec<Option<mpsc::Sender<F>>>,
 }
@@ -116,7 +122,8 @@ impl<F: Wire> Peers<F> {
             queue_room: SharedRoom::new(memory),
             warnings,
         };
-        Self { arrivals, network: Arc::new(network), queues: Vec::new() }
+        let network = Arc::new(network);
+        Self { arrivals, outlet: Outlet { network: network.clone(), queues: Vec::new() }, network }
     }
 
     /// Accepts peers' connections for ever. Each is in `pool` until its handshake has ended.
@@ -135,6 +142,18 @@ impl<F: Wire> Peers<F> {
         }
     }
 
+    /// Never waits.
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, frame: F) {
+        self.outlet.send(to, lane, frame);
+    }
+
+    /// For another task.
+    pub(crate) fn outlet(&self) -> Outlet<F> {
+        Outlet { network: self.network.clone(), queues: Vec::new() }
+    }
+}
+
+impl<F: Wire> Outlet<F> {
     /// Never waits.
     pub(crate) fn send(&mut self, to: NodeId, lane: Lane, frame: F) {
         let index = link_index(to, lane);
