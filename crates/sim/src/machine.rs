@@ -395,8 +395,14 @@ impl Cluster {
     fn take_inbox(&mut self, id: NodeId) -> Now {
         let started = self.running(id).started;
         let now = self.clocks(id, started);
+        let has_waves = self.plan.waves.is_some();
         let Process { node, front, inbox, .. } = self.running(id);
-        for input in inbox.drain(..) {
+        let mut inputs = inbox.drain(..).peekable();
+        while let Some(input) = inputs.next() {
+            // As on a server, where a sync may end during the wave.
+            if has_waves && matches!(input, Input::Synced(_)) && inputs.peek().is_none() {
+                node.run_wave(now);
+            }
             match input {
                 Input::Request(ticket, request) => front.submit(ticket, request, node, now),
                 input => input.give(node, now),

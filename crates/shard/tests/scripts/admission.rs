@@ -100,12 +100,12 @@ fn no_request_waits_for_the_pages_of_snapshots() {
 #[test]
 fn the_window_closes_in_while_a_sync_takes_long_and_opens_again_after_it() {
     let mut script = Script::with_hint();
-    let full = script.shard.window();
+    let full = script.shard.window(script.cluster.view()).0;
     script.shard.disk_mut().append(&LogRecord::Boot(2));
     let batch = script.shard.poll_batch(script.cluster.view().now()).unwrap();
     script.run(ms(300));
-    assert!(script.shard.window() < full / 32);
+    assert!(script.shard.window(script.cluster.view()).0 < full / 32);
     script.shard.on_synced(batch.last(), script.cluster.view().now());
     script.run(ms(2000));
-    assert_eq!(script.shard.window(), full);
+    assert_eq!(script.shard.window(script.cluster.view()).0, full);
 }
