@@ -133,7 +133,7 @@ mod tests {
             tally.time(Measure::Steady(Series::LocalWrite), Some(latency_us));
             Ok(tally)
         };
-        let settings = Steps { factor: 2.0, step_s: 2.0, p99_ms: 15.0, etcd: false };
+        let settings = Steps { factor: 2.0, step_s: 2.0, p99_ms: 15.0, etcd: false, nats: false };
         Climb::run(&settings, 100.0, &(0..30_000_000), offer).unwrap()
     }
 

@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::{Phases, Summary, Trend, disk, matches, shown};
 use crate::bins::{second, whole_seconds};
+use crate::peers::Comparison;
 use crate::plan::SECOND_US;
 use crate::scenario::Scenario;
 use crate::tally::{Count, Measure, Series, Worst};
@@ -217,12 +218,15 @@ impl Figures {
         self.add("max_writes_per_s", climb.max_per_s());
         let overloaded = climb.steps.last().map_or(0.0, |step| step.writes_per_s);
         self.add("overloaded_share_of_max", ratio(overloaded, climb.max_per_s()));
-        let Some((_, etcd)) = &summary.etcd else { return };
-        self.add("etcd_max_writes_per_s", etcd.max_per_s());
-        self.add("etcd_sustained_writes_per_s", etcd.sustained_per_s);
-        let at_max = etcd.steps.iter().find(|step| step.writes_per_s == etcd.max_per_s());
-        self.add("etcd_cpu_us_per_write", at_max.map(|step| step.server_cpu_us_per_write));
-        self.add("sustained_over_etcd", ratio(climb.sustained_per_s, etcd.max_per_s()));
+        for Comparison { name, climb: theirs, .. } in &summary.comparisons {
+            let most = theirs.max_per_s();
+            self.add(&format!("{name}_max_writes_per_s"), most);
+            self.add(&format!("{name}_sustained_writes_per_s"), theirs.sustained_per_s);
+            let at_most = theirs.steps.iter().find(|step| step.writes_per_s == most);
+            let cpu_us = at_most.map(|step| step.server_cpu_us_per_write);
+            self.add(&format!("{name}_cpu_us_per_write"), cpu_us);
+            self.add(&format!("sustained_over_{name}"), ratio(climb.sustained_per_s, most));
+        }
     }
 
     fn add_costs(&mut self, summary: &Summary) {

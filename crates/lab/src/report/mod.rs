@@ -34,7 +34,7 @@ const INFINITE: f64 = 1e99;
 const UNANSWERED_PRINTED: usize = 5;
 
 /// The figures that the last line always has, besides those with targets.
-const HEADLINE: [&str; 8] = [
+const HEADLINE: [&str; 9] = [
     "nodes",
     "partitions",
     "writes_per_s",
@@ -43,6 +43,7 @@ const HEADLINE: [&str; 8] = [
     "local_write_p99_ms",
     "sustained_writes_per_s",
     "etcd_max_writes_per_s",
+    "nats_max_writes_per_s",
 ];
 
 /// A report in brief.
@@ -133,6 +134,10 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         }
         steps
     };
+    let compared = |name: &str| {
+        let it = summary.comparisons.iter().find(|it| it.name == name)?;
+        Some(json!({ "version": it.version, "way": it.way, "steps": steps(&it.climb) }))
+    };
     let errors =
         summary.tally.errors.iter().map(|(reason, (count, _))| (reason.clone(), json!(count)));
     let struck = |((at_us, fault), leaders): (&(u64, String), &u64)| json!({ "at_s": number(*at_us as f64 / 1e6), "fault": fault, "leaders": leaders });
@@ -156,7 +161,8 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "cores": summary.cores,
         "processor": summary.processor,
         "steps": summary.climb.as_ref().map(steps),
-        "etcd": summary.etcd.as_ref().map(|(version, climb)| json!({ "version": version, "steps": steps(climb) })),
+        "etcd": compared("etcd"),
+        "nats": compared("nats"),
         "settings": summary.scenario,
     })
 }

@@ -138,7 +138,7 @@ fn unanswered(summary: &Summary) -> String {
 fn climbs(summary: &Summary) -> String {
     let ours = summary.climb.iter().map(|climb| ("Edgeward", climb));
     let climbs: Vec<(&str, &Climb)> =
-        ours.chain(summary.etcd.iter().map(|it| ("etcd", &it.1))).collect();
+        ours.chain(summary.comparisons.iter().map(|it| (&*it.name, &it.climb))).collect();
     let (mut lines, mut tables) = (Vec::new(), String::new());
     for (name, climb) in climbs {
         let mut steps: Vec<_> = climb.steps.iter().collect();

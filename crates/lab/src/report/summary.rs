@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::climb::Climb;
 use crate::machine::allowed_cores;
+use crate::peers::Comparison;
 use crate::plan::{Phase, Plan};
 use crate::scenario::Scenario;
 use crate::tally::Tally;
@@ -37,8 +38,7 @@ pub(crate) struct Summary {
     /// Nodes that crashed. Each counts as a violation.
     pub(crate) incidents: Vec<String>,
     pub(crate) climb: Option<Climb>,
-    /// With its version.
-    pub(crate) etcd: Option<(String, Climb)>,
+    pub(crate) comparisons: Vec<Comparison>,
 }
 
 impl Summary {
@@ -80,7 +80,7 @@ impl Summary {
             verdict: Verdict::default(),
             incidents: Vec::new(),
             climb: None,
-            etcd: None,
+            comparisons: Vec::new(),
         })
     }
 

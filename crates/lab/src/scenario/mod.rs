@@ -181,6 +181,9 @@ pub(crate) struct Steps {
     pub(crate) p99_ms: f64,
     /// Whether etcd is then given the same, if it is installed.
     pub(crate) etcd: bool,
+    /// The same for NATS JetStream.
+    #[serde(default)]
+    pub(crate) nats: bool,
 }
 
 impl Scenario {
