@@ -2,10 +2,9 @@
 //!
 //! The node's thread belongs to their pool. It does whatever no helper has taken, so it never waits for one to wake.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use edgeward_node::{Crew, Job};
-use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Threads;
@@ -44,9 +43,16 @@ impl Crew for Helpers {
     }
 
     fn run(&self, jobs: Vec<Job>) {
+        // Each thread takes the next job from one line. If they were dealt out, a late helper's would wait for it.
+        let (count, line) = (jobs.len(), Mutex::new(jobs.into_iter()));
+        let next = || line.lock().expect("no job runs under the lock").next();
+        let work = || std::iter::from_fn(next).for_each(|job| job());
         POOL.with(|pool| match pool {
-            Some(pool) => pool.install(|| jobs.into_par_iter().with_max_len(1).for_each(|it| it())),
-            None => jobs.into_iter().for_each(|it| it()),
+            Some(pool) => pool.in_place_scope(|scope| {
+                (1..pool.current_num_threads().min(count)).for_each(|_| scope.spawn(|_| work()));
+                work();
+            }),
+            None => work(),
         });
     }
 }
