@@ -2,6 +2,7 @@
 //! leaves only when the thread has paid for the whole turn.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_client::api::ReplyBatch;
@@ -13,6 +14,7 @@ use super::hardware::{CALL, Hardware, MESSAGE, PACKET, REPLY, TURN};
 use super::stream::Stream;
 use super::{Event, round_trip_ms};
 use crate::agenda::{Agenda, MS, Micros, SECOND};
+use crate::crew::{Shuffler, Waves};
 use crate::engine::{Engine, true_time};
 use crate::machine::Input;
 use crate::network::NEAR;
@@ -103,6 +105,10 @@ impl Server {
     #[cfg(feature = "mistakes")]
     pub(super) fn plant(&mut self, mistake: edgeward_paxos::Mistake) {
         self.node.plant(mistake);
+    }
+
+    pub(super) fn make_waves(&mut self, waves: Waves) {
+        self.node.set_crew(Some(Arc::new(Shuffler::new(waves))));
     }
 
     pub(super) fn counts(&self) -> Counts {

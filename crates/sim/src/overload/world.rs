@@ -12,10 +12,10 @@ use super::hardware::Hardware;
 use super::outcome::Outcome;
 use super::server::Server;
 use super::{Event, NEIGHBOUR, Trouble, ZONES, round_trip_ms};
-use crate::Violation;
 use crate::agenda::{Agenda, MS, Micros, SECOND};
 use crate::dice::Dice;
 use crate::machine::Input;
+use crate::{Violation, Waves};
 
 /// By then every node knows that the others are up, so the partitions are placed as usual.
 const CREATION_AT: Micros = 3 * SECOND;
@@ -52,6 +52,8 @@ pub struct Overload {
     pub after_ms: u64,
     /// How long each call has, once the trouble has begun.
     pub timeout: Duration,
+    /// Whether and when the nodes make waves.
+    pub waves: Option<Waves>,
     /// A mistake for every node to make.
     #[cfg(feature = "mistakes")]
     pub node_mistake: Option<edgeward_paxos::Mistake>,
@@ -86,6 +88,7 @@ impl Overload {
             visits: false,
             after_ms: 4000,
             timeout: TIMEOUT,
+            waves: None,
             #[cfg(feature = "mistakes")]
             node_mistake: None,
             #[cfg(feature = "mistakes")]
@@ -188,6 +191,7 @@ impl<'a> World<'a> {
             }
             let mut server =
                 Server::start(settings, &topology, plan.hardware(id, dice.any()), plan.seed);
+            plan.waves.inspect(|it| server.make_waves(*it));
             server.wake_by(dice.within(0..=20 * MS), &mut agenda);
             servers.push(server);
         }

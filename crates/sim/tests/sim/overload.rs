@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use edgeward_client::dispatch::Mistake as ClientMistake;
 use edgeward_paxos::Mistake;
-use edgeward_sim::{Limits, Nodes, Outcome, Overload, Trouble};
+use edgeward_sim::{Limits, Nodes, Outcome, Overload, Trouble, Waves};
 use edgeward_topology::NodeId;
 
 /// About what the zone can serve in a second.
@@ -48,6 +48,11 @@ impl Story {
             limits.iter().all(|limit| broken.contains(limit))
         };
         assert!((0..3).any(is_caught), "the mistake did not break {limits:?}");
+    }
+
+    /// A calm turn has too few calls for one, so they begin and end with the trouble.
+    fn with_waves(self) -> Self {
+        Self(Overload { waves: Some(Waves { least_calls: 20, order: 0 }), ..self.0 }, self.1)
     }
 
     fn with_node_mistake(self, mistake: Mistake) -> Self {
@@ -128,6 +133,16 @@ fn a_slight_slowdown_of_all_nodes_fails_no_request() {
 #[test]
 fn a_spike_is_served_at_capacity_and_leaves_no_backlog() {
     spike().passes();
+}
+
+#[test]
+fn waves_leave_no_partition_stuck_after_a_spike() {
+    spike().with_waves().passes();
+}
+
+#[test]
+fn waves_leave_no_partition_stuck_after_a_stall() {
+    stall().with_waves().passes();
 }
 
 #[test]
