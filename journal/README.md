@@ -21,6 +21,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Editions](editions.md): replacing whole keyspaces at one moment, so that a thawed node serves nothing of the old ones.
 - [A creation counts once it is confirmed](confirmed-creations.md): how a name died before its first write, and what closing that gap costs.
 - [Reads from nearby](reads-from-nearby.md): answers kept in front of the node, which one version makes young again.
+- [Homes for names](homes.md): one more partition of the directory, in one zone, and why a keyspace's homes never change.
 - [Names that the cluster issues](issued-names.md): a match that begins in one zone and leaves nothing, built from parts that existed.
 
 ## Many partitions on many nodes

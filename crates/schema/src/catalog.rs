@@ -55,6 +55,8 @@ const SOURCE: &str = "source/";
 const REPLACED: &str = "replaced/";
 /// With a public name after it, the extra which has the [`Legacy`] of its dropped editions.
 const DROPPED: &str = "dropped/";
+/// With an edition's name after it, the extra which has the prefixes of its names that have [homes](crate::homes).
+pub(crate) const HOMES: &str = "homes/";
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq)]
@@ -76,7 +78,7 @@ pub struct Catalog {
     pub extras: BTreeMap<String, Bytes>,
     /// One for each zone and keyspace whose partitions have been given up as lost.
     pub fences: Vec<Fence>,
-    /// The first floors of system partitions that were lost and begun again. No directory could hold
+    /// The first floors of system partitions that were lost and begun again, and of homes. No directory could hold
     /// these, so every node learns them from here.
     pub refounded: Vec<Floor>,
     /// By their keyspaces' public names. They need level 4.
@@ -152,6 +154,8 @@ impl Catalog {
         let (extras, keyspaces) = (self.extras.clone(), self.keyspaces.clone());
         let is_laid_out_alike = old.version > 0
             && old.keyspaces.iter().all(|(name, it)| keyspaces.get(name) == Some(it))
+            && (extras.keys().filter(|it| it.starts_with(HOMES)))
+                .all(|it| old.extras.contains_key(it))
             && *self
                 == Self {
                     extras,
@@ -301,7 +305,7 @@ impl Catalog {
         if self.is_gone(keyspace) {
             self.extras.remove(&format!("{FIRST_VERSION}{keyspace}"));
         }
-        for kind in [DROPPING, KEEP_CHANGES, BORN, RESTORED, SOURCE, REPLACED]
+        for kind in [DROPPING, KEEP_CHANGES, BORN, RESTORED, SOURCE, REPLACED, HOMES]
             .into_iter()
             .chain(OF_RESTORES)
         {
@@ -617,6 +621,8 @@ impl Catalog {
             let edition = stored_name(name, next);
             self.insert_keyspace(&edition, settings.clone(), first_version);
             self.set_extra(RESTORED, &edition, &Restore { mark, stage });
+            let homes = self.extras.get(&format!("{HOMES}{}", self.resolve(name))).cloned();
+            self.extras.extend(homes.map(|it| (format!("{HOMES}{edition}"), it)));
         }
         Ok(next)
     }
@@ -684,12 +690,18 @@ impl Catalog {
 
     /// Adds a keyspace, as part of the next version. If its name has had an edition, this is a later one.
     pub fn add_keyspace(&mut self, name: &str, keyspace: Keyspace) {
-        let Some(Legacy { next_version, until_ms }) = self.legacy(name) else {
-            return self.insert_keyspace(name, keyspace, 0);
-        };
+        match self.legacy(name) {
+            Some(_) => drop(self.add_numbered_keyspace(name, keyspace)),
+            None => self.insert_keyspace(name, keyspace, 0),
+        }
+    }
+
+    pub(crate) fn add_numbered_keyspace(&mut self, name: &str, keyspace: Keyspace) -> String {
+        let Legacy { next_version, until_ms } = self.legacy(name).unwrap_or_default();
         let binding = Binding { number: self.version + 1, since_ms: until_ms };
         self.insert_keyspace(&stored_name(name, binding.number), keyspace, next_version);
         self.set_extra(PUBLISHED, name, &binding);
+        stored_name(name, binding.number)
     }
 
     /// Has later editions of this one's name begin above `version`, and refuse the request IDs from before now.

@@ -3,7 +3,7 @@
 //! These types have an encoding and no behaviour. Encodings are positional: `stored` says how one may
 //! change, and a new form is written only once the catalog has its [`Level`].
 //!
-//! The exceptions are [`creation`], [`edition`], [`issued`] and [`shares`], the rules that routers and leaders must both keep.
+//! The exceptions are [`creation`], [`edition`], [`homes`], [`issued`] and [`shares`], the rules that routers and leaders must both keep.
 //! They live with the directory's entries, because their conditions compare those encodings.
 
 #![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
@@ -15,6 +15,7 @@ mod descriptor;
 pub mod edition;
 pub mod feed;
 mod frame;
+pub mod homes;
 pub mod issued;
 pub mod marker;
 mod marks;

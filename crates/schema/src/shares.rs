@@ -20,7 +20,7 @@ use edgeward_store::{Action, Condition, Test};
 use crate::issued::IssuedName;
 use crate::name_index::RECEIPTS;
 pub use crate::player::{Player, Shortage};
-use crate::{Address, Catalog};
+use crate::{Address, Catalog, homes};
 
 /// What a partition of the directory, or a registry, must have left for a player to add to it.
 pub const RESERVED_BYTES: u64 = MAX_PARTITION_BYTES / 4 * 3;
@@ -51,7 +51,9 @@ impl Claim {
     pub fn new(player: Player, address: &Address, catalog: &Catalog) -> Self {
         let Some(name) = IssuedName::parse(address.name()) else {
             let each = CHOSEN_NAMES / u64::from(catalog.topology.file().directory_partitions);
-            let share = each.max(LEAST_CHOSEN_NAMES_EACH);
+            // No hash spreads the names that have a home.
+            let has_home = homes::home_of(address.keyspace(), address.name(), catalog).is_some();
+            let share = if has_home { CHOSEN_NAMES } else { each.max(LEAST_CHOSEN_NAMES_EACH) };
             return Self { player, id: address.id(), share, ttl_ms: None };
         };
         // The entry stays until the partition has ended and has forgotten its results.

@@ -5,7 +5,7 @@
 
 use edgeward_cluster::View;
 use edgeward_paxos::{Member, Replica};
-use edgeward_schema::{Descriptor, is_directory_tombstone};
+use edgeward_schema::{Descriptor, homes, is_directory_tombstone};
 use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
 
 /// Whether each partition of the directory lives in a single zone.
@@ -20,7 +20,7 @@ pub(crate) fn is_heir(replica: &Replica, asker: Member, view: View) -> bool {
     is_needed(replica, view)
         && view.is_near(asker.node)
         && (asker != Member::founding(asker.node) || is_added())
-        && (is_directory_local(view.topology()) || replica.acceptor().may_have_known(asker.node))
+        && (is_listed_in_one_zone(replica, view) || replica.acceptor().may_have_known(asker.node))
 }
 
 /// Where a node that is being drained leaves this record: on three hosts, of its own zone if it can.
@@ -44,5 +44,10 @@ pub(crate) fn heirs(replica: &Replica, view: View) -> Vec<NodeId> {
 fn is_needed(replica: &Replica, view: View) -> bool {
     let floor = replica.acceptor().intents().floor();
     is_directory_tombstone(&floor.configuration)
-        && (Descriptor::of(floor).issued_name().is_some() || is_directory_local(view.topology()))
+        && (Descriptor::of(floor).issued_name().is_some() || is_listed_in_one_zone(replica, view))
+}
+
+fn is_listed_in_one_zone(replica: &Replica, view: View) -> bool {
+    let Descriptor { keyspace, name, .. } = Descriptor::of(replica.acceptor().intents().floor());
+    is_directory_local(view.topology()) || homes::home_of(keyspace, name, view.catalog()).is_some()
 }

@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     fn write_off(&mut self, partition: usize, listing: &Listing) -> Result<(), Violation> {
-        let (home, _) = Listing::place(&listing.address, &self.topology).expect("it has an entry");
+        let (home, _) = Listing::place(&listing.address, &self.catalog).expect("it has an entry");
         let (zone, now_ms) = (&self.topology.zone(GONE).name, self.unix_ms());
         let write = listing
             .write_off(WriteOff::new(zone, false, now_ms))
@@ -201,7 +201,7 @@ impl Cluster {
     }
 
     fn listing(&mut self, partition: usize) -> Result<Listing, Violation> {
-        let place = Listing::place(&self.addresses[partition], &self.topology);
+        let place = Listing::place(&self.addresses[partition], &self.catalog);
         let (home, key) = place.expect("it has an entry");
         let answer = self.ask_system(&home, |_| Operation::Read(Read::Get { key: key.clone() }))?;
         let listing = match &answer {

@@ -1,12 +1,14 @@
 //! What an operator begins amid a seed's faults, and ends after them: a rise of level, and a keyspace's drop.
 
-use edgeward_node::{Answer, Catalog, Failure, Operation};
+use edgeward_node::{
+    Answer, Catalog, Configuration, Failure, Keyspace, Member, Operation, first_floor, homes,
+};
 use edgeward_store::{Finding, Found, Level, Read, Write};
 
 use crate::agenda::{MS, SECOND};
 use crate::clients::Call;
 use crate::keys::key;
-use crate::plan::DROPPED_KEYSPACE;
+use crate::plan::{DROPPED_KEYSPACE, HOMED_KEYSPACE};
 use crate::transcript::say;
 use crate::{Cluster, Harm, Rare, Violation, writes};
 
@@ -25,6 +27,18 @@ impl Cluster {
             self.await_catching_up()?;
         }
         self.settle()
+    }
+
+    /// Gives all of its names a home in some zone, as `keyspace create --home` does.
+    pub(crate) fn add_homed_keyspace(&mut self, catalog: &mut Catalog, settings: Keyspace) {
+        let (zone, tolerance) = (self.dice.pick(self.topology.zones()), settings.tolerance);
+        let nodes = self.topology.first_apart(zone.nodes.iter().copied(), tolerance.group_size());
+        let members = Configuration::new(vec![nodes.into_iter().map(Member::founding).collect()]);
+        let number =
+            homes::found(catalog, (&zone.name, tolerance.f_d), |it| first_floor(it, members));
+        let seed = self.plan.seed.to_string();
+        homes::add_keyspace(catalog, HOMED_KEYSPACE, settings, &[(seed.as_bytes(), number)]);
+        self.tally.note(Rare::HadHome);
     }
 
     /// Has the plan's changes sent some time soon. Returns the catalog that each is to make.

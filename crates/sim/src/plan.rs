@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{Address, Keyspace, Limits, MemoryBudget, Settings};
+use edgeward_node::{Address, Keyspace, Limits, MemoryBudget, Settings, edition};
 use edgeward_paxos::PartitionId;
 use edgeward_store::Level;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
@@ -62,6 +62,8 @@ pub struct Plan {
     pub(crate) has_feeds: bool,
     /// Whether the load has reads with a greatest age or a least version.
     pub has_recent_reads: bool,
+    /// The partition whose name has a home, if any. It has a keyspace to itself.
+    pub homed: Option<usize>,
     /// How many partitions the directory has.
     pub directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
@@ -120,7 +122,7 @@ impl Plan {
     /// From this seed on, most have feeds.
     pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
 
-    /// From this seed on, some reads may be old.
+    /// From this seed on, some reads may be old, and some names have homes.
     pub const FIRST_SEED_WITH_RECENT_READS: u64 = 600_000_000;
 
     /// The share of the seeds that make limits smaller.
@@ -150,6 +152,7 @@ impl Plan {
             publishes_editions: false,
             has_feeds: false,
             has_recent_reads: false,
+            homed: None,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -216,7 +219,12 @@ impl Plan {
             self.settings.limits.level = Level::TRADES;
         }
         let (has_thaws, publishes_editions) = (dice.percent(20), dice.percent(25));
+        let (last, is_new) =
+            (self.partitions.len() - 1, self.seed >= Self::FIRST_SEED_WITH_RECENT_READS);
+        let may_have_home = self.partitions[last].tolerance.f_z == 0
+            && !(raises_level || drops_keyspace && last == 0);
         Self {
+            homed: (is_new && may_have_home && !self.seed.is_multiple_of(3)).then_some(last),
             has_trades: true,
             has_feeds: self.seed >= Self::FIRST_SEED_WITH_FEEDS && dice.percent(75),
             has_recent_reads: self.seed >= Self::FIRST_SEED_WITH_RECENT_READS,
@@ -242,6 +250,7 @@ impl Plan {
     pub(crate) fn keyspace_of(&self, partition: usize) -> String {
         match partition {
             0 if self.drops_keyspace => DROPPED_KEYSPACE.into(),
+            _ if self.homed == Some(partition) => edition::stored_name(HOMED_KEYSPACE, 1),
             _ => keyspace(self.partitions[partition].tolerance),
         }
     }
@@ -327,6 +336,8 @@ impl Plan {
         (0..self.partitions.len()).map(address).collect()
     }
 }
+
+pub(crate) const HOMED_KEYSPACE: &str = "homed";
 
 /// The name of the keyspace that has this tolerance.
 pub(crate) fn keyspace(tolerance: Tolerance) -> String {

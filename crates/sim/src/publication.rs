@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_node::edition::stored_name;
+use edgeward_node::edition::{public_name, stored_name};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, Fate, Listing, Operation, is_registry, marker,
+    Address, Answer, Catalog, Failure, Fate, Listing, Operation, homes, is_registry, marker,
     version_after_loss,
 };
 use edgeward_store::{Body, Finding, Found, Read, RequestId, Version, Write};
@@ -54,7 +54,9 @@ impl Cluster {
         self.settle()?;
         self.await_trades()?;
         let mut operator = Operator { calm_at: self.agenda.now(), cluster: self, is_calm: true };
-        names.iter().try_for_each(|name| operator.check_new_edition(&stored_name(name, number)))?;
+        names.iter().try_for_each(|name| {
+            operator.check_new_edition(&stored_name(public_name(name), number))
+        })?;
         operator.read_back()
     }
 }
@@ -62,7 +64,8 @@ impl Cluster {
 impl Operator<'_> {
     /// Takes the steps of `edgeward restore`, and returns the number of the new editions.
     fn replace(&mut self, names: &[&str]) -> Result<u64, Violation> {
-        let settings = names.iter().map(|it| (*it, self.cluster.catalog.keyspaces[*it].clone()));
+        let settings =
+            names.iter().map(|it| (public_name(it), self.cluster.catalog.keyspaces[*it].clone()));
         let (settings, first) =
             (Vec::from_iter(settings), version_after_loss(self.cluster.unix_ms()));
         let number =
@@ -71,7 +74,9 @@ impl Operator<'_> {
         self.change(|it| it.begin_sealing(number).expect("it is loading"))?;
         let mut highest = Version(0);
         for name in names {
-            for home in (0..self.cluster.plan.directory_partitions).map(Address::directory) {
+            for home in
+                homes::numbers(name, &self.cluster.catalog).into_iter().map(Address::directory)
+            {
                 self.write(&home, marker::put(name, number))?;
                 highest = highest.max(self.seal_listed(&home, name)?);
             }

@@ -30,6 +30,7 @@ macro_rules! rare {
 rare! {
     ReadNearby: "a read was given an answer from before it came",
     ReadByVersion: "a leader answered a read by its version alone",
+    HadHome: "a name had a home",
     Expanded: "a promise made a candidate ask more members",
     WonAcrossThreeIntents: "a candidate won with quorums in three or more intents",
     SnapshotDuringElection: "a candidate installed a snapshot during its election",

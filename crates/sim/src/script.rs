@@ -445,9 +445,12 @@ impl Cluster {
 
     pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();
-        for (at, partition) in self.plan.partitions.iter().enumerate() {
+        for (at, partition) in self.plan.partitions.clone().into_iter().enumerate() {
             let result_ttl_ms = self.plan.result_ttl_ms;
             let settings = Keyspace { result_ttl_ms, ..Keyspace::new(partition.tolerance) };
+            if self.plan.homed == Some(at) {
+                self.add_homed_keyspace(&mut catalog, settings.clone());
+            }
             catalog.keyspaces.insert(self.plan.keyspace_of(at), settings.clone());
             catalog.keyspaces.insert(keyspace(partition.tolerance), settings);
         }

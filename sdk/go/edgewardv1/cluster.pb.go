@@ -759,7 +759,7 @@ type Topology struct {
 	Zones          []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The node that answered.
 	Node uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
-	// How many partitions the directory has.
+	// How many partitions the directory has, with those that are homes.
 	DirectoryPartitions uint32 `protobuf:"varint,5,opt,name=directory_partitions,json=directoryPartitions,proto3" json:"directory_partitions,omitempty"`
 	// The caller is a player, and should keep a stream to one node only.
 	OneSocket     bool `protobuf:"varint,6,opt,name=one_socket,json=oneSocket,proto3" json:"one_socket,omitempty"`
@@ -954,6 +954,9 @@ type Keyspace struct {
 	ResultTtlMs uint64 `protobuf:"varint,4,opt,name=result_ttl_ms,json=resultTtlMs,proto3" json:"result_ttl_ms,omitempty"`
 	// The zones that they are confined to. Empty for all.
 	Zones []string `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	// At most 256, and only if `f_z` is zero. A name goes by its longest prefix. Those with none use the
+	// directory that spans all zones. Needs level 4.
+	Homes []*Keyspace_Home `protobuf:"bytes,11,rep,name=homes,proto3" json:"homes,omitempty"`
 	// A name such as "local@17", which means this edition whichever is published. Any call takes it in
 	// place of a keyspace's name, but `Data` only with admin access. Empty below level 4.
 	Edition string         `protobuf:"bytes,6,opt,name=edition,proto3" json:"edition,omitempty"`
@@ -1029,6 +1032,13 @@ func (x *Keyspace) GetResultTtlMs() uint64 {
 func (x *Keyspace) GetZones() []string {
 	if x != nil {
 		return x.Zones
+	}
+	return nil
+}
+
+func (x *Keyspace) GetHomes() []*Keyspace_Home {
+	if x != nil {
+		return x.Homes
 	}
 	return nil
 }
@@ -6318,6 +6328,59 @@ func (x *Keyspace_Feed) GetBudgetBytes() uint64 {
 	return 0
 }
 
+// The zone that knows which of the names with a prefix exist.
+type Keyspace_Home struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keyspace_Home) Reset() {
+	*x = Keyspace_Home{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keyspace_Home) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keyspace_Home) ProtoMessage() {}
+
+func (x *Keyspace_Home) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keyspace_Home.ProtoReflect.Descriptor instead.
+func (*Keyspace_Home) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *Keyspace_Home) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Keyspace_Home) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // A node that this one keeps in touch with.
 type NodeStatus_Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6329,7 +6392,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6341,7 +6404,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6387,7 +6450,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6399,7 +6462,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,7 +6519,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6468,7 +6531,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6526,7 +6589,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6538,7 +6601,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6636,7 +6699,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6648,7 +6711,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6696,7 +6759,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6708,7 +6771,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6751,7 +6814,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6763,7 +6826,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6811,7 +6874,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6823,7 +6886,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6889,7 +6952,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6901,7 +6964,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7102,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7051,7 +7114,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7169,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7118,7 +7181,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7163,7 +7226,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7175,7 +7238,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7222,7 +7285,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7234,7 +7297,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7293,13 +7356,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xfe\x03\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xe4\x04\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
 	"\x03f_z\x18\x03 \x01(\rR\x02fZ\x12\"\n" +
 	"\rresult_ttl_ms\x18\x04 \x01(\x04R\vresultTtlMs\x12\x14\n" +
-	"\x05zones\x18\x05 \x03(\tR\x05zones\x12\x18\n" +
+	"\x05zones\x18\x05 \x03(\tR\x05zones\x120\n" +
+	"\x05homes\x18\v \x03(\v2\x1a.edgeward.v1.Keyspace.HomeR\x05homes\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\tR\aedition\x121\n" +
 	"\x05state\x18\a \x01(\x0e2\x1b.edgeward.v1.Keyspace.StateR\x05state\x12\x16\n" +
 	"\x06source\x18\b \x01(\tR\x06source\x12\x1f\n" +
@@ -7311,7 +7375,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1d\n" +
 	"\n" +
 	"old_values\x18\x02 \x01(\bR\toldValues\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"j\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\x1a2\n" +
+	"\x04Home\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"j\n" +
 	"\x05State\x12\x13\n" +
 	"\x0fSTATE_PUBLISHED\x10\x00\x12\x11\n" +
 	"\rSTATE_SEALING\x10\x01\x12\x12\n" +
@@ -7949,7 +8016,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -8040,170 +8107,172 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*Topology_Site)(nil),                     // 86: edgeward.v1.Topology.Site
 	(*Topology_Node)(nil),                     // 87: edgeward.v1.Topology.Node
 	(*Keyspace_Feed)(nil),                     // 88: edgeward.v1.Keyspace.Feed
-	(*NodeStatus_Peer)(nil),                   // 89: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 90: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 91: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 92: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 93: edgeward.v1.ListPartitionsResponse.Entry
-	(*TradeRecord_Partner)(nil),               // 94: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 95: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 96: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 97: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 98: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 99: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 100: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 101: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 102: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 103: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 104: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 105: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 106: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 107: edgeward.v1.Item
-	(*Ballot)(nil), // 108: edgeward.v1.Ballot
-	(*Change)(nil), // 109: edgeward.v1.Change
-	(*Intent)(nil), // 110: edgeward.v1.Intent
+	(*Keyspace_Home)(nil),                     // 89: edgeward.v1.Keyspace.Home
+	(*NodeStatus_Peer)(nil),                   // 90: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 91: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 92: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 93: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 94: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 95: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 96: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 97: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 98: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 99: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 100: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 101: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 102: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 103: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 104: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 105: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 106: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 107: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 108: edgeward.v1.Item
+	(*Ballot)(nil), // 109: edgeward.v1.Ballot
+	(*Change)(nil), // 110: edgeward.v1.Change
+	(*Intent)(nil), // 111: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	85,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	1,   // 2: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	88,  // 3: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
-	0,   // 4: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
-	20,  // 5: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
-	20,  // 6: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
-	22,  // 7: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
-	2,   // 8: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	89,  // 9: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	38,  // 10: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	40,  // 11: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	41,  // 12: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	90,  // 13: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	91,  // 14: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
-	39,  // 15: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	92,  // 16: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
-	4,   // 17: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	93,  // 18: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	93,  // 19: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	100, // 20: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	56,  // 21: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	55,  // 22: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	94,  // 23: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
-	5,   // 24: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	54,  // 25: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	107, // 26: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	95,  // 27: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	108, // 28: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	64,  // 29: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	63,  // 30: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	109, // 31: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	97,  // 32: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	54,  // 33: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	98,  // 34: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
-	16,  // 35: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
-	6,   // 36: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
-	7,   // 37: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
-	8,   // 38: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	54,  // 39: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	107, // 40: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	99,  // 41: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	73,  // 42: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
-	9,   // 43: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
-	10,  // 44: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	55,  // 45: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	108, // 46: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	100, // 47: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	105, // 48: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	106, // 49: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	51,  // 50: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	86,  // 51: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	87,  // 52: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	3,   // 53: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	108, // 54: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	51,  // 55: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	96,  // 56: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	110, // 57: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	104, // 58: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	108, // 59: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	103, // 60: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	11,  // 61: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	101, // 62: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	102, // 63: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	108, // 64: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	108, // 65: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	51,  // 66: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	12,  // 67: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	36,  // 68: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	14,  // 69: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	16,  // 70: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	17,  // 71: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
-	18,  // 72: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	49,  // 73: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	23,  // 74: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	22,  // 75: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	25,  // 76: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	26,  // 77: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	42,  // 78: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	43,  // 79: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	44,  // 80: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	45,  // 81: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	47,  // 82: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	28,  // 83: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	30,  // 84: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
-	32,  // 85: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	34,  // 86: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	52,  // 87: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	57,  // 88: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	59,  // 89: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	61,  // 90: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	65,  // 91: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	67,  // 92: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
-	69,  // 93: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
-	70,  // 94: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
-	72,  // 95: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	75,  // 96: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	77,  // 97: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	79,  // 98: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	81,  // 99: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	83,  // 100: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 101: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	37,  // 102: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 103: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 104: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	16,  // 105: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
-	19,  // 106: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	50,  // 107: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	24,  // 108: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	22,  // 109: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	22,  // 110: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	27,  // 111: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	43,  // 112: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 113: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 114: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	46,  // 115: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	48,  // 116: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	29,  // 117: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	31,  // 118: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	33,  // 119: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	35,  // 120: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	53,  // 121: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	58,  // 122: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	60,  // 123: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	62,  // 124: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	66,  // 125: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	68,  // 126: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	68,  // 127: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	71,  // 128: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	74,  // 129: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	76,  // 130: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	78,  // 131: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	80,  // 132: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	82,  // 133: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	84,  // 134: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	101, // [101:135] is the sub-list for method output_type
-	67,  // [67:101] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	89,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
+	1,   // 3: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
+	88,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	0,   // 5: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
+	20,  // 6: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	20,  // 7: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	22,  // 8: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	2,   // 9: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
+	90,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	38,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	40,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	41,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	91,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	92,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	39,  // 16: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	93,  // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	4,   // 18: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	94,  // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	94,  // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	101, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	56,  // 22: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	55,  // 23: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
+	95,  // 24: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	5,   // 25: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
+	54,  // 26: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	108, // 27: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	96,  // 28: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	109, // 29: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	64,  // 30: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	63,  // 31: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	110, // 32: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	98,  // 33: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	54,  // 34: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	99,  // 35: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	16,  // 36: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
+	6,   // 37: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
+	7,   // 38: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
+	8,   // 39: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	54,  // 40: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	108, // 41: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	100, // 42: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	73,  // 43: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	9,   // 44: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
+	10,  // 45: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	55,  // 46: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
+	109, // 47: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	101, // 48: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	106, // 49: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	107, // 50: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	51,  // 51: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	86,  // 52: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	87,  // 53: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	3,   // 54: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	109, // 55: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	51,  // 56: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	97,  // 57: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	111, // 58: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	105, // 59: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	109, // 60: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	104, // 61: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	11,  // 62: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	102, // 63: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	103, // 64: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	109, // 65: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	109, // 66: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	51,  // 67: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	12,  // 68: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	36,  // 69: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	14,  // 70: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	16,  // 71: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	17,  // 72: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
+	18,  // 73: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	49,  // 74: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	23,  // 75: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	22,  // 76: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	25,  // 77: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	26,  // 78: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	42,  // 79: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	43,  // 80: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	44,  // 81: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	45,  // 82: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	47,  // 83: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	28,  // 84: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	30,  // 85: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
+	32,  // 86: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	34,  // 87: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	52,  // 88: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	57,  // 89: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	59,  // 90: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	61,  // 91: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	65,  // 92: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	67,  // 93: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	69,  // 94: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	70,  // 95: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	72,  // 96: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	75,  // 97: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	77,  // 98: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	79,  // 99: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	81,  // 100: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	83,  // 101: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 102: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	37,  // 103: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 104: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 105: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 106: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 107: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	50,  // 108: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 109: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 110: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 111: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 112: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	43,  // 113: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 114: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 115: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	46,  // 116: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	48,  // 117: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 118: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 119: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 120: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 121: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	53,  // 122: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	58,  // 123: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	60,  // 124: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	62,  // 125: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	66,  // 126: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	68,  // 127: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	68,  // 128: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	71,  // 129: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	74,  // 130: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	76,  // 131: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	78,  // 132: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	80,  // 133: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	82,  // 134: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	84,  // 135: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	102, // [102:136] is the sub-list for method output_type
+	68,  // [68:102] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -8224,15 +8293,15 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[64].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[81].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[88].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[82].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[89].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   95,
+			NumMessages:   96,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,6 @@
 //! Serves watches on names that have no partition, without creating one.
 //!
-//! The node that was asked holds the watch, and looks the name up again twice a second. By the time
+//! The node that was asked holds the watch, and looks the name up again at least twice a second. By the time
 //! it finds a partition, that partition has had its first writes, so it must keep its changes from
 //! its creation on. The watching node asks for that by writing a **watch marker** to the directory
 //! before it reports the name as absent. A creation tests for the marker in its conditional put.
@@ -20,7 +20,7 @@ use edgeward_partition::{
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::took_effect;
 use edgeward_schema::name_index::{OWN_MARKERS, SHARED_MARKERS};
-use edgeward_schema::{Address, Answer, Failure, Operation, Response};
+use edgeward_schema::{Address, Answer, Failure, Operation, Response, homes};
 use edgeward_store::{
     Action, Body, Compare, Condition, Finding, Found, Read, Test, Transaction, Version, Write,
 };
@@ -31,6 +31,8 @@ use crate::traffic::Traffic;
 
 /// How long the first change of a new partition may wait for a watcher to notice the partition.
 const LOOK_AGAIN_AFTER: Duration = ms(500);
+/// The same for a name that has a home and a marker of its own. Those are few, and quick to look up.
+const LOOK_AGAIN_AT_HOME_AFTER: Duration = ms(80);
 /// A marker lasts as long as a partition keeps changes for a watcher, and is renewed as often.
 const RENEW_AFTER: Duration = ms(RENEW_CHANGES_MS);
 /// A node writes at most this many names' own markers in each [`RENEW_AFTER`].
@@ -113,9 +115,9 @@ impl Watched {
 }
 
 impl AbsentWatches {
-    /// Whether any creation of `id` that a lookup sent now does not find will see a marker.
-    pub(super) fn is_marked(&self, id: PartitionId, view: View) -> bool {
-        let markers = [self.own.get(&id), self.shared.get(&place(id, view))];
+    /// Whether any creation of `address` that a lookup sent now does not find will see a marker.
+    pub(super) fn is_marked(&self, address: &Address, view: View) -> bool {
+        let markers = [self.own.get(&address.id()), self.shared.get(&place(address, view))];
         markers.into_iter().flatten().any(|it| it.counts(view))
     }
 
@@ -142,21 +144,24 @@ impl AbsentWatches {
         if is_first_step || now >= answer_at {
             traffic.finish(key, Response::of(Ok(progress)), view);
         } else {
-            pending.start_over_at(answer_at.min(now + LOOK_AGAIN_AFTER));
+            let address = &pending.request().address;
+            let is_cheap = self.own.contains_key(&address.id()) && has_home(address, view);
+            let pause = if is_cheap { LOOK_AGAIN_AT_HOME_AFTER } else { LOOK_AGAIN_AFTER };
+            pending.start_over_at(answer_at.min(now + pause));
         }
     }
 
     /// Takes the outcome of writing a marker for `id`.
     pub(super) fn on_marker_written(
         &mut self,
-        (id, is_shared): (PartitionId, bool),
+        (id, shared_in): (PartitionId, Option<u16>),
         answer: Option<&Answer>,
         traffic: &mut Traffic,
         view: View,
     ) {
-        let marker = match is_shared {
-            true => self.shared.get_mut(&place(id, view)),
-            false => self.own.get_mut(&id),
+        let marker = match shared_in {
+            Some(number) => self.shared.get_mut(&(number, marker_number(id))),
+            None => self.own.get_mut(&id),
         };
         let marker = marker.expect("a marker is kept while it is being written");
         let waiting = marker.waiting.take().expect("only one write of it is under way at a time");
@@ -187,7 +192,7 @@ impl AbsentWatches {
             .address
             .clone();
         let id = address.id();
-        if self.is_marked(id, view) {
+        if self.is_marked(&address, view) {
             return look_again(key, traffic, view);
         }
         self.own.retain(|_, it| it.waiting.is_some() || it.counts(view));
@@ -195,7 +200,7 @@ impl AbsentWatches {
         let is_shared = are_many && !self.own.contains_key(&id);
         let unwritten = Marker { renew_at: view.now(), waiting: None };
         let (marker, marker_key) = match is_shared {
-            true => (self.shared.entry(place(id, view)).or_insert(unwritten), shared_key(id)),
+            true => (self.shared.entry(place(&address, view)).or_insert(unwritten), shared_key(id)),
             false => (self.own.entry(id).or_insert(unwritten), own_key(id)),
         };
         if let Some(waiting) = &mut marker.waiting {
@@ -210,7 +215,8 @@ impl AbsentWatches {
         let conditions = (!is_shared).then_some(few).into_iter().collect();
         let write = Write::Transaction(Transaction { conditions, actions });
         let body = Body::encode(&write).expect("a marker is within the limits");
-        let kind = DirectoryRequest::MarkWatched { is_shared };
+        let kind =
+            DirectoryRequest::MarkWatched { shared_in: is_shared.then(|| place(&address, view).0) };
         directory::write(kind, &address, body, traffic, view);
     }
 }
@@ -225,11 +231,19 @@ fn look_again(key: RequestKey, traffic: &mut Traffic, view: View) {
     let now = view.now();
     if let Some(pending) = traffic.requests_mut().get_mut(key) {
         pending.start_over_at(now);
+        // The next tick would be most of the wait for a name that has a home.
+        if has_home(&pending.request().address, view) {
+            traffic.requests_mut().reroute(key);
+        }
     }
 }
 
-fn place(id: PartitionId, view: View) -> (u16, u8) {
-    (directory::home_number(id, view.topology()), marker_number(id))
+fn has_home(address: &Address, view: View) -> bool {
+    homes::home_of(address.keyspace(), address.name(), view.catalog()).is_some()
+}
+
+fn place(address: &Address, view: View) -> (u16, u8) {
+    (homes::number_of(address, view.catalog()), marker_number(address.id()))
 }
 
 fn marker_number(id: PartitionId) -> u8 {

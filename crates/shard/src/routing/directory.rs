@@ -10,9 +10,12 @@ use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Address, Level, Operation, Request, SYSTEM_KEYSPACE, marker};
+use edgeward_schema::{
+    Address, Catalog, Failure, Level, Operation, Request, Response, SYSTEM_KEYSPACE, Timing, homes,
+    marker,
+};
 use edgeward_store::{Body, Read, RequestId};
-use edgeward_topology::{NodeId, Topology, Zone};
+use edgeward_topology::{NodeId, Zone};
 
 use crate::heirs::is_directory_local;
 use crate::requests::{DirectoryRequest, ReplyTo};
@@ -55,12 +58,12 @@ pub(super) fn update(
 }
 
 /// The partition that holds this one's entry. The root has none.
-pub(super) fn home(address: &Address, topology: &Topology) -> Option<Address> {
+pub(super) fn home(address: &Address, catalog: &Catalog) -> Option<Address> {
     if **address.keyspace() == *SYSTEM_KEYSPACE {
         return Some(Address::root()).filter(|root| root != address);
     }
     let registry = IssuedName::parse(address.name()).map(|name| name.registry(address));
-    Some(registry.unwrap_or_else(|| Address::directory(home_number(address.id(), topology))))
+    Some(registry.unwrap_or_else(|| Address::directory(homes::number_of(address, catalog))))
 }
 
 /// `None` unless the name was issued, in a zone that this cluster has.
@@ -68,15 +71,11 @@ pub(super) fn birth_zone<'a>(address: &Address, view: View<'a>) -> Option<&'a Zo
     view.topology().zone_named(IssuedName::parse(address.name())?.zone)
 }
 
-/// The number of the directory partition that holds the entry of a client's partition.
-pub(super) fn home_number(id: PartitionId, topology: &Topology) -> u16 {
-    (id.1 % u64::from(topology.file().directory_partitions)) as u16
-}
-
 /// The partitions that keep an issued name's epitaph. With fewer than three zones each of them lives in
 /// one, and the zones take turns, so of two neighbours one is outside the birth zone.
-pub(super) fn epitaph_homes(id: PartitionId, topology: &Topology) -> Vec<u16> {
-    let (own, count) = (home_number(id, topology), topology.file().directory_partitions);
+pub(super) fn epitaph_homes(id: PartitionId, catalog: &Catalog) -> Vec<u16> {
+    let topology = &catalog.topology;
+    let (own, count) = (homes::usual_number(id, catalog), topology.file().directory_partitions);
     let is_local = is_directory_local(topology);
     let neighbour = own.checked_sub(1).or((count > 1).then_some(1)).filter(|_| is_local);
     [own].into_iter().chain(neighbour).collect()
@@ -100,7 +99,7 @@ pub(super) fn send(
     traffic: &mut Traffic,
     view: View,
 ) {
-    let Some(address) = home(about, view.topology()) else { return };
+    let Some(address) = known_home(kind, about, traffic, view) else { return };
     let origin = origin_in(birth_zone(about, view), view);
     send_to((address, origin), kind, about.id(), operation, traffic, view);
 }
@@ -109,8 +108,8 @@ pub(super) fn send(
 /// leave an entry for the next attempt to find.
 pub(super) fn create(asker: RequestKey, operation: Operation, traffic: &mut Traffic, view: View) {
     let asker = &traffic.requests()[asker];
-    let (about, left) = (&asker.request().address, asker.deadline() - view.now());
-    let Some(address) = home(about, view.topology()) else { return };
+    let (about, left) = (&asker.request().address.clone(), asker.deadline() - view.now());
+    let Some(address) = known_home(DirectoryRequest::Put, about, traffic, view) else { return };
     let mut request =
         own_request((address, origin_in(birth_zone(about, view), view)), operation, view);
     request.timeout_ms = request.timeout_ms.max(left.as_millis() as u32);
@@ -133,6 +132,21 @@ pub(super) fn send_to(
     view: View,
 ) {
     submit(ReplyTo::Router(kind, about), own_request(route, operation, view), traffic, view);
+}
+
+/// Fails the request if the name's edition is newer than this node's catalog, which is then about to change.
+fn known_home(
+    kind: DirectoryRequest,
+    about: &Address,
+    traffic: &mut Traffic,
+    view: View,
+) -> Option<Address> {
+    if homes::are_known(about.keyspace(), view.catalog()) {
+        return home(about, view.catalog());
+    }
+    let failure = Response::of(Err(Failure::Unavailable(UNREACHABLE.into())));
+    traffic.respond(ReplyTo::Router(kind, about.id()), failure, Timing::default(), view);
+    None
 }
 
 fn own_request((address, origin): (Address, NodeId), operation: Operation, view: View) -> Request {

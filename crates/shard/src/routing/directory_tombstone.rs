@@ -12,13 +12,13 @@ use edgeward_schema::creation::{
 };
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
-    Address, Answer, Descriptor, Failure, Operation, Request, is_directory_tombstone,
+    Address, Answer, Catalog, Descriptor, Failure, Operation, Request, is_directory_tombstone,
 };
 use edgeward_store::{
     Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore,
     Retention, State, TradeRecord, Version, Written,
 };
-use edgeward_topology::{NodeId, Topology};
+use edgeward_topology::NodeId;
 
 use super::{directory, drops};
 
@@ -103,13 +103,8 @@ impl<'a> WriteOff<'a> {
 
 impl Listing {
     /// The directory partition and the key that hold the entry of a client's partition.
-    pub fn place(address: &Address, topology: &Topology) -> Option<(Address, Bytes)> {
-        Some((directory::home(address, topology)?, Entry::key(address.id())))
-    }
-
-    /// The number of the directory partition that lists a chosen name.
-    pub fn home_number(address: &Address, topology: &Topology) -> u16 {
-        directory::home_number(address.id(), topology)
+    pub fn place(address: &Address, catalog: &Catalog) -> Option<(Address, Bytes)> {
+        Some((directory::home(address, catalog)?, Entry::key(address.id())))
     }
 
     /// Whether this key of a directory partition is an entry. The others are watch markers, epitaphs and receipts.

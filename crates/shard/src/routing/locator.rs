@@ -356,7 +356,7 @@ impl Locator {
 
     pub(super) fn on_marker_written(
         &mut self,
-        marker: (PartitionId, bool),
+        marker: (PartitionId, Option<u16>),
         answer: Option<&Answer>,
         traffic: &mut Traffic,
         view: View,
@@ -453,9 +453,10 @@ impl Locator {
     }
 
     fn ask_directory(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
-        let is_marked = self.absent_watches.is_marked(id, view);
+        let is_marked = |it: &Search| self.absent_watches.is_marked(&it.address, view);
+        let is_marked = self.searches.get(&id).is_some_and(is_marked);
         let Some(search) = self.gather(id, traffic.requests()) else { return };
-        if directory::home(&search.address, view.topology()).is_none() {
+        if directory::home(&search.address, view.catalog()).is_none() {
             return self.give_up(id, traffic, view);
         }
         let is_dark =

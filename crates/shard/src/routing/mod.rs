@@ -498,9 +498,9 @@ impl Router {
                 self.locator.on_looked_up(id, answer, partitions, traffic, view);
             }
             DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
-            DirectoryRequest::MarkWatched { is_shared } => {
+            DirectoryRequest::MarkWatched { shared_in } => {
                 self.locator.on_marker_written(
-                    (id, is_shared),
+                    (id, shared_in),
                     answer.as_ref().ok(),
                     traffic,
                     view,

@@ -20,7 +20,8 @@ const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
 ];
 const OF_SEEDS_WITH_FEEDS: [Rare; 4] =
     [Rare::Fed, Rare::FedTrade, Rare::FedSettings, Rare::FeedHadGap];
-const OF_SEEDS_WITH_RECENT_READS: [Rare; 2] = [Rare::ReadNearby, Rare::ReadByVersion];
+const OF_SEEDS_WITH_RECENT_READS: [Rare; 3] =
+    [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome];
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {

@@ -1,7 +1,7 @@
 //! Players get only a share of the names and of the disks, and leave the rest to others.
 
 use edgeward_node::shares::{Player, Shortage};
-use edgeward_node::{Address, Answer, Failure, Listing, Operation};
+use edgeward_node::{Address, Answer, Failure, Operation, homes};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_store::{Action, ActionResult, Condition, Test, Transaction, Version, Write, Written};
 use edgeward_topology::{NodeId, Tolerance};
@@ -21,9 +21,9 @@ fn start() -> Result<Cluster, Violation> {
 
 /// Names that one partition of the directory lists.
 fn names(cluster: &Cluster, count: usize) -> Vec<Address> {
-    let topology = &cluster.node(NodeId(0)).expect("it runs").catalog().topology;
+    let catalog = cluster.node(NodeId(0)).expect("it runs").catalog();
     let name = |it| Address::new(cluster.address(0).keyspace().clone(), format!("m{it}").into());
-    (0..).map(name).filter(|it| Listing::home_number(it, topology) == 0).take(count).collect()
+    (0..).map(name).filter(|it| homes::number_of(it, catalog) == 0).take(count).collect()
 }
 
 fn write(cluster: &mut Cluster, who: Option<&str>, node: u16, at: &Address, it: &Write) -> Outcome {

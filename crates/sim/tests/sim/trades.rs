@@ -145,8 +145,8 @@ impl Market {
     /// Gives up the first zone's partition, as `lost restore` does.
     fn write_off(&mut self, at: &Address) -> Result<(), Violation> {
         self.cluster.fence_first_zone(false, false)?;
-        let topology = self.cluster.node(COORDINATOR).expect("it runs").catalog().topology.clone();
-        let (home, key) = Listing::place(at, &topology).expect("it is a client's");
+        let catalog = self.cluster.node(COORDINATOR).expect("it runs").catalog().clone();
+        let (home, key) = Listing::place(at, &catalog).expect("it is a client's");
         let get = Operation::Read(Read::Get { key });
         let Ok(Answer::Found(Found { finding: Finding::Item(Some(entry)), .. })) =
             self.cluster.ask_as(None, COORDINATOR, &home, get)?
@@ -156,7 +156,7 @@ impl Market {
         let Operation::Write { id, .. } = self.cluster.identify(&Write::DeletePartition) else {
             unreachable!()
         };
-        let how = WriteOff::new(&topology.zone(ZoneId(0)).name, false, id.issued_ms());
+        let how = WriteOff::new(&catalog.topology.zone(ZoneId(0)).name, false, id.issued_ms());
         let body = Listing::decode(&entry).expect("it is an entry").write_off(how);
         self.cluster
             .ask_as(None, COORDINATOR, &home, Operation::Write { id, body })?

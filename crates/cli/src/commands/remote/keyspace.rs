@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use edgeward_backup::{Admin, Pace};
-use edgeward_client::api::keyspace::State;
+use edgeward_client::api::keyspace::{Home, State};
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     AlterKeyspaceRequest, Keyspace, ListKeyspacesResponse, ListPartitionsRequest,
@@ -44,6 +44,9 @@ enum Action {
         /// Keep its partitions in these zones [default: any]
         #[arg(long, value_name = "ZONE", value_delimiter = ',')]
         zones: Vec<String>,
+        /// Decide in this zone whether the names with this prefix exist. Repeat it for more prefixes
+        #[arg(long = "home", value_name = "PREFIX=ZONE", value_parser = parse_home)]
+        homes: Vec<Home>,
     },
     /// Switch a keyspace's feed of changes on or off, or change it
     Alter(Alter),
@@ -94,7 +97,7 @@ impl From<Alter> for AlterKeyspaceRequest {
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = options.connect().await?;
-        if let Some(Action::Create { name, f_d, f_z, result_ttl, zones }) = self.action {
+        if let Some(Action::Create { name, f_d, f_z, result_ttl, zones, homes }) = self.action {
             let result_ttl_ms = result_ttl.as_millis().try_into()?;
             let keyspace = Keyspace {
                 name,
@@ -102,6 +105,7 @@ impl Run for Args {
                 f_z: f_z.into(),
                 result_ttl_ms,
                 zones,
+                homes,
                 ..Keyspace::default()
             };
             let keyspace = client.create_keyspace(keyspace).await?;
@@ -121,6 +125,14 @@ impl Run for Args {
         }
         Ok(true)
     }
+}
+
+fn parse_home(text: &str) -> Result<Home, &'static str> {
+    let parts =
+        text.rsplit_once('=').filter(|(prefix, zone)| !prefix.is_empty() && !zone.is_empty());
+    let (prefix, zone) =
+        parts.ok_or("give a prefix of names and a zone, such as cell/u09=greater-paris")?;
+    Ok(Home { prefix: prefix.to_owned().into(), zone: zone.into() })
 }
 
 async fn drop_keyspace(admin: &Admin, name: &str, is_confirmed: bool) -> Result<()> {
@@ -203,6 +215,8 @@ fn table(keyspaces: &[Keyspace]) -> String {
             State::Hidden => "being restored".into(),
             State::Abandoned => "abandoned, and kept until it is dropped".into(),
         };
+        let home = |it: &Home| format!("; {} at home in {}", printable(&it.prefix), it.zone);
+        let zones = zones + &String::from_iter(it.homes.iter().map(home));
         format!("{name}\t{f_d}\t{f_z}\t{kept}\t{zones}{}{}", feed(&groups), last(&state))
     };
     format!(

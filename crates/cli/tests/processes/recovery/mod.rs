@@ -11,6 +11,7 @@ mod follow;
 mod forks;
 mod game;
 mod given_up;
+mod homes;
 mod imports;
 mod in_place;
 mod issued;

@@ -10,8 +10,8 @@ use edgeward_api::advance_editions_request::Step;
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::edition::{self, Refusal, Stage, full_name, public_name};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, Keyspace, Level, Operation, Request, is_registry, marker,
-    version_after_loss,
+    Address, Answer, Catalog, Failure, Keyspace, Level, Operation, Request, homes, is_registry,
+    marker, version_after_loss,
 };
 use edgeward_store::{Body, Rejection, RequestId, Write};
 use edgeward_topology::NodeId;
@@ -123,7 +123,8 @@ pub(super) async fn advance(
         Stage::Abandoned => lift_markers(handle, &catalog, timeout).await?,
         Stage::Loading | Stage::Sealing => {
             let old = predecessors(&catalog, number);
-            write_directory(handle, old.iter().map(|it| marker::put(it, number)), timeout).await?;
+            let puts = old.iter().map(|it| (it.clone(), marker::put(it, number)));
+            write_directory(handle, &catalog, puts.collect(), timeout).await?;
         }
         Stage::Published => {}
     }
@@ -201,23 +202,24 @@ pub(super) async fn lift_markers(
     let lifts = abandoned.filter_map(|(it, _)| {
         let old = catalog.resolve(public_name(it));
         (catalog.is_published(&old) && !catalog.is_sealed(&old))
-            .then(|| marker::lift(&old, edition::number(it)))
+            .then(|| (old.clone(), marker::lift(&old, edition::number(it))))
     });
-    write_directory(handle, Vec::from_iter(lifts), timeout).await
+    write_directory(handle, catalog, Vec::from_iter(lifts), timeout).await
 }
 
-/// Makes each write in every partition of the directory.
+/// Makes each write in every partition of the directory that may list its edition's names.
 async fn write_directory(
     handle: &NodeHandle,
-    bodies: impl IntoIterator<Item = Body>,
+    catalog: &Catalog,
+    bodies: Vec<(String, Body)>,
     timeout: Duration,
 ) -> Result<(), Error> {
-    let (count, mut writes) = (handle.catalog().topology.file().directory_partitions, Vec::new());
-    for body in bodies {
+    let mut writes = Vec::new();
+    for (edition, body) in bodies {
+        let numbers = homes::numbers(&edition, catalog).into_iter();
         let write = Operation::Write { id: RequestId::REPEATABLE, body };
-        writes.extend(
-            (0..count).map(|it| call(handle, Address::directory(it), write.clone(), timeout)),
-        );
+        writes
+            .extend(numbers.map(|it| call(handle, Address::directory(it), write.clone(), timeout)));
     }
     let answers = stream::iter(writes).buffer_unordered(MARKED_AT_ONCE);
     answers.try_collect::<Vec<_>>().await.map(drop).map_err(|it| answers::failure(&it))

@@ -10,8 +10,10 @@ use edgeward_topology::Tolerance;
 use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
+use super::homes::{self, Wanted};
 use super::membership;
 use crate::frontend::caller::Caller;
+use crate::frontend::other_nodes::OtherNodes;
 use crate::frontend::requests::check_keyspace_name;
 
 const MAX_KEYSPACES: usize = 1000;
@@ -39,13 +41,17 @@ pub(super) async fn list(
 
 pub(super) async fn create(
     caller: &Caller,
+    others: &OtherNodes,
     timeout: Duration,
     request: &api::Keyspace,
 ) -> Result<api::Keyspace, Error> {
     let name = &request.name;
     caller.admin(Some(name), &format!("create keyspace {name:.64}"))?;
     let settings = settings(request)?;
-    let catalog = change_catalog(caller, timeout, |it| add(it, name, &settings)).await?;
+    let (deadline, asked) = (Instant::now() + timeout, (&**name, &settings, &request.homes[..]));
+    let homes = Wanted::survey(asked, (&caller.handle, others), timeout).await?;
+    let add = |it: &mut Catalog| add(it, name, &settings, &homes);
+    let catalog = change_catalog(caller, deadline - Instant::now(), add).await?;
     Ok(describe(&catalog, &catalog.resolve(name)))
 }
 
@@ -71,21 +77,30 @@ pub(super) fn settings(given: &api::Keyspace) -> Result<Keyspace, Error> {
     Ok(keyspace)
 }
 
-fn add(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Result<(), Error> {
+fn add(
+    catalog: &mut Catalog,
+    name: &str,
+    keyspace: &Keyspace,
+    homes: &Wanted,
+) -> Result<(), Error> {
     let exists = |why| Err(Error::new(Reason::KeyspaceExists, format!("keyspace {name} {why}")));
     let edition = catalog.resolve(name);
     match catalog.keyspaces.get(&edition) {
         _ if catalog.is_closed(&edition) => {
             exists("is being dropped: finish `edgeward keyspace drop` first")
         }
-        Some(existing) if existing == keyspace => Ok(()),
+        Some(existing)
+            if existing == keyspace && homes::describe(catalog, &edition) == homes.homes() =>
+        {
+            Ok(())
+        }
         Some(_) => exists("exists with other settings, which cannot be changed"),
         None if catalog.successor(name).is_some() => {
             exists("is being restored: finish that, or drop its hidden edition")
         }
         None => {
             let before = catalog.clone();
-            catalog.add_keyspace(name, placeable(&before, keyspace.clone())?);
+            homes.add(catalog, name, placeable(&before, keyspace.clone())?)?;
             check_growth(&before, catalog)
         }
     }
@@ -131,6 +146,7 @@ pub(super) fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
         f_z: keyspace.tolerance.f_z.into(),
         result_ttl_ms: keyspace.result_ttl_ms,
         zones: keyspace.zones.clone(),
+        homes: homes::describe(catalog, edition),
         edition: if catalog.level < Level::FOURTH { String::new() } else { full_name(edition) },
         source: catalog.source(edition),
         replaced_by: catalog.replaced_by(edition),

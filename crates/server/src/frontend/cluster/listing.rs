@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::edition::{full_name, public_name};
-use edgeward_node::{Address, Descriptor, IssuedName, Level, Listing, is_registry, marker};
+use edgeward_node::{Address, Descriptor, IssuedName, Level, Listing, homes, is_registry, marker};
 use edgeward_store::{Finding, Item, Read};
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -31,15 +31,14 @@ impl Recovery {
         if keyspaces.is_empty() && !self.may_read_any_edition() {
             return Ok(api::ListPartitionsResponse::default());
         }
-        // A registry is read like a directory that has one partition.
         let registry = registry_address(&keyspace, registry)?;
-        let count =
-            if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
+        let numbers = self.numbers_to_read(&request, &keyspace);
+        let count = numbers.last().map_or(0, |it| it + 1);
         let (caller, timeout) = (&*self.caller, self.timeout);
         let tokens =
             PageTokens { caller, timeout, keyspace: &keyspace, is_registry: registry.is_some() };
         let mut cursor = tokens.open(&request.page_token, count).await?;
-        let pages = self.read_page(&request, &keyspace, registry, &mut cursor).await?;
+        let pages = self.read_page(&request, &keyspace, (registry, &numbers), &mut cursor).await?;
         let (mut entries, mut registries, mut epitaphs) = (Vec::new(), Vec::new(), Vec::new());
         let (mut highest_version, mut used) = (None, BTreeSet::new());
         let agreed_ms = self.caller.handle.has_agreed_time().then(|| self.caller.handle.unix_ms());
@@ -97,6 +96,15 @@ impl Recovery {
         Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
     }
 
+    /// A registry is read like a directory that has one partition.
+    fn numbers_to_read(&self, request: &api::ListPartitionsRequest, keyspace: &str) -> Vec<u16> {
+        match request.registry.is_empty() {
+            false => vec![0],
+            true if request.all_keyspaces => Vec::from_iter(0..homes::count(&self.catalog)),
+            true => homes::numbers(keyspace, &self.catalog),
+        }
+    }
+
     fn may_read_any_edition(&self) -> bool {
         self.catalog
             .keyspaces
@@ -118,11 +126,12 @@ impl Recovery {
         &self,
         request: &api::ListPartitionsRequest,
         keyspace: &str,
-        registry: Option<Address>,
+        (registry, numbers): (Option<Address>, &[u16]),
         cursor: &mut DirectoryCursor,
     ) -> Result<Vec<(u16, Bytes, Result<Page, Error>)>, Error> {
         let is_wanted = |(index, ..): &(u16, _, _)| {
-            registry.is_some() || !request.skipped.contains(&(*index).into())
+            registry.is_some()
+                || numbers.contains(index) && !request.skipped.contains(&(*index).into())
         };
         let is_narrow = !(request.prefix.is_empty() || request.with_ended || request.all_keyspaces);
         let wanted = (is_narrow && registry.is_none()).then_some((keyspace, &*request.prefix));
@@ -141,7 +150,7 @@ impl Recovery {
         Ok(pages)
     }
 
-    /// Fails if a public name has another edition than this node knows of. Every partition of the directory
+    /// Fails if a public name has another edition than this node knows of. Every partition that lists it
     /// would then have the old one's marker, so `home` will do.
     async fn check_current(&self, given: &str, home: Option<u16>) -> Result<(), Error> {
         let may_be_old = self.catalog.level >= Level::FOURTH && public_name(given) == given;
@@ -215,7 +224,7 @@ impl Recovery {
         api::list_partitions_response::Entry {
             partition: listing.address.name().clone(),
             entry_version: listing.entry_version.0,
-            home: Listing::home_number(&listing.address, self.topology()).into(),
+            home: homes::number_of(&listing.address, &self.catalog).into(),
             ends_at_ms: IssuedName::parse(listing.address.name()).map(|name| name.ends_ms()),
             zones,
             members: self.members(&listing.members),

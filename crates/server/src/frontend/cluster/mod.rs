@@ -7,6 +7,7 @@ mod directory_reader;
 mod dropping;
 mod editions;
 mod finalize;
+mod homes;
 mod keyspaces;
 mod listing;
 mod membership;
@@ -100,7 +101,9 @@ impl Cluster for Service {
 
     async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
         let (caller, timeout) = Caller::once_started(&request).await?;
-        Ok(Response::new(keyspaces::create(&caller, timeout, request.get_ref()).await?))
+        Ok(Response::new(
+            keyspaces::create(&caller, &self.others, timeout, request.get_ref()).await?,
+        ))
     }
 
     async fn alter_keyspace(
@@ -384,7 +387,7 @@ fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
         catalog_version: catalog.version,
         zones: topology.zones().iter().map(zone).collect(),
         node: number(me),
-        directory_partitions: topology.file().directory_partitions.into(),
+        directory_partitions: edgeward_node::homes::count(catalog).into(),
         one_socket: false,
     }
 }

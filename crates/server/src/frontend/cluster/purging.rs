@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{Error, Reason};
-use edgeward_node::{Address, Catalog, Entry, Level, Listing, name_index, version_after_loss};
+use edgeward_node::{
+    Address, Catalog, Entry, Level, Listing, homes, name_index, version_after_loss,
+};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{Action, Compare, Condition, Test, Transaction};
 use futures_util::future::try_join_all;
@@ -29,7 +31,8 @@ pub(super) async fn step(
         return Err(Error::new(Reason::NoSuchRoute, "this needs level 4"));
     }
     let tokens = PageTokens { caller, timeout, keyspace: edition, is_registry: false };
-    let mut cursor = tokens.open(token, catalog.topology.file().directory_partitions).await?;
+    let numbers = homes::numbers(edition, catalog);
+    let mut cursor = tokens.open(token, numbers.last().map_or(0, |it| it + 1)).await?;
     let purge = async |(index, start, limit): (u16, Bytes, u32)| {
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let reader =
@@ -42,7 +45,8 @@ pub(super) async fn step(
         try_join_all(entries.chunks(MAX_STEPS / 3).map(|it| delete(&reader, it))).await?;
         Ok::<_, Error>(next.map(|next| (index, next)))
     };
-    let pages = try_join_all(cursor.take_scans().into_iter().map(&purge)).await?;
+    let scans = cursor.take_scans().into_iter().filter(|it| numbers.contains(&it.0));
+    let pages = try_join_all(Vec::from_iter(scans).into_iter().map(&purge)).await?;
     pages.into_iter().flatten().for_each(|(index, next)| cursor.resume(index, next));
     tokens.issue(&cursor).await
 }

@@ -15,7 +15,7 @@ use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
     Address, Answer, Basis, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
-    Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff,
+    Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, homes,
     is_registry, marker,
 };
 use edgeward_store::{
@@ -287,7 +287,7 @@ impl Recovery {
         };
         let home = |name: &Bytes| {
             let address = Address::new(request.keyspace.as_str().into(), name.clone());
-            u32::from(Listing::home_number(&address, self.topology()))
+            u32::from(homes::number_of(&address, &self.catalog))
         };
         let mut response = api::InspectPartitionsResponse {
             incarnation: status.member.incarnation.0,
@@ -401,7 +401,7 @@ impl Recovery {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
         }
-        let place = Listing::place(&address(&keyspace, &partition)?, self.topology());
+        let place = Listing::place(&address(&keyspace, &partition)?, &self.catalog);
         let (home, key) = place.expect("only the root has no entry");
         let get = Read::Get { key: key.clone() };
         let Finding::Item(Some(item)) = self.read(home.clone(), get).await? else {
@@ -444,7 +444,7 @@ impl Recovery {
     /// What `home` is to hold for one of its names.
     fn rebuild(&self, home: &Address, entry: &api::RebuiltEntry) -> Result<Item, Error> {
         let address = address(&self.catalog.resolve(&entry.keyspace), &entry.partition)?;
-        let is_its = Listing::place(&address, self.topology()).is_some_and(|(it, _)| it == *home);
+        let is_its = Listing::place(&address, &self.catalog).is_some_and(|(it, _)| it == *home);
         let rebuilt = match entry.encoded_floor.is_empty() {
             true => Some(
                 self.how(&entry.lost_with, entry.abandoned, entry.expects_trades)?

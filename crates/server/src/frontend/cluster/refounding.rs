@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::{
-    Address, Catalog, Descriptor, Failure, Incarnation, Member, Operation, Request, WriteOff,
+    Address, Catalog, Descriptor, Failure, Incarnation, Member, Operation, Request, WriteOff, homes,
 };
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology};
 
@@ -65,7 +65,7 @@ fn change(catalog: &mut Catalog, request: &api::RefoundDirectoryRequest) -> Resu
     let members = group(&request.members, topology, &leaving);
     let members =
         members.ok_or_else(|| malformed("give at least one node, and only nodes that stay"))?;
-    let directory = (0..topology.file().directory_partitions).map(Address::directory);
+    let directory = (0..homes::count(catalog)).map(Address::directory);
     for address in [Address::root()].into_iter().chain(directory) {
         let Some(known) = request.generations.get(&*String::from_utf8_lossy(address.name())) else {
             continue;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::overview::{Outage, Refusing};
-use edgeward_node::{Address, Answer, Catalog, Listing, Operation, Request, is_registry};
+use edgeward_node::{Address, Answer, Catalog, Listing, Operation, Request, homes, is_registry};
 use edgeward_store::Finding;
 use edgeward_topology::{NodeId, ZoneId};
 use futures_util::{StreamExt, stream};
@@ -82,7 +82,7 @@ fn down_in_weak_zones(catalog: &Catalog, up: &BTreeSet<NodeId>) -> BTreeSet<Node
 }
 
 async fn count(handle: &NodeHandle, catalog: &Catalog, down: &BTreeSet<NodeId>) -> Tally {
-    let directory = 0..catalog.topology.file().directory_partitions;
+    let directory = 0..homes::count(catalog);
     let (mut all, mut lists) =
         (Tally::default(), Vec::from_iter(directory.map(Address::directory)));
     while !lists.is_empty() {

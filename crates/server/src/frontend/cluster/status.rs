@@ -61,7 +61,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         awaits_host: catalog.bars_for_its_host(handle.me()),
         slow_zones: status.outliers.slow_zones.clone(),
         lacks_time: phase == Shown::Serving && !handle.has_agreed_time(),
-        system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
+        system_partitions: u32::from(edgeward_node::homes::count(&catalog)) + 1,
         peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats, &catalog)),
         totals: Some(totals(&status.totals)),
