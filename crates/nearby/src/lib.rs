@@ -4,6 +4,7 @@
 //! with version `v` or higher has all the writes that were acknowledged before `t`.** So such an answer is as young
 //! as `t`, whichever key it is of, and whether it was kept or read from the leader's own state. Nothing else makes an
 //! answer younger, so no pause, election or move can make one seem so. Only this node's clock is read.
+//! An expiry may be due and not yet logged, so an answer that shows a key with a deadline is dated only by its own question.
 //!
 //! | module | holds |
 //! |---|---|

@@ -31,6 +31,8 @@ pub(crate) struct Kept {
     /// It has every write that was acknowledged before then.
     pub(crate) as_of_us: u64,
     pub(crate) warmth: Warmth,
+    /// Whether it shows no key that may expire. Only a read of such a key waits for its expiry to be logged.
+    is_timeless: bool,
     read_us: u64,
     bytes: usize,
 }
@@ -115,6 +117,7 @@ impl Shelf {
                 found: copy.clone(),
                 as_of_us,
                 warmth: Warmth::default(),
+                is_timeless: false,
                 read_us: now_us,
                 bytes: 0,
             }),
@@ -122,7 +125,7 @@ impl Shelf {
         kept.as_of_us = kept.as_of_us.max(as_of_us);
         if kept.found.version <= copy.version {
             self.bytes = self.bytes + bytes - kept.bytes;
-            (kept.found, kept.bytes) = (copy, bytes);
+            (kept.is_timeless, kept.found, kept.bytes) = (is_timeless(&copy), copy, bytes);
         }
         self.trim(now_us);
     }
@@ -145,10 +148,19 @@ impl Shelf {
 
 impl Kept {
     fn proven_by(&mut self, proof: Option<Proof>) -> &mut Self {
-        if let Some(proof) = proof.filter(|it| it.version <= self.found.version) {
+        if let Some(proof) = proof.filter(|it| it.version <= self.found.version && self.is_timeless)
+        {
             self.as_of_us = self.as_of_us.max(proof.asked_us);
         }
         self
+    }
+}
+
+fn is_timeless(found: &Found) -> bool {
+    match &found.finding {
+        Finding::Item(item) => item.iter().all(|it| it.expires_at_ms.is_none()),
+        Finding::Items { items, .. } => items.iter().all(|it| it.expires_at_ms.is_none()),
+        Finding::Count(_) | Finding::Outcome(_) => false,
     }
 }
 

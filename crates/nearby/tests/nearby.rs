@@ -23,6 +23,8 @@ struct Script {
     catalog: Catalog,
     now_ms: u64,
     is_serving: bool,
+    /// Of every key that is found.
+    expires_at_ms: Option<u64>,
     /// The questions that are unanswered, the oldest first.
     asked: Vec<u64>,
 }
@@ -31,7 +33,14 @@ impl Script {
     fn new() -> Self {
         let file = TopologyFile::grid([2, 3, 1], |_, _| 0, |it| (format!("{it}:1"), String::new()));
         let catalog = Catalog::founding(Topology::new(file).expect("it is a grid"));
-        Self { nearby: Nearby::new(64 << 10), catalog, now_ms: 0, is_serving: true, asked: vec![] }
+        Self {
+            nearby: Nearby::new(64 << 10),
+            catalog,
+            now_ms: 0,
+            is_serving: true,
+            expires_at_ms: None,
+            asked: vec![],
+        }
     }
 
     /// With an answer for the key "a" at version 5, which was asked for at time zero.
@@ -71,7 +80,12 @@ impl Script {
 
     fn respond(&mut self, at: usize, version: Result<u64, Failure>, leader: NodeId) -> Vec<Seen> {
         let found = |version| {
-            let item = Item { key: "a".into(), value: "v".into(), version, expires_at_ms: None };
+            let item = Item {
+                key: "a".into(),
+                value: "v".into(),
+                version,
+                expires_at_ms: self.expires_at_ms,
+            };
             Answer::Found(Found { version, finding: Finding::Item(Some(item)) })
         };
         let result = version.map(Version).map(found);
@@ -126,6 +140,17 @@ fn one_key_s_answer_vouches_for_the_others_only_at_their_version() {
         script.respond(0, Ok(version), FAR);
         assert_eq!(script.read("a", Some(1000), 0), [expected]);
     }
+}
+
+#[test]
+fn nothing_else_vouches_for_a_key_that_may_be_due_to_expire() {
+    let mut script = Script { expires_at_ms: Some(1500), ..Script::new() };
+    for (now_ms, key) in [(0, "a"), (2000, "b")] {
+        script.now_ms = now_ms;
+        script.read(key, Some(1000), 0);
+        script.respond(0, Ok(5), FAR);
+    }
+    assert_eq!(script.read("a", Some(1000), 0), [AskedLeader]);
 }
 
 #[test]

@@ -243,7 +243,7 @@ fn step_clock(view: View) -> Clock {
     Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level }
 }
 
-fn items_of(finding: &Finding) -> &[Item] {
+pub(crate) fn items_of(finding: &Finding) -> &[Item] {
     match finding {
         Finding::Item(item) => item.as_slice(),
         Finding::Items { items, .. } => items,
