@@ -35,7 +35,8 @@ const MAX_CRITICAL: u32 = 256;
 /// mostly spends waiting, and there are no clients to protect.
 const STARVED_STRETCH: u32 = 4;
 /// A saturated node sheds leaders for its clients' sake, so those handoffs do not give way to them.
-const MAX_FOR_RELIEF: u32 = 64;
+/// Each then takes a quarter of a second, and together they must outrun a crowd's arrival.
+const MAX_FOR_RELIEF: u32 = 256;
 /// A node short of CPU starts routine handoffs this far apart. Each needs a snapshot, and the next false
 /// alarm may undo it. None at all would leave a pin undone for as long as the overload lasts.
 const SHORT_OF_CPU_SPACING: Duration = ms(500);
