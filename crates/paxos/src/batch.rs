@@ -4,6 +4,8 @@
 //! only by taking that very message back out of its outbox, so no acceptor's rule is repeated here. Whatever
 //! else it answers, or if it answers nothing, the entry is left out and the answer travels alone.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -13,6 +15,8 @@ use crate::{Accept, Ballot, Configuration, Member, Message, PartitionId, Slot, V
 /// A batch is full at either of these, which keeps a pass over it within the processor's cache.
 const MOST_ENTRIES: usize = u8::MAX as usize + 1;
 const FULL_BYTES: usize = 64 << 10;
+/// A draft begins with this much room, and so is not moved five times for its first entry.
+const FIRST_BYTES: usize = 2 << 10;
 
 /// The sequence number of a log record that an outbox has issued. It does not name a client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,11 +68,30 @@ impl Span {
 
 /// Accepts, encoded once for all the members that are sent them.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "(BatchId, Bytes, Bytes)")]
 pub struct Batch {
     id: BatchId,
     /// They lie apart, so that a follower can ask for their memory before it decodes anything.
     partitions: Bytes,
     accepts: Bytes,
+    /// Where each entry ends, up to any that is malformed. The thread that decodes the frame finds these while
+    /// it has the bytes in its cache, so the node's own thread never reads them.
+    #[serde(skip)]
+    ends: Arc<[u32]>,
+}
+
+impl From<(BatchId, Bytes, Bytes)> for Batch {
+    fn from((id, partitions, accepts): (BatchId, Bytes, Bytes)) -> Self {
+        let (mut batch, mut rest) =
+            (Self { id, partitions, accepts: Bytes::new(), ends: Arc::default() }, &accepts[..]);
+        let mut ends = Vec::with_capacity(batch.partitions().len());
+        ends.extend(batch.partitions().map_while(|_| {
+            (_, rest) = postcard::take_from_bytes::<Fields<SmallVec<[&[u8]; 4]>>>(rest).ok()?;
+            u32::try_from(accepts.len() - rest.len()).ok()
+        }));
+        (batch.accepts, batch.ends) = (accepts, ends.into());
+        batch
+    }
 }
 
 impl Batch {
@@ -85,22 +108,15 @@ impl Batch {
 
     /// Decodes one entry at a time, up to any that is malformed.
     pub fn entries(&self) -> impl Iterator<Item = (PartitionId, Accept)> {
-        self.read().map(|(partition, fields, _)| (partition, accept(fields)))
+        self.unread_entries().map(|(partition, it)| (partition, it.read()))
     }
 
-    /// The same, but it leaves the copying of their values to whoever takes each entry.
+    /// The same, but it leaves the reading of each to whoever takes it.
     pub fn unread_entries(&self) -> impl Iterator<Item = (PartitionId, UnreadAccept<'_>)> {
-        self.read::<SmallVec<[&[u8]; 4]>>().map(|(partition, _, it)| (partition, UnreadAccept(it)))
-    }
-
-    fn read<'a, V: Deserialize<'a>>(
-        &'a self,
-    ) -> impl Iterator<Item = (PartitionId, Fields<V>, &'a [u8])> {
-        let mut rest = &self.accepts[..];
-        self.partitions().map_while(move |partition| {
-            let (start, fields);
-            (start, (fields, rest)) = (rest, postcard::take_from_bytes(rest).ok()?);
-            Some((partition, fields, &start[..start.len() - rest.len()]))
+        let mut start = 0;
+        self.partitions().zip(self.ends.iter()).map(move |(partition, &end)| {
+            let range = std::mem::replace(&mut start, end) as usize..end as usize;
+            (partition, UnreadAccept(&self.accepts[range]))
         })
     }
 
@@ -113,11 +129,6 @@ impl Batch {
 /// An entry's ballot, first slot, values, commit point, and what is held by all.
 type Fields<V> = (Ballot, Slot, V, Slot, Slot);
 
-#[inline]
-fn accept((ballot, first, values, commit, held_by_all): Fields<Values>) -> Accept {
-    Accept { ballot, first, values, commit, held_by_all, introduction: None }
-}
-
 /// The bytes of an entry, which are known to be well formed.
 #[derive(Clone, Copy)]
 pub struct UnreadAccept<'a>(&'a [u8]);
@@ -126,7 +137,9 @@ impl UnreadAccept<'_> {
     /// Decodes it.
     #[inline]
     pub fn read(self) -> Accept {
-        accept(postcard::from_bytes(self.0).expect("it has been looked over"))
+        let (ballot, first, values, commit, held_by_all): Fields<Values> =
+            postcard::from_bytes(self.0).expect("it has been looked over");
+        Accept { ballot, first, values, commit, held_by_all, introduction: None }
     }
 
     /// Asks the processor for its bytes.
@@ -205,12 +218,17 @@ impl Manifest {
 pub struct Draft {
     manifest: Manifest,
     accepts: Vec<u8>,
+    ends: Vec<u32>,
 }
 
 impl Draft {
     pub(crate) fn new(configuration: Configuration, members: u64) -> Self {
-        let (spans, written, accepts) = Default::default();
-        Self { manifest: Manifest { configuration, members, spans, written }, accepts }
+        let ((spans, written), accepts) = (Default::default(), Vec::with_capacity(FIRST_BYTES));
+        Self {
+            manifest: Manifest { configuration, members, spans, written },
+            accepts,
+            ends: Vec::new(),
+        }
     }
 
     #[inline]
@@ -228,6 +246,7 @@ impl Draft {
             return Some(other);
         }
         self.manifest.spans.extend(other.manifest.spans);
+        self.ends.extend(other.ends.iter().map(|end| self.accepts.len() as u32 + end));
         self.accepts.extend(other.accepts);
         self.manifest.written = written;
         None
@@ -248,6 +267,7 @@ impl Draft {
         assert!(introduction.is_none(), "an introduction must wait for its sync");
         postcard::to_io(&(ballot, first, values, commit, held_by_all), &mut self.accepts)
             .expect("writing to memory cannot fail");
+        self.ends.push(self.accepts.len() as u32);
         self.manifest.spans.push(Span::of(partition, accept));
         self.manifest.written = written;
     }
@@ -256,6 +276,9 @@ impl Draft {
     pub fn seal(self, id: BatchId) -> (Batch, Manifest) {
         let partitions = self.manifest.spans.iter().map(|it| it.partition.to_bytes());
         let partitions = Vec::from_iter(partitions).into_flattened().into();
-        (Batch { id, partitions, accepts: self.accepts.into() }, self.manifest)
+        (
+            Batch { id, partitions, accepts: self.accepts.into(), ends: self.ends.into() },
+            self.manifest,
+        )
     }
 }
