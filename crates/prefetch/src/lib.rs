@@ -10,8 +10,8 @@ use std::sync::Arc;
 const LINE_BYTES: usize = 64;
 /// Beyond this, the processor sees for itself that memory is being read in order.
 const MOST_BYTES: usize = 640;
-/// How many items are worked on between two steps of one item.
-const STRIDE: usize = 2;
+/// So many items take each step together, so that the walks of their page tables overlap.
+const GROUP: usize = 4;
 
 /// How far along the chain to ask. A step reads only what the steps before it have asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,10 +75,13 @@ fn range(start: usize, size: usize) {
 /// items, some of which may be past the end.
 #[inline]
 pub fn ahead(at: usize, mut visit: impl FnMut(usize, Step)) {
-    for (step, left) in [(Step::Record, 4), (Step::Parts, 3), (Step::Lists, 2), (Step::Key, 1)] {
-        let item = at + left * STRIDE;
+    if !at.is_multiple_of(GROUP) {
+        return;
+    }
+    for (step, left) in [(Step::Record, 3), (Step::Parts, 2), (Step::Lists, 1), (Step::Key, 0)] {
+        let first = at + left * GROUP;
         // The first items have had no earlier visits.
-        (if at == 0 { 0 } else { item }..=item).for_each(|item| visit(item, step));
+        (if at == 0 { 0 } else { first }..first + GROUP).for_each(|item| visit(item, step));
     }
 }
 
@@ -88,7 +91,7 @@ mod tests {
 
     #[test]
     fn every_item_gets_each_step_once_and_in_order_before_its_turn() {
-        let mut steps = vec![Vec::new(); 40];
+        let mut steps = vec![Vec::new(); 50];
         for at in 0..30 {
             ahead(at, |item, step| steps[item].push(step));
             assert_eq!(steps[at], [Step::Record, Step::Parts, Step::Lists, Step::Key]);

@@ -386,9 +386,29 @@ pub(crate) fn is_write(body: &[u8]) -> bool {
     WriteView::decode(body).is_ok()
 }
 
-/// The key of a write that is one put.
-pub(crate) fn plain_put_key(body: &[u8]) -> Option<&[u8]> {
-    postcard::from_bytes(body.strip_prefix(&PLAIN_PUT)?).ok()
+/// Visits the keys of a transaction's first few actions, unless it has many conditions. It makes no list.
+#[inline]
+pub(crate) fn visit_first_keys(body: &[u8], visit: impl Fn(&[u8])) -> Option<()> {
+    const FEW: u8 = 4;
+    let [TRANSACTION, conditions @ ..=FEW, rest @ ..] = body else { return None };
+    let mut rest = rest;
+    for _ in 0..*conditions {
+        (_, rest) = postcard::take_from_bytes::<(&[u8], TestView)>(rest).ok()?;
+    }
+    let (actions, mut rest) = postcard::take_from_bytes::<usize>(rest).ok()?;
+    for _ in 0..actions.min(FEW.into()) {
+        let action;
+        (action, rest) = postcard::take_from_bytes(rest).ok()?;
+        match action {
+            ActionView::Put(PutView { key, .. })
+            | ActionView::Delete { key }
+            | ActionView::Add { key, .. }
+            | ActionView::Get { key }
+            | ActionView::Max { key, .. } => visit(key),
+            ActionView::DeleteRange { .. } => {}
+        }
+    }
+    Some(())
 }
 
 impl<'a> WriteView<'a> {

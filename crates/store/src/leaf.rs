@@ -210,10 +210,25 @@ impl Content for Patch {
 impl Leaf {
     #[inline]
     fn find(&self, key: &[u8], tag: u16) -> Option<(usize, Record<'_>)> {
-        let tagged = self.pointers.iter().enumerate().filter(|(_, pointer)| pointer.has(tag));
-        tagged
-            .map(|(index, pointer)| (index, pointer.record(&self.bytes)))
-            .find(|(_, record)| record.key == key)
+        let mut index = self.next_with(tag, 0)?;
+        loop {
+            let record = self.pointers[index].record(&self.bytes);
+            if record.key == key {
+                return Some((index, record));
+            }
+            index = self.next_with(tag, index + 1)?;
+        }
+    }
+
+    /// The first pointer from `start` on that has this tag. A test with no early exit compiles to vector instructions.
+    #[inline]
+    fn next_with(&self, tag: u16, start: usize) -> Option<usize> {
+        const AT_ONCE: usize = 16;
+        let lacks =
+            |all: &&[Pointer; AT_ONCE]| !all.iter().fold(false, |any, it| any | it.has(tag));
+        let (chunks, _) = self.pointers[start..].as_chunks();
+        let start = start + AT_ONCE * chunks.iter().take_while(lacks).count();
+        self.pointers[start..].iter().position(|it| it.has(tag)).map(|at| start + at)
     }
 
     #[inline]
@@ -223,9 +238,8 @@ impl Leaf {
 
     #[inline]
     pub(crate) fn prefetch_key(&self, key: &[u8]) {
-        let tag = tag(key);
-        if let Some(pointer) = self.pointers.iter().find(|pointer| pointer.has(tag)) {
-            let rest = &self.bytes[pointer.offset.into()..];
+        if let Some(index) = self.next_with(tag(key), 0) {
+            let rest = &self.bytes[self.pointers[index].offset.into()..];
             edgeward_prefetch::slice(&rest[..rest.len().min(USUAL_RECORD_BYTES)]);
         }
     }
