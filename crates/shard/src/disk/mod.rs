@@ -225,7 +225,7 @@ impl Disk {
     /// Does what a stripe has noted. Returns by how much the numbers of its records have grown.
     pub(crate) fn absorb(&mut self, changes: Changes) -> u64 {
         let (wal, steps) = changes.into_parts();
-        let shift = self.wal.absorb(&wal);
+        let shift = self.wal.absorb(wal);
         for (id, step) in steps {
             let disk: &mut dyn partition::Disk = &mut self.of(id);
             match step {

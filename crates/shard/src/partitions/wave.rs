@@ -25,8 +25,11 @@ use crate::traffic::Traffic;
 
 /// It divides evenly among two, three, four or six threads.
 const STRIPES: usize = 12;
-/// About what a call adds to the log.
-const RECORD_BYTES: usize = 256;
+/// About what an entry or a write adds to the log.
+const RECORD_BYTES: usize = 320;
+
+/// The join asks for a request so many deeds before it answers that.
+const DEEDS_AHEAD: usize = 12;
 
 /// A small partition's save takes as long as about so many other calls.
 const CALLS_PER_SAVE: usize = 25;
@@ -128,7 +131,13 @@ pub(crate) fn run_wave(
         all_deeds.push((deeds, shift));
     }
     for (deeds, shift) in all_deeds {
-        deeds.into_iter().for_each(|deed| act(partitions, deed, shift, traffic, view));
+        let mut deeds = deeds.into_iter();
+        while let Some(deed) = deeds.next() {
+            if let Some(Deed::Answer(key, _)) = deeds.as_slice().get(DEEDS_AHEAD) {
+                traffic.requests().get(*key).inspect(|it| edgeward_prefetch::value(*it));
+            }
+            act(partitions, deed, shift, traffic, view);
+        }
     }
     outcomes
 }
@@ -186,6 +195,8 @@ fn fork(
     let share = Share::new(bytes / STRIPES, reads.div_ceil(STRIPES));
     let shared = &Shared::new(calls, requests, &shard, share, view);
 
+    let records =
+        calls.iter().filter(|it| matches!(it.1, Call::Entry(..) | Call::Request(..))).count();
     let lists = Vec::from_iter(turns.chunk_by(|a, b| a.0 == b.0));
     let mut entries = table.lend(lists.iter().map(|list| list[0].0));
     let (mut lists, mut entries, mut left) = (&lists[..], &mut entries[..], turns.len());
@@ -202,7 +213,7 @@ fn fork(
             let rng = SmallRng::from_rng(rng);
             left -= taken;
             jobs.push(Box::new(move || {
-                let disk = disk.overlay(taken * RECORD_BYTES);
+                let disk = disk.overlay(taken * records * RECORD_BYTES / calls.len());
                 let stripe = Stripe::new(shared, disk, outbox.fork(), rng);
                 *result = Some(stripe.run(own_entries, own_lists));
             }));
