@@ -151,7 +151,10 @@ impl Cluster {
 fn swallow(message: &mut PeerMessage) {
     if let PeerMessage::Paxos(id, _) = message {
         *message = PeerMessage::Noted(*id);
-    } else if matches!(message, PeerMessage::Batch(_) | PeerMessage::BatchVote(_)) {
+    } else if matches!(
+        message,
+        PeerMessage::Batch(_) | PeerMessage::BatchVote(_) | PeerMessage::Rounds(_)
+    ) {
         *message = PeerMessage::Noted(edgeward_node::Address::root().id());
     }
 }

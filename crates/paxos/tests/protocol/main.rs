@@ -11,6 +11,7 @@ mod old_disks;
 mod quorums;
 mod repeats;
 mod reporters;
+mod rounds;
 mod stories;
 mod turns;
 mod walks;

@@ -4,7 +4,8 @@ use std::fmt;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Batch, BatchVote, Bulk, Floor, Intents, Member, Message, Moment, PartitionId, Report, Sealed,
+    Batch, BatchVote, Bulk, Floor, Intents, Member, Message, Moment, PartitionId, Report, Rounds,
+    Sealed,
 };
 use edgeward_store::Level;
 use edgeward_topology::NodeId;
@@ -120,6 +121,8 @@ pub enum PeerMessage {
     },
     /// In place of `TransferReason`, if there are gains to tell. It needs level 4.
     Handover(PartitionId, Box<Handover>),
+    /// Many partitions' Confirms, or their answers. It needs level 4.
+    Rounds(Rounds),
 }
 
 /// A point in the snapshots that one node sends to another.
@@ -190,6 +193,7 @@ impl PeerMessage {
         match self {
             Self::Paxos(_, message) => message.is_vote(),
             Self::Cohort(bulk) => !bulk.holds_prepares(),
+            Self::Rounds(rounds) => rounds.has_vote(),
             Self::BatchVote(_) | Self::Reports(_) | Self::Alive { .. } => true,
             _ => false,
         }
@@ -197,7 +201,10 @@ impl PeerMessage {
 
     /// Whether it may wait a few milliseconds for company on a long link.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }))
+        matches!(
+            self,
+            Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }) | Self::Rounds(_)
+        )
     }
 
     /// For how many messages it stands.
@@ -205,6 +212,7 @@ impl PeerMessage {
         match self {
             Self::Batch(batch) => batch.partitions().len(),
             Self::BatchVote(vote) => vote.count().max(1),
+            Self::Rounds(rounds) => rounds.entries().len(),
             _ => 1,
         }
     }
@@ -215,6 +223,7 @@ impl PeerMessage {
         match self {
             Self::Paxos(_, message) => message.size(),
             Self::Batch(batch) => batch.size(),
+            Self::Rounds(rounds) => 40 * rounds.entries().len(),
             Self::SnapshotStep(_, step) => match &**step {
                 SnapshotStep::Offer { snapshot, pages } => snapshot.image.len() + sum(pages),
                 SnapshotStep::Want { pages, .. } => 20 * pages.len(),

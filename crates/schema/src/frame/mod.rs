@@ -12,7 +12,7 @@ mod state;
 
 use std::fmt;
 
-use edgeward_paxos::{Bulk, Message, PartitionId};
+use edgeward_paxos::{Bulk, Message, PartitionId, Round};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +102,14 @@ impl Frame {
     /// Whether it passes on a request, for traces.
     pub fn has_forward(&self) -> bool {
         self.messages.iter().any(|message| matches!(message, PeerMessage::Forward(_)))
+    }
+
+    /// The Confirms and answers that it has in packs.
+    pub fn rounds(&self) -> impl Iterator<Item = &Round> {
+        self.messages.iter().flat_map(|message| match message {
+            PeerMessage::Rounds(rounds) => rounds.entries(),
+            _ => &[],
+        })
     }
 
     /// How many messages it stands for.

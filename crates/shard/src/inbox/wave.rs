@@ -86,6 +86,11 @@ pub(super) fn run<'a>(
                 votings.push((voting, first..calls.len()));
             }
             PeerMessage::Paxos(id, message) => calls.push((*id, Call::Message(from, message))),
+            PeerMessage::Rounds(rounds) => {
+                calls.extend(
+                    rounds.entries().iter().map(|it| (it.partition(), Call::Round(from, it))),
+                );
+            }
             other => unreachable!("{other:?} waits for no wave"),
         }
         headers.resize(calls.len(), Some(header));
@@ -111,6 +116,7 @@ pub(super) fn run<'a>(
         }
         (id, Call::Vote(_, span, vote)) => Left::Message(headers[at], id, span.vote(), vote),
         (id, Call::Message(_, message)) => Left::Message(headers[at], id, message.clone(), None),
+        (id, Call::Round(_, round)) => Left::Message(headers[at], id, round.message(), None),
         (_, Call::Request(key, _)) => Left::Request(key),
         (_, Call::Checkpoint) => unreachable!("no input asks for one"),
     };

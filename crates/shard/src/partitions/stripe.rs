@@ -5,7 +5,7 @@
 
 use edgeward_cluster::View;
 use edgeward_partition::{Disk as _, Effect, Effects, Env, Input, Partition, RequestKey};
-use edgeward_paxos::{Member, Message, Outbox, PartitionId, Span, UnreadAccept};
+use edgeward_paxos::{Member, Message, Outbox, PartitionId, Round, Span, UnreadAccept};
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::{Answer, Failure, Response};
 use rand::rngs::SmallRng;
@@ -25,6 +25,8 @@ pub(crate) enum Call<'a> {
     Vote(Member, &'a Span, Option<&'a Vote>),
     /// A message of a round of confirmation.
     Message(Member, &'a Message),
+    /// The same, out of a pack.
+    Round(Member, &'a Round),
     /// A request, and whether the router has cleared it. It is made only if so, and if the partition leads.
     Request(RequestKey, bool),
     /// A checkpoint has taken the partition from the queue.
@@ -159,6 +161,7 @@ impl<'a> Stripe<'a> {
                 (Call::Entry(_, accept), Step::Parts) => accept.prefetch(),
                 (Call::Vote(_, span, _), Step::Parts) => prefetch::value(*span),
                 (Call::Message(_, message), Step::Parts) => prefetch::value(*message),
+                (Call::Round(_, round), Step::Parts) => prefetch::value(*round),
                 _ => {}
             }
             has_message |= step != Step::Record && !matches!(call, Call::Request(..));
@@ -225,6 +228,7 @@ impl<'a> Stripe<'a> {
             Call::Entry(from, it) => Some(Input::Message(from, Message::Accept(it.read()))),
             Call::Vote(from, span, _) => Some(Input::Message(from, span.vote())),
             Call::Message(from, message) => Some(Input::Message(from, message.clone())),
+            Call::Round(from, round) => Some(Input::Message(from, round.message())),
             Call::Checkpoint => Some(Input::Checkpoint),
             Call::Request(key, is_cleared) => {
                 (is_cleared && partition.is_leading()).then_some(Input::Request(key))

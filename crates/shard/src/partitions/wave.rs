@@ -39,7 +39,7 @@ const MOST_SAVED_BYTES: usize = 1 << 20;
 /// One stripe of a wave.
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
-/// A batch, or a message of a round of confirmation.
+/// A batch, or one or many messages of rounds of confirmation.
 pub(crate) type Queued = (Header, PeerMessage);
 
 /// The threads that a driver lends to its node.
@@ -82,7 +82,7 @@ impl Wave {
 
     #[inline]
     pub(crate) fn add_message(&mut self, header: &Header, message: PeerMessage) {
-        self.calls += if let PeerMessage::Batch(it) = &message { it.partitions().len() } else { 1 };
+        self.calls += message.count().max(1);
         self.messages.push((*header, message));
     }
 

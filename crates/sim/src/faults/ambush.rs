@@ -142,6 +142,7 @@ impl Cluster {
             Step::Forward => frame.has_forward(),
             Step::Prepare if frame.bulks().any(Bulk::holds_prepares) => true,
             Step::Promise if !frame.bulks().all(Bulk::holds_prepares) => true,
+            _ if frame.rounds().any(|it| Step::of(&it.message()) == Some(step)) => true,
             _ => frame.paxos_messages().any(|(_, message)| Step::of(message) == Some(step)),
         };
         let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;

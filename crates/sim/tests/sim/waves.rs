@@ -3,8 +3,10 @@
 use edgeward_node::Operation;
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Waves, run};
-use edgeward_store::Read;
+use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, Tolerance};
+
+use crate::links::count_arrivals;
 
 const EVERY_TURN: Waves = Waves { least_calls: 1, order: 0 };
 const A: NodeId = NodeId(0);
@@ -103,5 +105,45 @@ fn a_vote_whose_voter_restarts_before_the_wave_does_not_complete_a_quorum() -> R
     };
     assert!(!commits(None)?);
     assert_ne!(commits(Some(Mistake::CountingQueuedVotes)), Ok(false));
+    Ok(())
+}
+
+#[test]
+fn a_waves_confirmations_are_packed_only_from_level_4() -> Result<(), Violation> {
+    for (level, is_packed) in [(Level::THIRD, false), (Level::FOURTH, true)] {
+        let mut cluster = led_by_a(20, |it| it.settings.limits.level = level)?;
+        let packs = count_arrivals(&mut cluster, "Rounds(");
+        burst(&mut cluster, 20)?;
+        cluster.wait(200)?;
+        assert!(cluster.are_clients_idle());
+        assert_eq!(packs.get() > 0, is_packed, "at {level:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The leader takes the pack and the first frame of its sender's next run in one turn.
+#[test]
+fn a_packed_answer_whose_sender_restarts_before_the_wave_confirms_no_read() -> Result<(), Violation>
+{
+    let answers = |mistake| {
+        let mut cluster = led_by_a(1, |it| it.mistake = mistake)?;
+        let packs = count_arrivals(&mut cluster, "Rounds(");
+        cluster.inflict(Harm::Pause.on(C));
+        cluster.back_up(B);
+        cluster.start_asking(A, 0, Operation::Read(Read::Get { key: "k00".into() }));
+        cluster.wait_until(|_| packs.get() > 0)?;
+        cluster.inflict_for(Harm::Pause.on(A), 400);
+        cluster.wait(20)?;
+        cluster.put_back();
+        cluster.wait(370)?;
+        cluster.inflict(Harm::Pause.on(B));
+        cluster.wait(50)?;
+        let has_answered = cluster.are_clients_idle();
+        cluster.heal();
+        cluster.finish().map(|()| has_answered)
+    };
+    assert!(!answers(None)?);
+    assert_ne!(answers(Some(Mistake::CountingQueuedVotes)), Ok(false));
     Ok(())
 }
