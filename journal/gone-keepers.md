@@ -31,6 +31,8 @@ The first form of the model excused only that one start. It found that the next 
 
 A host that dies in the power cut itself still stops the nodes that it keeps. That is the history in which the wait is needed. `status` then names every node that waits for its report, which is more than need to be vouched for.
 
+The model has at most five keepers with two gone. With six it had not ended after 23 minutes of a core.
+
 ## Two defects of the first form
 
 A second model found both by reading. Each now has a story in `keepers.rs` that failed before the mend.

@@ -25,6 +25,16 @@ const CALLS: usize = 160;
 /// Calls begin during this time, which is about that of the faults.
 const BUSY_MS: u64 = 8000;
 
+const CROWD_CALLS: usize = 40;
+const CROWD_MS: u64 = 300;
+
+/// Further calls, which all use one purse at about one time, so that they stand in line for it.
+struct Crowd {
+    purse: usize,
+    account: usize,
+    at_ms: u64,
+}
+
 /// An account's keys at the end.
 type Book = BTreeMap<Bytes, Item>;
 
@@ -46,7 +56,13 @@ pub fn run_bank(plan: Plan, sink: Option<Sink>) -> Result<usize, Violation> {
     cluster.create_keyspaces()?;
     let accounts =
         (0..ACCOUNTS).map(|it| cluster.open_account(it)).collect::<Result<Vec<_>, _>>()?;
-    let deals: Vec<_> = (0..CALLS).filter_map(|_| cluster.plan_deal(&accounts)).collect();
+    let mut deals: Vec<_> = (0..CALLS).filter_map(|_| cluster.plan_deal(&accounts, None)).collect();
+    let crowd = Crowd {
+        purse: cluster.dice.index(PURSES),
+        account: cluster.dice.index(ACCOUNTS),
+        at_ms: cluster.dice.within(0..=BUSY_MS - CROWD_MS),
+    };
+    deals.extend((0..CROWD_CALLS).filter_map(|_| cluster.plan_deal(&accounts, Some(&crowd))));
     cluster.run_with_faults()?;
     cluster.wait(BUSY_MS)?;
     cluster.recover()?;
@@ -103,12 +119,16 @@ impl Cluster {
     }
 
     /// Has a call made some time soon. `None` if it is a move.
-    fn plan_deal(&mut self, addresses: &[Address]) -> Option<Deal> {
+    fn plan_deal(&mut self, addresses: &[Address], crowd: Option<&Crowd>) -> Option<Deal> {
         let (purse, first) =
             (self.dice.index(PURSES), self.dice.scale(1..=ACCOUNTS as u64) as usize);
         let count = self.dice.weighted(&[(1, 30), (2, 55), (3, 5), (ACCOUNTS, 10)]);
         let stride = self.dice.pick(&[1, 2, ACCOUNTS - 1]);
-        let accounts = Vec::from_iter((0..count).map(|it| (first + it * stride) % ACCOUNTS));
+        let mut accounts = Vec::from_iter((0..count).map(|it| (first + it * stride) % ACCOUNTS));
+        if let Some(crowd) = crowd.filter(|it| !accounts.contains(&it.account)) {
+            accounts[self.dice.index(count)] = crowd.account;
+        }
+        let purse = crowd.map_or(purse, |it| it.purse);
         let is_change = self.dice.percent(if count == 2 { 85 } else { 40 });
         let receipt =
             is_change.then(|| Bytes::from(format!("receipt/{}", self.clients.calls.len())));
@@ -128,7 +148,8 @@ impl Cluster {
             [_] => Operation::Read(Read::Get { key: counter(purse) }),
             _ => self.draw_trade(node, &parts),
         };
-        let delay_ms = self.dice.within(0..=BUSY_MS);
+        let delay_ms =
+            self.dice.within(crowd.map_or(0..=BUSY_MS, |it| it.at_ms..=it.at_ms + CROWD_MS));
         let later = |id: &mut RequestId| *id = RequestId::new(id.issued_ms() + delay_ms, id.0);
         match &mut operation {
             Operation::Write { id, .. } => later(id),

@@ -82,6 +82,7 @@ rare! {
     WatchChangedLeader: "a watch went on under another leader",
     WatchedExpiry: "a watcher saw an expiry",
     Traded: "a trade applied",
+    TradedInLine: "a part of a trade applied while another was behind it in a line",
     DueBesideHold: "something fell due in a partition where a trade held keys",
     LevelRose: "the level rose amid faults",
     KeyspaceClosed: "the drop of a keyspace began amid faults",

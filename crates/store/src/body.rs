@@ -130,6 +130,20 @@ impl Body {
         matches!(self.trade_step(), Some(TradeStep::Prepare { .. }))
     }
 
+    /// How it prepares a trade.
+    pub fn manner(&self) -> crate::Manner {
+        self.trade_step().map(|it| it.manner()).unwrap_or_default()
+    }
+
+    /// If it is a step that ends a hold, whether it commits that.
+    pub fn ends_hold(&self) -> Option<bool> {
+        match self.trade_step()? {
+            TradeStep::Commit | TradeStep::Follow => Some(true),
+            TradeStep::Release => Some(false),
+            _ => None,
+        }
+    }
+
     /// Whether it is a [`TradeStep::Inquire`].
     pub fn is_inquiry(&self) -> bool {
         matches!(self.trade_step(), Some(TradeStep::Inquire))

@@ -64,7 +64,7 @@ impl Endings {
     /// Replicas must agree on it, so it goes by no type's size.
     pub(crate) fn memory(&self) -> usize {
         let commits = self.commits().map(|(_, others, record)| {
-            80 + others.iter().map(Party::size).sum::<usize>() + 16 * record.expiries_ms.len()
+            80 + others.iter().map(Party::size).sum::<usize>() + 16 * record.late.len()
         });
         commits.sum::<usize>() + 16 * self.polled.len() + 32 * self.requests.len()
     }

@@ -1,9 +1,12 @@
 //! The keys that trades hold in a partition, and the decisions that it keeps for other partitions' holds.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::body::{ActionView, EMPTY_TRANSACTION, PutView, TestView, WriteView, own_part};
+use crate::counters::Counter;
 use crate::endings::Endings;
 use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::{MAX_STRANDED_BYTES, MAX_UNSETTLED_BYTES};
@@ -33,6 +36,9 @@ pub(crate) struct Hold {
     /// The room that is reserved for it.
     growth: u64,
     claims: Vec<Claim>,
+    /// The keys that it shares, if it is in a line. The attempts of such holds are encoded last, if there are any.
+    #[serde(skip)]
+    counters: Option<Vec<Counter>>,
 }
 
 /// Keys that a request reads or writes.
@@ -61,18 +67,27 @@ pub enum Unsettled<'a> {
 
 impl Holds {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        match self.endings.is_empty() {
-            true => postcard::to_stdvec(self),
-            false => postcard::to_stdvec(&(self, &self.endings)),
+        let in_line = Vec::from_iter(self.in_line());
+        match (self.endings.is_empty(), in_line.is_empty()) {
+            (true, true) => postcard::to_stdvec(self),
+            (false, true) => postcard::to_stdvec(&(self, &self.endings)),
+            (_, false) => postcard::to_stdvec(&(self, &self.endings, in_line)),
         }
         .expect("writing to memory cannot fail")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        match postcard::take_from_bytes(bytes).ok()? {
-            (holds, []) => Some(holds),
-            (holds, rest) => Some(Self { endings: postcard::from_bytes(rest).ok()?, ..holds }),
+        let (mut this, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            (this.endings, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        if !rest.is_empty() {
+            let in_line: BTreeSet<RequestId> = postcard::from_bytes(rest).ok()?;
+            for hold in this.holds.iter_mut().filter(|it| in_line.contains(&it.attempt)) {
+                hold.counters = Some(Counter::all_of(&hold.part));
+            }
+        }
+        Some(this)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -96,6 +111,44 @@ impl Holds {
         let is_against =
             |hold: &&Hold| hold.claims.iter().any(|held| claims.iter().any(|it| it.meets(held)));
         self.holds.iter().filter(is_against).map(|hold| hold.attempt)
+    }
+
+    /// The same for a part that would join a line.
+    pub(crate) fn oldest_against_line(&self, part: &[u8]) -> Option<RequestId> {
+        let (claims, counters) = (Claim::of_write(part), Counter::all_of(part));
+        let claims = Vec::from_iter(claims.iter().map(|it| (it, it.is_among(&counters))));
+        let is_against = |hold: &&Hold| {
+            claims.iter().any(|&(own, is_counter)| {
+                !(is_counter && hold.counters.as_ref().is_some_and(|it| own.is_among(it)))
+                    && hold.claims.iter().any(|held| own.meets(held))
+            })
+        };
+        self.holds.iter().filter(is_against).map(|hold| hold.attempt).min()
+    }
+
+    pub(crate) fn in_line(&self) -> impl Iterator<Item = RequestId> {
+        self.holds.iter().filter(|it| it.is_in_line()).map(|it| it.attempt)
+    }
+
+    pub(crate) fn is_in_line(&self, attempt: RequestId) -> bool {
+        self.held(attempt).is_some_and(Hold::is_in_line)
+    }
+
+    /// The earlier holds that share a key with this one, nearest first. Only a line has any.
+    pub(crate) fn ahead_of(&self, attempt: RequestId) -> impl Iterator<Item = RequestId> {
+        let place = self.holds.iter().position(|it| it.attempt == attempt && it.is_in_line());
+        let (ahead, own) = self.holds.split_at(place.unwrap_or(0));
+        let meets = move |it: &&Hold| {
+            it.is_in_line()
+                && it.claims.iter().any(|held| own[0].claims.iter().any(|it| it.meets(held)))
+        };
+        ahead.iter().rev().filter(meets).map(|it| it.attempt)
+    }
+
+    /// What each hold in a line would add to the key.
+    pub(crate) fn adds_in_line(&self, key: &[u8]) -> impl Iterator<Item = i128> {
+        let counters = self.holds.iter().flat_map(|it| it.counters.iter().flatten());
+        counters.filter(move |it| it.key == key).map(Counter::net)
     }
 
     pub(crate) fn oldest(&self) -> Option<RequestId> {
@@ -146,7 +199,19 @@ impl Holds {
         part: Bytes,
         growth: u64,
     ) {
-        self.holds.push(Hold { attempt, others, claims: Claim::of_write(&part), part, growth });
+        let claims = Claim::of_write(&part);
+        self.holds.push(Hold { attempt, others, claims, part, growth, counters: None });
+    }
+
+    pub(crate) fn hold_in_line(
+        &mut self,
+        attempt: RequestId,
+        others: Vec<Party>,
+        part: Bytes,
+        growth: u64,
+    ) {
+        let (claims, counters) = (Claim::of_write(&part), Some(Counter::all_of(&part)));
+        self.holds.push(Hold { attempt, others, claims, part, growth, counters });
     }
 
     /// Holds the keys of a part that cannot be done, so that this is still so at the decision.
@@ -159,7 +224,7 @@ impl Holds {
     ) {
         let claims = Claim::of_write(part).into_iter().chain(more).collect();
         let part = Bytes::from_static(&EMPTY_TRANSACTION);
-        self.holds.push(Hold { attempt, others, claims, part, growth: 0 });
+        self.holds.push(Hold { attempt, others, claims, part, growth: 0, counters: None });
     }
 
     pub(crate) fn have_deciders(&self) -> bool {
@@ -255,6 +320,10 @@ impl Claims {
 }
 
 impl Hold {
+    pub(crate) fn is_in_line(&self) -> bool {
+        self.counters.is_some()
+    }
+
     pub(crate) fn may_write(&self) -> bool {
         self.claims.iter().any(|it| it.is_write)
     }
@@ -271,6 +340,11 @@ impl Claim {
 
     pub(crate) fn keys(&self) -> KeyRange<'_> {
         KeyRange { start: &self.start, end: self.end.as_deref() }
+    }
+
+    /// Whether it is the claim to one of its part's counters. No other of that part has such a key.
+    pub(crate) fn is_among(&self, counters: &[Counter]) -> bool {
+        counters.iter().any(|it| it.key == self.start)
     }
 
     /// The same keys, shared with nobody.
@@ -342,7 +416,7 @@ mod tests {
     fn a_range_that_ends_before_it_starts_makes_no_key_readable_twice() {
         let (others, part, growth) = Default::default();
         let claims = vec![Claim::range(b"z", Some(b"a"), true)];
-        let hold = Hold { attempt: RequestId(1), others, part, growth, claims };
+        let hold = Hold { attempt: RequestId(1), others, part, growth, claims, counters: None };
         let holds = Holds { holds: vec![hold], ..Holds::default() };
         assert!(matches!(holds.readable_ranges()[..], [KeyRange { start: [], end: None }]));
     }

@@ -99,6 +99,15 @@ pub enum TradeStep {
     Follow,
 }
 
+impl TradeStep {
+    pub(crate) fn manner(&self) -> Manner {
+        match self {
+            Self::Prepare { request: Some(request), .. } => request.manner,
+            _ => Manner::Alone,
+        }
+    }
+}
+
 /// The client's request, of which an attempt at a trade is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are as in its decision")]
@@ -106,9 +115,29 @@ pub struct TradeRequest {
     pub id: RequestId,
     pub sender: Option<Sender>,
     pub fingerprint: u64,
+    pub manner: Manner,
+}
+
+/// How a part is to hold its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    /// It shares none that it writes.
+    #[default]
+    Alone,
+    /// Likewise, but a leader may answer [`crate::Rejection::Crowded`], where a line would be quicker.
+    AloneUnlessCrowded,
+    /// It is the decider's own part, and holds them until the decision, since another part is to join a line.
+    Deciding,
+    /// It joins a line for those that it only counts with. All other parts must hold theirs by then.
+    InLine,
 }
 
 impl TradeRequest {
+    /// The decider keeps the request's result, where any other part leaves a mark.
+    pub(crate) fn is_marked(&self) -> bool {
+        self.manner != Manner::Deciding
+    }
+
     /// Whether a partition would forget its IDs together with this one, and tell them apart.
     pub(crate) fn is_made_by(&self, attempt: RequestId) -> bool {
         let other_id = self.sender.map(|it| it.other_id);

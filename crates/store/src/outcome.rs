@@ -49,23 +49,33 @@ impl Written {
         self.failed_condition.map_or(self, |condition| Self::failed(count + condition))
     }
 
-    /// Marks the items that a prepared part wrote itself as those of the trade's holder with this number.
+    /// Marks the items that a prepared part wrote itself, and its sums in a line, as those of the trade's holder with this number.
     pub fn await_commit(&mut self, holder: usize) {
+        self.sums_of(0).for_each(|it| *it = ActionResult::Adding { holder: holder as u8 });
         self.items_at(Version(0)).for_each(|item| item.version = pending_version(holder));
     }
 
     /// Whether it has such items.
     pub(crate) fn awaits(&mut self, holder: usize) -> bool {
         self.items_at(pending_version(holder)).next().is_some()
+            || self.sums_of(holder).next().is_some()
     }
 
     /// Gives those items what the holder's commit gave them.
     pub fn complete(&mut self, holder: usize, record: &CommitRecord) {
-        let mut expiries_ms = record.expiries_ms.iter().copied();
+        let mut late = record.late.iter().copied();
         for item in self.items_at(pending_version(holder)) {
             item.version = record.version;
-            item.expires_at_ms = expiries_ms.next().unwrap_or(item.expires_at_ms);
+            item.expires_at_ms = late.next().unwrap_or(item.expires_at_ms);
         }
+        for (result, sum) in self.sums_of(holder).zip(late.flatten()) {
+            *result = ActionResult::Added { sum: sum.cast_signed() };
+        }
+    }
+
+    fn sums_of(&mut self, holder: usize) -> impl Iterator<Item = &mut ActionResult> {
+        let awaited = ActionResult::Adding { holder: holder as u8 };
+        self.results.iter_mut().filter(move |it| **it == awaited)
     }
 
     pub(crate) fn items_at(&mut self, version: Version) -> impl Iterator<Item = &mut Item> {
@@ -107,8 +117,9 @@ fn pending_version(holder: usize) -> Version {
 pub struct CommitRecord {
     /// The partition's version just afterwards.
     pub version: Version,
-    /// Of each item that the part wrote and then got, in order.
-    pub expiries_ms: Vec<Option<u64>>,
+    /// The expiry of each item that the part wrote and then got, in order. After a line, the sum of each add follows.
+    #[serde(rename = "expiries_ms")]
+    pub late: Vec<Option<u64>>,
 }
 
 /// What one action of a transaction gave.
@@ -140,6 +151,10 @@ pub enum ActionResult {
     /// Follows a trade's results, and names the keyspaces of which they tell something, other than the
     /// decider's. A lookup needs access to those too. No client sees it.
     Keyspaces(Vec<String>),
+    /// An add in a line, whose sum only the commit of the trade's holder with this number will tell. No client sees it.
+    Adding {
+        holder: u8,
+    },
 }
 
 /// The answer to a [`crate::Read`].
@@ -316,6 +331,9 @@ pub enum Rejection {
     /// It is not remembered. The same request may succeed in the keyspace's next edition.
     #[error("the keyspace is being replaced by a restore: try again shortly")]
     Sealed,
+    /// It is final for one attempt, whose coordinator makes another in another [`crate::Manner`]. No client sees it.
+    #[error("other trades want the same keys")]
+    Crowded,
 }
 
 impl Rejection {

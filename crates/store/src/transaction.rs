@@ -23,7 +23,7 @@ const TRANSFERS: KeyRange = KeyRange { start: b"~transfer/", end: Some(b"~transf
 const RECEIPTS: &[u8] = b"~transfer/done/";
 
 /// The longest text that counts as an integer: that of `i64::MIN`.
-const MAX_INTEGER_BYTES: usize = 20;
+pub(crate) const MAX_INTEGER_BYTES: usize = 20;
 
 /// A change to one key that is yet to be carried out.
 pub(crate) struct Effect<'a> {
@@ -304,7 +304,7 @@ impl<'a> Plan<'a> {
     }
 }
 
-fn integer(value: Value) -> Option<i64> {
+pub(crate) fn integer(value: Value) -> Option<i64> {
     match value {
         Value::Small(text) if text.len() <= MAX_INTEGER_BYTES => {
             str::from_utf8(text).ok()?.parse().ok()

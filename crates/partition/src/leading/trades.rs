@@ -10,6 +10,7 @@ use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Failure, Operation, Request};
 use edgeward_store::{Body, Claims, Party, Rejection, RequestId, State, Unsettled};
 
+use super::lines::Lines;
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
@@ -33,9 +34,25 @@ struct Open {
     suspects: BTreeSet<RequestId>,
     /// Those that were so at the one before, too. Refusing new holds would not help what waits for these.
     stuck: BTreeSet<RequestId>,
+    lines: Lines,
 }
 
 impl Open {
+    /// Whether a preparation may go on to take its hold, or to wait for it.
+    fn admit(
+        &mut self,
+        (attempt, body): (RequestId, &Body),
+        state: &State,
+        env: &Env,
+    ) -> Result<(), Rejection> {
+        if state.would_put_expiry_off(attempt, body) || self.would_starve(attempt, body, state, env)
+        {
+            return Err(Rejection::Abandoned);
+        }
+        let is_stuck = || is_stuck(&self.stuck, &Claims::of_write(body), state);
+        if self.lines.turns_away(body, state, is_stuck) { Err(Rejection::Crowded) } else { Ok(()) }
+    }
+
     /// Whether this preparation would keep a starved request waiting. It yields to no younger attempt, so the oldest gets through.
     fn would_starve(&self, attempt: RequestId, body: &Body, state: &State, env: &Env) -> bool {
         let own = Claims::of_write(body);
@@ -45,18 +62,14 @@ impl Open {
                 return false;
             }
             let claims = claims(&it.operation);
-            claims.meet(&own) && !self.is_stuck(&claims, state)
+            claims.meet(&own) && !is_stuck(&self.stuck, &claims, state)
         })
-    }
-
-    fn is_stuck(&self, claims: &Claims, state: &State) -> bool {
-        state.holds_against(claims).any(|it| self.stuck.contains(&it))
     }
 
     fn has_room_for(&self, operation: &Operation, state: &State) -> bool {
         match self.waiting.len() / MAX_WAITING {
             0 => true,
-            1 => !self.stuck.is_empty() && !self.is_stuck(&claims(operation), state),
+            1 => !self.stuck.is_empty() && !is_stuck(&self.stuck, &claims(operation), state),
             _ => false,
         }
     }
@@ -75,16 +88,18 @@ impl Trades {
         key: RequestKey,
         operation: &Operation,
         core: &Core,
-        env: &Env,
+        env: &mut Env,
     ) -> Result<bool, Failure> {
         let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
             return Ok(false);
         };
-        if let Operation::Write { id, body } = operation
-            && body.prepares_trade()
-            && (state.would_put_expiry_off(*id, body) || open.would_starve(*id, body, state, env))
-        {
-            return Err(Failure::Rejected(Rejection::Abandoned));
+        if let Operation::Write { id, body } = operation {
+            if let Some(is_commit) = body.ends_hold() {
+                return Ok(open.lines.keep((key, *id), is_commit, state, env));
+            }
+            if body.prepares_trade() {
+                open.admit((*id, body), state, env).map_err(Failure::Rejected)?;
+            }
         }
         let must_wait = is_held_up(operation, state, env.view());
         if must_wait && !open.has_room_for(operation, state) {
@@ -118,12 +133,15 @@ impl Trades {
             open.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
         }
+        open.lines.on_review();
         open.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
         self.follow(state, env);
     }
 
     pub(super) fn end(self, env: &mut Env) {
-        env.reroute(self.0.into_iter().flat_map(|open| open.waiting).map(|(key, _)| key));
+        let Some(open) = self.0 else { return };
+        env.reroute(open.waiting.into_iter().map(|(key, _)| key));
+        open.lines.end(env);
     }
 
     #[cold]
@@ -136,6 +154,7 @@ impl Trades {
                 review_at,
                 suspects: BTreeSet::new(),
                 stuck: BTreeSet::new(),
+                lines: Lines::default(),
             })
         });
         let (shard, view) = (env.shard(), env.view());
@@ -143,6 +162,7 @@ impl Trades {
             shard.request(*key).is_none_or(|it| !is_held_up(&it.operation, state, view))
         };
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
+        open.lines.follow(state, env);
         self.0.take_if(|_| !state.has_unsettled());
     }
 }
@@ -154,6 +174,10 @@ pub(super) fn check_new_hold(request: &Request, body: &Body, view: View) -> Resu
         true => Err(Failure::Unavailable("its keyspace is passing to a new edition".into())),
         false => Ok(()),
     }
+}
+
+fn is_stuck(stuck: &BTreeSet<RequestId>, claims: &Claims, state: &State) -> bool {
+    !stuck.is_empty() && state.holds_against(claims).any(|it| stuck.contains(&it))
 }
 
 fn leftover(attempt: RequestId, unsettled: &Unsettled, own: Address) -> Leftover {

@@ -1,6 +1,7 @@
 //! Exhaustive exploration, by stateright, of the protocol for transactions across partitions that
 //! `journal/trades.md` describes.
 
+mod lines;
 mod orphans;
 mod world;
 

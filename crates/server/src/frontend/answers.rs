@@ -157,6 +157,7 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::OtherDecider
         | Rejection::Closed
         | Rejection::Held
+        | Rejection::Crowded
         | Rejection::Abandoned
         | Rejection::Sealed => Reason::Unavailable,
         Rejection::NotRestored(_) => Reason::Overtaken,
@@ -189,6 +190,7 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
             | ActionResult::Committed
             | ActionResult::Recorded(_)
             | ActionResult::Polled
+            | ActionResult::Adding { .. }
             | ActionResult::Keyspaces(_) => None,
             ActionResult::Deleted { existed } => Some(Kind::Existed(existed)),
             ActionResult::Added { sum } => Some(Kind::Sum(sum)),

@@ -7,6 +7,8 @@
 //!
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
+//! A part that a crowd counts with is asked last, to join a line, while all the others hold their keys: the decider too.
+//!
 //! **A client hears that its trade applied only once every part has its version.** Holds let writes to other
 //! keys by, so the client's next write could otherwise get an earlier one.
 
@@ -14,7 +16,7 @@ use edgeward_schema::trade::{self, Leftover, Standing, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_SMALL_TRADE_BYTES};
 use edgeward_store::{
-    ActionResult, Body, Decision, Finding, Found, Level, Party, Prepared, Read, Rejection,
+    ActionResult, Body, Decision, Finding, Found, Level, Manner, Party, Prepared, Read, Rejection,
     RequestId, Stopped, TradeRequest, TradeStep, Verdict, Written,
 };
 use edgeward_topology::NodeId;
@@ -35,6 +37,18 @@ pub(super) struct Attempt {
     /// The first part so far whose conditions hold and whose actions cannot be done.
     stopped: Option<(usize, Rejection)>,
     stage: Stage,
+    approach: Approach,
+    /// Whether the decider may hold its own keys.
+    has_own_hold: bool,
+}
+
+/// Each is given up for the next if a part finds it crowded.
+#[derive(Clone, Copy, PartialEq)]
+enum Approach {
+    Usual,
+    /// The part with this number joins a line.
+    InLine(usize),
+    Patient,
 }
 
 /// What it waits to hear.
@@ -62,15 +76,42 @@ impl Attempt {
     ) -> Self {
         let id = errand.draw_id(trade.id.issued_ms());
         let (decider, objection) = trade::decider(&trade, errand.view().catalog());
-        let (results, stage) = (vec![None; trade.parts.len()], Stage::Locating);
-        let (read_bytes, holders, unasked, stopped) = Default::default();
-        let mut this =
-            Self { trade, id, decider, results, read_bytes, holders, unasked, stopped, stage };
+        let mut this = Self::new(trade, (id, decider), Approach::Usual);
         match refusal.or(objection) {
             Some(failure) => this.look_up(Stage::Recalling(failure), errand),
             None => errand.ask(Some(decider), &this.trade.parts[decider], Operation::Locate),
         }
         this
+    }
+
+    fn new(trade: Trade, (id, decider): (RequestId, usize), approach: Approach) -> Self {
+        let (results, stage) = (vec![None; trade.parts.len()], Stage::Locating);
+        let (read_bytes, holders, unasked, stopped, has_own_hold) = Default::default();
+        Self {
+            trade,
+            id,
+            decider,
+            results,
+            read_bytes,
+            holders,
+            unasked,
+            stopped,
+            stage,
+            approach,
+            has_own_hold,
+        }
+    }
+
+    /// The attempt that follows one which the part with this number found crowded. Its decider has been found.
+    pub(super) fn after_crowd(self, number: usize, errand: &mut Errand) -> Self {
+        let approach = match self.approach {
+            Approach::Usual => Approach::InLine(number),
+            Approach::InLine(_) | Approach::Patient => Approach::Patient,
+        };
+        let id = errand.draw_id(self.id.issued_ms());
+        let mut next = Self::new(self.trade, (id, self.decider), approach);
+        next.prepare(errand);
+        next
     }
 
     fn prepare(&mut self, errand: &mut Errand) {
@@ -79,9 +120,16 @@ impl Attempt {
         self.holders =
             self.unasked.iter().map(|it| self.trade.parts[*it].address.clone()).collect();
         (self.results[self.decider], self.stage) = (Some(Vec::new()), Stage::Preparing);
+        if let Approach::InLine(last) = self.approach {
+            (self.results[self.decider], self.unasked, self.has_own_hold) =
+                (None, vec![last], true);
+            let first = Vec::from_iter((0..self.results.len()).filter(|it| *it != last));
+            return self.ask_to_prepare(&first, errand);
+        }
         if usual == self.decider {
             return self.decide_if_prepared(errand);
         }
+        self.approach = Approach::Patient;
         self.unasked.retain(|it| *it != usual);
         self.ask_to_prepare(&[usual], errand);
     }
@@ -95,10 +143,20 @@ impl Attempt {
             id,
             sender,
             fingerprint: trade::fingerprint(&self.trade),
+            manner: Manner::Alone,
         });
         let party = |number: usize| Party::from(&parts[number].address);
         for &number in numbers {
-            let others = (0..parts.len()).filter(|it| ![number, self.decider].contains(it));
+            let (manner, unnamed) = match self.approach {
+                Approach::Usual => (Manner::AloneUnlessCrowded, number),
+                // With no other that prepares beside it, it holds nothing yet, and may wait.
+                Approach::InLine(last) if number == self.decider => (Manner::Deciding, last),
+                Approach::InLine(last) if number == last => (Manner::InLine, number),
+                Approach::InLine(_) | Approach::Patient => (Manner::Alone, number),
+            };
+            let request = request.map(|it| TradeRequest { manner, ..it });
+            let others =
+                (0..parts.len()).filter(|it| ![number, self.decider, unnamed].contains(it));
             let (decider, others) = (party(self.decider), others.map(party).collect());
             let step = TradeStep::Prepare { decider, others, request };
             let body = Body::of_trade(Some(&parts[number].body), step);
@@ -150,6 +208,10 @@ impl Attempt {
             return self
                 .ask_decider(Verdict::Failed(self.trade.steps_before(number).0 + failed), errand);
         }
+        // The decision gives those again.
+        if number == self.decider {
+            written.results.clear();
+        }
         written.await_commit(number - usize::from(number > self.decider));
         self.read_bytes += written.read_bytes();
         self.results[number] = Some(written.results);
@@ -159,6 +221,13 @@ impl Attempt {
     fn on_failure(&mut self, number: usize, failure: Failure, errand: &mut Errand) -> Progress {
         let progress = match failure {
             Failure::Rejected(Rejection::Abandoned) => Progress::Again,
+            Failure::Rejected(Rejection::Crowded) => Progress::Crowded(number),
+            // Only its decision may find that, beside the other parts' conditions.
+            Failure::Rejected(it)
+                if number == self.decider && self.has_own_hold && it.is_of_action() =>
+            {
+                Progress::Crowded(number)
+            }
             Failure::Rejected(Rejection::Sealed) => Progress::Done(Err(failure)),
             Failure::Rejected(Rejection::OtherDecider) => {
                 self.decider = number;
@@ -173,7 +242,7 @@ impl Attempt {
                 Progress::Done(Err(Failure::Unavailable(why)))
             }
             _ if (failure.fate() == Fate::Refused || failure == Failure::NoRoom)
-                && number != self.decider =>
+                && (number != self.decider || self.has_own_hold) =>
             {
                 self.look_up(Stage::Recalling(failure), errand);
                 Progress::Waiting
@@ -204,7 +273,10 @@ impl Attempt {
     }
 
     fn decide_if_prepared(&mut self, errand: &mut Errand) {
-        if self.results.contains(&None) {
+        let unprepared = self.results.iter().filter(|it| it.is_none()).count();
+        if unprepared > self.unasked.len() {
+            return;
+        } else if unprepared > 0 {
             let rest = std::mem::take(&mut self.unasked);
             return self.ask_to_prepare(&rest, errand);
         }
@@ -259,7 +331,11 @@ impl Attempt {
         // The other parts must stay as they were found for as long as the decider may test its own.
         let needs_part = matches!(verdict, Verdict::Prepared(_) | Verdict::Stopped(_));
         if !needs_part {
-            errand.release(self.id, std::mem::take(&mut self.holders));
+            self.release(errand);
+            // The decider's own preparation, or its release, has fenced that attempt.
+            if matches!(self.approach, Approach::InLine(_)) {
+                self.id = errand.draw_id(self.id.issued_ms());
+            }
         }
         let (part, holders) =
             (&self.trade.parts[self.decider], self.holders.iter().map(Party::from).collect());
@@ -335,6 +411,7 @@ impl Attempt {
     }
 
     fn on_result(&mut self, mut written: Written, errand: &mut Errand) -> Progress {
+        self.has_own_hold = false;
         // Without the mark it is another attempt's result, or all have committed already.
         let is_own = written.results.pop_if(|it| *it == ActionResult::Committed).is_some();
         if self.trade.only_reads() && written.failed_condition.is_none() {
@@ -371,7 +448,15 @@ impl Attempt {
 
     /// Releases the holds that no settlement has taken on.
     fn give_up(&mut self, progress: Progress, errand: &mut Errand) -> Progress {
-        errand.release(self.id, std::mem::take(&mut self.holders));
+        self.release(errand);
         progress
+    }
+
+    fn release(&mut self, errand: &mut Errand) {
+        let mut holders = std::mem::take(&mut self.holders);
+        if std::mem::take(&mut self.has_own_hold) {
+            holders.push(self.trade.parts[self.decider].address.clone());
+        }
+        errand.release(self.id, holders);
     }
 }

@@ -17,6 +17,8 @@ pub(super) enum Progress {
     Waiting,
     /// Another attempt may succeed.
     Again,
+    /// So may one at once, in another manner, since the part with this number is crowded.
+    Crowded(usize),
     /// It has committed, and a settlement will answer the client.
     Settling,
     Done(Result<Written, Failure>),

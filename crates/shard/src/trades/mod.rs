@@ -108,6 +108,14 @@ impl Trades {
             Progress::Waiting => return,
             Progress::Settling => {}
             Progress::Again => backoff::rest(key, traffic, view),
+            Progress::Crowded(part) => {
+                let Some((_, Call::Changing(attempt))) = self.calls.remove(&number) else { return };
+                self.last_number += 1;
+                let errand =
+                    &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
+                let next = Call::Changing(Box::new(attempt.after_crowd(part, errand)));
+                self.calls.insert(self.last_number, (key, next));
+            }
             Progress::Done(result) => {
                 let result = result.map(Answer::Written);
                 traffic.finish(key, Response::of(result), view);

@@ -279,6 +279,7 @@ pub(super) fn written(written: &Written) -> history::Written {
         ActionResult::Committed
         | ActionResult::Recorded(_)
         | ActionResult::Polled
+        | ActionResult::Adding { .. }
         | ActionResult::Keyspaces(_) => {
             unreachable!("no client sees it")
         }

@@ -30,6 +30,8 @@ pub(super) struct Sight {
     pub(super) end_ms: Option<u64>,
     /// The attempts that hold keys here.
     pub(super) holds: BTreeSet<RequestId>,
+    /// Those of them that are in a line, in its order.
+    pub(super) line: Vec<RequestId>,
     /// Those that have committed here, and are yet to be settled.
     pub(super) decisions: BTreeSet<RequestId>,
 }
@@ -67,6 +69,7 @@ impl Shadow {
             let ends = [page.summary.expires_at_ms, self.ends_ms.filter(|_| !is_deleted)];
             (sight.end_ms, unread) = (ends.into_iter().flatten().min(), page.next);
         }
+        sight.line = self.state.in_line().collect();
         for (attempt, unsettled) in self.state.unsettled() {
             match unsettled {
                 Unsettled::Hold(_) | Unsettled::Polled(_) => _ = sight.holds.insert(attempt),

@@ -5,6 +5,9 @@
 //! that, once, before anybody is told so. Any other answer must be that
 //! of one transaction at some moment since the call, with the parts that were owed by then.
 //!
+//! **If one part has joined a line, the moment is that of joining.** All other parts must hold their keys from then until
+//! the decision. That part must apply in its turn, with its conditions holding, and give what it gives then.
+//!
 //! **A request ID changes each partition at most once,** whatever writes and trades it is sent with.
 //!
 //! Each part also goes into its partition's history, which holds reads, writes and watchers to it.
@@ -38,6 +41,8 @@ pub(crate) struct Trades {
     deals: BTreeMap<RequestId, Deal>,
     asked_at: BTreeMap<Ticket, Moment>,
     owed: Vec<Debt>,
+    /// By their attempts.
+    places: BTreeMap<RequestId, Place>,
     /// The writes that have had a result, which a later slot only repeats.
     taken: BTreeSet<(PartitionId, RequestId)>,
     /// The requests that have made a version in each partition.
@@ -63,6 +68,14 @@ struct Part {
     effects: Vec<Effect>,
     /// The version that it made, and when.
     made: Option<(u64, Micros)>,
+}
+
+/// A part that has joined a line.
+struct Place {
+    partition: PartitionId,
+    steps: Steps,
+    /// The partitions that held keys for its attempt just then.
+    holders: BTreeSet<PartitionId>,
 }
 
 struct Debt {
@@ -156,6 +169,11 @@ impl Trades {
             }
             _ => None,
         };
+        if let Some(steps) = steps.clone().filter(|_| after.line.len() > before.line.len()) {
+            let holders = self.shadows.iter().filter(|it| it.1.sight.holds.contains(request));
+            let holders = holders.map(|it| *it.0).collect();
+            self.places.insert(*request, Place { partition: id, steps, holders });
+        }
         // Below that level only leaders guard against it, by what they have applied so far.
         if let Some(steps) = steps
             && (self.taken.insert((id, *request)) || *request == RequestId::REPEATABLE)
@@ -174,11 +192,24 @@ impl Trades {
             && let trade = deal_key(*request, decision.fingerprint)
             && self.deals.contains_key(&trade)
         {
+            if self.places.contains_key(&decision.attempt)
+                && !before.holds.contains(&decision.attempt)
+            {
+                return Err(
+                    "a trade in a line was decided after its decider's hold had ended".into()
+                );
+            }
             changed = self.decide(trade, decision.attempt, level)?;
             tally.note(Rare::Traded);
         }
         let is_over = |it: &mut Debt| it.partition == id && !after.holds.contains(&it.attempt);
         for debt in Vec::from_iter(self.owed.extract_if(.., is_over)) {
+            if before.line.contains(&debt.attempt) {
+                self.take_turn(&debt, &before)?;
+                if !after.line.is_empty() {
+                    tally.note(Rare::TradedInLine);
+                }
+            }
             self.pay(&debt, &before, &after, now)?;
             if after.version > before.version {
                 self.spend(id, self.deals[&debt.trade].id)?;
@@ -200,7 +231,19 @@ impl Trades {
         attempt: RequestId,
         level: Level,
     ) -> Result<Vec<PartitionId>, String> {
-        let verdict = self.verdict_at(&self.deals[&trade], self.now);
+        let (deal, place) = (&self.deals[&trade], self.places.get(&attempt));
+        if place
+            .is_some_and(|it| deal.parts.iter().any(|part| !it.holders.contains(&part.partition)))
+        {
+            return Err("a part joined a line before all others held their keys".into());
+        }
+        // What is owed behind it in its line does not count. What is owed ahead counts in its turn.
+        let items = |id| match place.filter(|it| it.partition == id) {
+            Some(_) => &self.shadows[&id].sight.items,
+            None => self.held_at(id, self.now),
+        };
+        let verdict =
+            verdict(&Vec::from_iter(deal.parts.iter().map(|it| (&it.steps, items(it.partition)))));
         let deal = self.deals.get_mut(&trade).expect("it was asked for");
         if deal.applied.replace(level).is_some() || deal.is_denied || deal.doubts == 0 {
             return Err("a trade applied again, or after it was refused".into());
@@ -214,6 +257,28 @@ impl Trades {
             self.owed.push(Debt { partition, attempt, trade, part: number });
         }
         Ok(deal.parts.iter().map(|it| it.partition).collect())
+    }
+
+    /// Only now are the sums of a part in a line known. Nobody who is still ahead of it may alter them.
+    fn take_turn(&mut self, debt: &Debt, before: &Sight) -> Result<(), String> {
+        let part = &mut self.deals.get_mut(&debt.trade).expect("it has applied").parts[debt.part];
+        let now = verdict(&[(&part.steps, &before.items)]);
+        for ahead in before.line.iter().take_while(|it| **it != debt.attempt) {
+            let mut items = before.items.clone();
+            self.places[ahead].steps.apply(&mut items, UNKNOWN_VERSION);
+            if verdict(&[(&part.steps, &items)]) != now {
+                return Err(format!(
+                    "{:?} applied before {ahead:?}, which is ahead of it",
+                    debt.attempt
+                ));
+            }
+        }
+        let Verdict::Applies(effects) = now else {
+            return Err(format!("in its turn, one transaction {now:?}"));
+        };
+        let sums = part.effects.iter_mut().zip(effects.concat());
+        sums.filter(|it| matches!(it.1, Effect::Added { .. })).for_each(|(due, sum)| *due = sum);
+        Ok(())
     }
 
     /// The command that ends a hold must write its part, as it would have at the decision.

@@ -33,6 +33,7 @@ impl Cluster {
                 let trade = self.trade_from(self.clients.workload.homes[first], parts);
                 self.send_call(first, trade);
             }
+            65..69 if parties.len() > 1 => self.crowd_a_shop(first, &parties[1..]),
             _ => {
                 let viewed = if self.dice.percent(40) { &parties[..1] } else { &parties };
                 let view = self.view_from(self.clients.workload.homes[first], viewed);
@@ -145,6 +146,25 @@ impl Cluster {
             let call = Call::new(Some(door), self.trade_from(site, parts), site);
             delay += self.dice.scale(MS..=200 * MS);
             self.begin_call(Call { via, ..call }, delay);
+        }
+    }
+
+    /// Buyers fill one counter up to a bound that some of them will meet, and a few take from it.
+    fn crowd_a_shop(&mut self, shop: usize, buyers: &[usize]) {
+        let counter = key(TEXT_KEYS + self.dice.within(0..=COUNTERS - 1));
+        let test = Test::Integer(Compare::Less, self.dice.scale(5..=1000) as i64);
+        let spread = self.dice.scale(MS..=400 * MS);
+        for _ in 0..12 {
+            let conditions = vec![Condition { key: counter.clone(), test: test.clone() }];
+            let actions =
+                vec![Action::Add { key: counter.clone(), delta: self.dice.pick(&[1, 1, 7, -2]) }];
+            let mut parts = vec![(shop, Transaction { conditions, actions })];
+            let (first, count) = (self.dice.index(buyers.len()), self.dice.pick(&[1, 1, 1, 2]));
+            parts.extend(buyers[first..].iter().take(count).map(|it| (*it, self.draw_part(*it))));
+            let site = self.clients.workload.homes[buyers[first]];
+            let call = Call::new(Some(shop), self.trade_from(site, parts), site);
+            let delay = self.dice.within(0..=spread);
+            self.begin_call(call, delay);
         }
     }
 

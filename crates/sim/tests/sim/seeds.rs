@@ -8,8 +8,9 @@ use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
 const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
-const OF_SEEDS_WITH_TRADES: [Rare; 8] = [
+const OF_SEEDS_WITH_TRADES: [Rare; 9] = [
     Rare::Traded,
+    Rare::TradedInLine,
     Rare::DueBesideHold,
     Rare::LevelRose,
     Rare::KeyspaceClosed,

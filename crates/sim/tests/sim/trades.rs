@@ -5,6 +5,7 @@ mod confinement;
 mod endings;
 mod expiry;
 mod known_issues;
+mod lines;
 mod neighbours;
 mod request_ids;
 mod restores;

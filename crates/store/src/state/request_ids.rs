@@ -40,7 +40,7 @@ impl Contents {
     pub(super) fn mark_request(
         &mut self,
         attempt: RequestId,
-        &TradeRequest { id, sender, fingerprint }: &TradeRequest,
+        &TradeRequest { id, sender, fingerprint, .. }: &TradeRequest,
         pager: &mut Pager,
     ) -> Result<(), Damage> {
         if matches!(self.results.find(attempt, None, pager)?, Remembered::Nothing) {

@@ -29,6 +29,11 @@ impl Contents {
         let mut result = None;
         match step {
             TradeStep::Commit if is_polled => result = Some(ActionResult::Polled),
+            TradeStep::Commit | TradeStep::Follow
+                if self.holds.as_ref().is_some_and(|it| it.ahead_of(attempt).next().is_some()) =>
+            {
+                return Ok(Some(Err(Rejection::Held)));
+            }
             TradeStep::Commit | TradeStep::Follow => self.commit(attempt, clock, pager)?,
             TradeStep::Clear => self.conclude(attempt, &[], pager)?,
             TradeStep::Conclude(records) => self.conclude(attempt, records, pager)?,
@@ -36,7 +41,10 @@ impl Contents {
             TradeStep::Inquire if self.has_decided(attempt) => {
                 result = Some(ActionResult::Committed);
             }
-            TradeStep::Inquire => return Ok(Some(Err(self.deny(attempt, clock, pager)?))),
+            TradeStep::Inquire => {
+                self.change_holds(|it| it.release(attempt));
+                return Ok(Some(Err(self.deny(attempt, clock, pager)?)));
+            }
             TradeStep::Poll if is_held => self.change_holds(|it| it.endings.set_polled(attempt)),
             TradeStep::Poll if self.record_of(attempt).is_some() => {}
             TradeStep::Poll => return Ok(Some(Err(self.fence(attempt, clock, pager)?))),
@@ -84,15 +92,19 @@ impl Contents {
         let Some(hold) = self.change_holds(|it| it.release(attempt)) else { return Ok(()) };
         let actions = WriteView::writing_actions(&hold.part);
         let plan = Plan::make(&actions, Version(0), clock, usize::MAX, &mut self.keys, pager)?;
-        let Plan { effects, results, .. } =
-            plan.expect("its keys are unchanged, and its room was reserved");
+        let Plan { effects, results, .. } = plan
+            .expect("its keys are as it was sure that they would be, and its room was reserved");
         if !effects.is_empty() {
             self.carry_out(&effects, Some((attempt, &hold.others)), pager)?;
         }
         if self.level >= Level::THIRD && hold.may_write() {
             let mut written = Written { version: self.version, failed_condition: None, results };
-            let expiries_ms = written.items_at(Version(0)).map(|it| it.expires_at_ms).collect();
-            let record = CommitRecord { version: self.version, expiries_ms };
+            let mut late = Vec::from_iter(written.items_at(Version(0)).map(|it| it.expires_at_ms));
+            late.extend(written.results.iter().filter_map(|it| match it {
+                ActionResult::Added { sum } if hold.is_in_line() => Some(Some(sum.cast_unsigned())),
+                _ => None,
+            }));
+            let record = CommitRecord { version: self.version, late };
             self.change_holds(|it| it.endings.add_commit(attempt, hold.others.clone(), record));
         }
         Ok(())

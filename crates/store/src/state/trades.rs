@@ -2,7 +2,8 @@
 //!
 //! **The rule: from its preparation until it commits or is released, nothing changes a key that a part
 //! names, and nobody reads one that it writes.** So it still does what it promised, and takes effect
-//! at the moment of its decision as far as any read can tell. [`super::expiry`] has the rule for what falls due meanwhile.
+//! at the moment of its decision as far as any read can tell. [`super::expiry`] has the rule for what falls due meanwhile,
+//! and [`super::lines`] the one for keys that parts share.
 
 use bytes::Bytes;
 
@@ -14,8 +15,8 @@ use crate::remembered::Remembered;
 use crate::result_run::{Marks, Outcome};
 use crate::transaction::{self, Plan};
 use crate::{
-    ActionResult, Body, Clock, Damage, Decision, Level, Party, Prepared, Read, Rejection,
-    RequestId, Sender, Stopped, TradeStep, Verdict, Version, Written, limits,
+    ActionResult, Body, Clock, Damage, Decision, Level, Manner, Party, Prepared, Read, Rejection,
+    RequestId, Sender, Stopped, TradeRequest, TradeStep, Verdict, Version, Written, limits,
 };
 
 /// All that is remembered under an attempt's ID has this, so that the first step's result stands.
@@ -116,12 +117,17 @@ impl Contents {
         let Some(holds) = &self.holds else { return Way::Free };
         let is_ending = self.level >= Level::THIRD && self.is_end_put_off(self.now_ms);
         let is_due = is_ending || self.level < Level::THIRD && self.deletion_ms() <= self.now_ms;
+        let mut manner = Manner::Alone;
         let (part, attempt) = match WriteView::parse(body) {
             Ok(WriteView::Trade { part, step }) => match *step {
                 _ if part.is_empty() => return Way::Free,
                 _ if holds.is_full(id, self.level) => return Way::GivesUp,
                 // One hold after another could put the partition's end off for ever.
                 TradeStep::Prepare { .. } if is_due => return Way::GivesUp,
+                ref step if step.manner() == Manner::InLine => {
+                    manner = Manner::InLine;
+                    (part, Some(id))
+                }
                 TradeStep::Prepare { others, .. } if others.is_empty() => (part, None),
                 TradeStep::Decide(Decision { attempt, .. }) => (part, Some(attempt)),
                 _ => (part, Some(id)),
@@ -134,8 +140,11 @@ impl Contents {
             }
             _ => (body, None),
         };
-        let oldest =
-            if is_ending { holds.oldest() } else { holds.oldest_against(&Claim::of_write(part)) };
+        let oldest = match manner {
+            _ if is_ending => holds.oldest(),
+            Manner::InLine => holds.oldest_against_line(part),
+            _ => holds.oldest_against(&Claim::of_write(part)),
+        };
         match oldest {
             None => Way::Free,
             Some(oldest) if attempt.is_none_or(|it| it < oldest) && oldest != id => Way::Waits,
@@ -158,11 +167,12 @@ impl Contents {
             _ => None,
         };
         let fingerprint = if step.is_some() { ATTEMPT_FINGERPRINT } else { fingerprint };
+        let is_in_line = step.as_ref().is_some_and(|it| it.manner() == Manner::InLine);
         let request = match step {
             Some(TradeStep::Decide(decision)) => {
                 return self.decide_once((id, sender), (body, load), &decision, clock, pager);
             }
-            Some(TradeStep::Prepare { request, .. }) => request,
+            Some(TradeStep::Prepare { request, .. }) => request.filter(TradeRequest::is_marked),
             // Holds and decisions outlast results, so these come before any test of the ID.
             Some(step) if let Some(outcome) = self.settle(id, &step, clock, pager)? => {
                 return Ok(outcome);
@@ -172,6 +182,8 @@ impl Contents {
         let checked = request.map_or(Ok(Ok(())), |it| self.check_request(id, &it, pager))?;
         let load = match self.way(id, body) {
             _ if checked.is_err() => checked.clone(),
+            // A key that is due waits for the whole line, and its leader would not keep this back meanwhile.
+            Way::Free if is_in_line && load == Err(Rejection::Held) => Err(Rejection::Crowded),
             Way::Free => load,
             Way::Waits => Err(Rejection::Held),
             Way::GivesUp => Err(Rejection::Abandoned),
@@ -191,9 +203,14 @@ impl Contents {
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
+        let manner = step.manner();
         match step {
             TradeStep::Prepare { decider, others, .. } => {
-                self.prepare(id, (part, [vec![decider], others].concat()), clock, pager)
+                let part = (part, [vec![decider], others].concat());
+                match manner {
+                    Manner::InLine => self.join_line(id, part, clock, pager),
+                    _ => self.prepare(id, part, clock, pager),
+                }
             }
             TradeStep::Decide(decision) => self.decide((id, part), decision, clock, pager),
             // A release that comes first keeps the preparation out.
@@ -233,8 +250,12 @@ impl Contents {
         if attempt.issued_ms() != id.issued_ms() || attempt == id || id == RequestId::REPEATABLE {
             return Ok(Err(Rejection::Malformed));
         }
-        let is_fenced = !self.has_forgotten(attempt)
-            && !matches!(self.results.find(attempt, None, pager)?, Remembered::Nothing);
+        // A decider that has prepared decides only while it still holds its keys, and before its own end.
+        let is_in_time = !self.is_end_put_off(self.now_ms);
+        let is_fenced =
+            self.change_holds(|it| it.release(attempt)).filter(|_| is_in_time).is_none()
+                && !self.has_forgotten(attempt)
+                && !matches!(self.results.find(attempt, None, pager)?, Remembered::Nothing);
         let way = if is_fenced { Way::GivesUp } else { self.way(id, body) };
         // Neither uses the client's ID up.
         let load = if way == Way::Free { load } else { Err(Rejection::Held) };

@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use super::Contents;
 use crate::body::{ActionView, WriteView};
-use crate::holds::{Holds, Unsettled};
+use crate::counters::Counter;
+use crate::holds::{Claim, Hold, Holds, Unsettled};
 use crate::limits::{MAX_STRANDED_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
 use crate::paged::Pager;
 use crate::transaction::Plan;
@@ -60,10 +61,12 @@ impl Contents {
             if let Unsettled::Decision(holders) = it {
                 self.change_holds(|it| it.decide(attempt, holders.to_vec()));
             } else if let Some(hold) = saved.held(attempt)
-                && let Some(growth) = self.growth_if_sure(&hold.part, pager)?
+                && let Some(growth) = self.growth_if_sure(hold, pager)?
             {
-                self.change_holds(|it| {
-                    it.hold(attempt, hold.others.clone(), hold.part.clone(), growth);
+                let (others, part) = (hold.others.clone(), hold.part.clone());
+                self.change_holds(|it| match hold.is_in_line() {
+                    true => it.hold_in_line(attempt, others, part, growth),
+                    false => it.hold(attempt, others, part, growth),
                 });
             }
         }
@@ -80,15 +83,24 @@ impl Contents {
 
     /// A commit cannot fail, so a caller's word for a hold is not taken. Its conditions are not tested
     /// again, since the restore has changed every version.
-    fn growth_if_sure(&mut self, part: &[u8], pager: &mut Pager) -> Result<Option<u64>, Damage> {
-        let claims = crate::holds::Claim::of_write(part);
-        if self.holds.as_ref().is_some_and(|it| it.oldest_against(&claims).is_some()) {
+    fn growth_if_sure(&mut self, hold: &Hold, pager: &mut Pager) -> Result<Option<u64>, Damage> {
+        let part = &hold.part[..];
+        let obstacle = self.holds.as_ref().and_then(|it| match hold.is_in_line() {
+            true => it.oldest_against_line(part),
+            false => it.oldest_against(&Claim::of_write(part)),
+        });
+        if obstacle.is_some() {
             return Ok(None);
         }
         let (_, mut actions) = WriteView::steps(part);
         actions.retain(|it| !matches!(it, ActionView::Get { .. }));
         let clock = Clock { now_ms: self.now_ms, level: self.level, ..Clock::default() };
         let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
-        Ok(plan.ok().map(|it| it.growth.max(0) as u64))
+        match plan {
+            Ok(it) if hold.is_in_line() => {
+                self.growth_in_line(it.growth, &Counter::all_of(part), pager)
+            }
+            plan => Ok(plan.ok().map(|it| it.growth.max(0) as u64)),
+        }
     }
 }

@@ -163,8 +163,15 @@ impl Dice {
                     .find(|it| it.issued_ms() == id.issued_ms());
                 let own = earlier.unwrap_or(decision.attempt);
                 let sender = Some(Sender { subject: 1, other_id: RequestId(own.0 ^ 1 << 79) });
-                let request =
-                    (own.0 % 2 == 0).then_some(TradeRequest { id: own, sender, fingerprint: 1 });
+                let manner =
+                    [Manner::Alone, Manner::AloneUnlessCrowded, Manner::Deciding, Manner::InLine]
+                        [(own.0 / 2 % 4) as usize];
+                let request = (own.0 % 2 == 0).then_some(TradeRequest {
+                    id: own,
+                    sender,
+                    fingerprint: 1,
+                    manner,
+                });
                 (id, TradeStep::Prepare { decider: party, others: Vec::new(), request })
             }
         };

@@ -157,7 +157,12 @@ impl Token {
     fn prepare(self, replica: &mut Replica, fingerprint: u64) -> Result<(), Rejection> {
         let (attempt, (id, sender)) = (replica.next_id(), self.translate());
         let decider = Party { keyspace: "local".into(), name: text("other") };
-        let request = Some(TradeRequest { id, sender: Some(sender), fingerprint });
+        let request = Some(TradeRequest {
+            id,
+            sender: Some(sender),
+            fingerprint,
+            manner: Default::default(),
+        });
         let step = TradeStep::Prepare { decider, others: Vec::new(), request };
         let part = Body::encode(&actions_only([add("gold", 25)]))?;
         let outcome = replica.send(attempt, Body::of_trade(Some(&part), step));

@@ -294,7 +294,7 @@ fn a_hold_that_was_polled_commits_only_after_another_holder() {
     let mut replica = Replica::at(Level::THIRD);
     let attempt = replica.hold(add("gold", 1));
     let mut said = |step| replica.step(attempt, None, step).map(|it| it.results);
-    let record = ActionResult::Recorded(CommitRecord { version: Version(1), expiries_ms: vec![] });
+    let record = ActionResult::Recorded(CommitRecord { version: Version(1), late: vec![] });
     assert_eq!(said(TradeStep::Poll), Ok(vec![]));
     assert_eq!(said(TradeStep::Commit), Ok(vec![ActionResult::Polled]));
     for step in [TradeStep::Follow, TradeStep::Poll, TradeStep::Commit] {
@@ -342,7 +342,7 @@ fn every_copy_of_a_result_is_completed_and_no_other_outcome_waits() {
         [false, false, true]
     );
 
-    let record = CommitRecord { version: Version(9), expiries_ms: vec![Some(8)] };
+    let record = CommitRecord { version: Version(9), late: vec![Some(8)] };
     replica.end(attempt, TradeStep::Conclude(vec![(party(), record)]));
     let whole =
         Written { version: Version(0), failed_condition: None, results: vec![sword(9, Some(8))] };
@@ -354,7 +354,7 @@ fn every_copy_of_a_result_is_completed_and_no_other_outcome_waits() {
     }
 }
 
-fn empty_restore() -> Write {
+pub(crate) fn empty_restore() -> Write {
     let (replaces, source, provisional_ttls_ms) =
         (Replaces::Anything, Summary::default(), [].into());
     let restore = Restore {

@@ -1,0 +1,78 @@
+//! A crowd buys from one stock.
+
+use super::*;
+
+const BUYERS: usize = 60;
+
+/// The shop is Bob's. Its buyers all sort before him, so each decides its own purchase, in the third zone.
+fn open_shop(stock: i64) -> Result<(Market, Vec<Address>), Violation> {
+    let mut market = Market::open()?;
+    let name = |it| Address::new(market.bob.keyspace().clone(), format!("a-buyer-{it}").into());
+    let buyers = Vec::from_iter((0..BUYERS).map(name));
+    let shop = (3, &market.bob.clone(), stock);
+    for (node, at, gold) in buyers.iter().map(|it| (COORDINATOR.0, it, 1)).chain([shop]) {
+        market.write(node, at, &Write::Transaction(add("gold", gold)))?.expect("it is calm");
+    }
+    Ok((market, buyers))
+}
+
+fn begin_buying(market: &mut Market, buyers: &[Address]) -> Vec<usize> {
+    let buy = |buyer| {
+        let parts = [(&market.bob, add("gold", -1)), (buyer, add("gold", 1))];
+        let trade = market.cluster.draw_trade(COORDINATOR, &parts);
+        market.cluster.begin_asking(None, COORDINATOR, buyer, trade)
+    };
+    buyers.iter().map(buy).collect()
+}
+
+/// What each sale left in stock, in order.
+fn stocks_after(calls: &[usize], market: &Market) -> Vec<i64> {
+    let left = |call: &usize| match market.cluster.answer_to(*call) {
+        Some(Ok(Answer::Written(it))) => match it.results[..] {
+            [ActionResult::Added { sum }, ActionResult::Added { sum: 2 }] => Some(sum),
+            [] if it.failed_condition == Some(0) => None,
+            _ => panic!("a purchase gave {it:?}"),
+        },
+        other => panic!("a purchase gave {other:?}"),
+    };
+    let mut stocks = Vec::from_iter(calls.iter().filter_map(left));
+    stocks.sort_unstable();
+    stocks
+}
+
+/// One at a time, each would take a round trip between zones.
+#[test]
+fn a_crowd_in_another_zone_buys_the_whole_stock_within_a_second_and_no_more()
+-> Result<(), Violation> {
+    for stock in [45, BUYERS as i64] {
+        let (mut market, buyers) = open_shop(stock)?;
+        let calls = begin_buying(&mut market, &buyers);
+        market.cluster.wait(1000)?;
+        assert_eq!(stocks_after(&calls, &market), Vec::from_iter(0..stock));
+        market.check_retires(&market.bob.clone())?;
+        market.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_line_is_whole_whenever_its_shops_zone_or_its_coordinator_loses_power() -> Result<(), Violation>
+{
+    for (after_ms, is_shop) in (40..400).step_by(30).zip([true, false].into_iter().cycle()) {
+        let (mut market, buyers) = open_shop(100)?;
+        let calls = begin_buying(&mut market, &buyers);
+        market.cluster.wait(after_ms)?;
+        let nodes = if is_shop { market.cluster.zone(ZoneId(1)) } else { COORDINATOR.into() };
+        market.cluster.inflict_for(Harm::PowerCut.on(nodes), 300);
+        market.cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+        market.cluster.wait(8000)?;
+        let mut total = 0;
+        for at in buyers.iter().chain([&market.bob.clone()]) {
+            total +=
+                market.read(COORDINATOR.0, at)?.expect("nothing is held").expect("it has the key");
+        }
+        assert_eq!(total, 100 + BUYERS as i64, "after {after_ms} ms");
+        market.cluster.finish()?;
+    }
+    Ok(())
+}
