@@ -2,7 +2,7 @@
 
 use crate::Compare;
 use crate::body::{ActionView, TestView, WriteView};
-use crate::holds::Claim;
+use crate::key_range::KeyRange;
 
 /// A key that a part does nothing with but add to it, and compare it as an integer.
 pub(crate) struct Counter {
@@ -19,7 +19,8 @@ pub(crate) struct Bounds {
 }
 
 impl Counter {
-    pub(crate) fn all_of(part: &[u8]) -> Vec<Self> {
+    /// `named` has the keys of each condition, and then of each action.
+    pub(crate) fn all_of<'a>(part: &[u8], named: impl Iterator<Item = KeyRange<'a>>) -> Vec<Self> {
         let (conditions, actions) = WriteView::steps(part);
         let compared = conditions
             .iter()
@@ -28,12 +29,12 @@ impl Counter {
             ActionView::Add { key, delta } => Some((key, delta)),
             _ => None,
         });
-        let uses = Vec::from_iter(compared.chain(added).zip(Claim::of_write(part)));
+        let uses = Vec::from_iter(compared.chain(added).zip(named));
         let mut all = Vec::<Self>::new();
         for (key, delta) in uses.iter().filter_map(|it| it.0) {
             if let Some(known) = all.iter_mut().find(|it| it.key == key) {
                 known.steps = known.steps.or_with(delta.into());
-            } else if !uses.iter().any(|(it, claim)| it.is_none() && claim.keys().contains(key)) {
+            } else if !uses.iter().any(|(it, keys)| it.is_none() && keys.contains(key)) {
                 all.push(Self { key: key.into(), steps: Bounds::default().or_with(delta.into()) });
             }
         }

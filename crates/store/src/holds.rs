@@ -84,7 +84,7 @@ impl Holds {
         if !rest.is_empty() {
             let in_line: BTreeSet<RequestId> = postcard::from_bytes(rest).ok()?;
             for hold in this.holds.iter_mut().filter(|it| in_line.contains(&it.attempt)) {
-                hold.counters = Some(Counter::all_of(&hold.part));
+                hold.counters = Some(counters_of(&hold.part));
             }
         }
         Some(this)
@@ -115,7 +115,7 @@ impl Holds {
 
     /// The same for a part that would join a line.
     pub(crate) fn oldest_against_line(&self, part: &[u8]) -> Option<RequestId> {
-        let (claims, counters) = (Claim::of_write(part), Counter::all_of(part));
+        let (claims, counters) = (Claim::of_write(part), counters_of(part));
         let claims = Vec::from_iter(claims.iter().map(|it| (it, it.is_among(&counters))));
         let is_against = |hold: &&Hold| {
             claims.iter().any(|&(own, is_counter)| {
@@ -210,7 +210,7 @@ impl Holds {
         part: Bytes,
         growth: u64,
     ) {
-        let (claims, counters) = (Claim::of_write(&part), Some(Counter::all_of(&part)));
+        let (claims, counters) = (Claim::of_write(&part), Some(counters_of(&part)));
         self.holds.push(Hold { attempt, others, claims, part, growth, counters });
     }
 
@@ -295,6 +295,11 @@ impl Holds {
         let decisions = decisions.map(|(_, all)| 48 + all.iter().map(Party::size).sum::<usize>());
         self.holds.iter().filter(|it| counts(it.attempt)).map(hold).chain(decisions).sum()
     }
+}
+
+/// The keys that a part only counts with.
+pub(crate) fn counters_of(part: &[u8]) -> Vec<Counter> {
+    Counter::all_of(part, Claim::of_write(part).iter().map(Claim::keys))
 }
 
 impl Claims {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::{Contents, State};
 use crate::body::{TestView, WriteView, own_part};
 use crate::counters::{Bounds, Counter};
-use crate::holds::Claim;
+use crate::holds::{Claim, counters_of};
 use crate::keys::weight;
 use crate::paged::Pager;
 use crate::result_run::Outcome;
@@ -31,7 +31,7 @@ impl State {
     /// `None` if a line is of no use to this preparation.
     pub fn crowding(&self, body: &Body) -> Option<Crowding> {
         let part = own_part(&body.0);
-        let (claims, counters) = (Claim::of_write(part), Counter::all_of(part));
+        let (claims, counters) = (Claim::of_write(part), counters_of(part));
         if counters.iter().all(|it| it.net() == 0) {
             return None;
         }
@@ -70,7 +70,7 @@ impl Contents {
         clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
-        let ((conditions, actions), counters) = (WriteView::steps(part), Counter::all_of(part));
+        let ((conditions, actions), counters) = (WriteView::steps(part), counters_of(part));
         let mut is_sure = true;
         for (number, condition) in (0..).zip(conditions.chunks(1)) {
             let holds = match condition[0] {

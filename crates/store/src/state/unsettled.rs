@@ -6,8 +6,7 @@ use bytes::Bytes;
 
 use super::Contents;
 use crate::body::{ActionView, WriteView};
-use crate::counters::Counter;
-use crate::holds::{Claim, Hold, Holds, Unsettled};
+use crate::holds::{Claim, Hold, Holds, Unsettled, counters_of};
 use crate::limits::{MAX_STRANDED_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
 use crate::paged::Pager;
 use crate::transaction::Plan;
@@ -98,7 +97,7 @@ impl Contents {
         let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
         match plan {
             Ok(it) if hold.is_in_line() => {
-                self.growth_in_line(it.growth, &Counter::all_of(part), pager)
+                self.growth_in_line(it.growth, &counters_of(part), pager)
             }
             plan => Ok(plan.ok().map(|it| it.growth.max(0) as u64)),
         }
