@@ -78,12 +78,15 @@ pub struct Batch {
     /// it has the bytes in its cache, so the node's own thread never reads them.
     #[serde(skip)]
     ends: Arc<[u32]>,
+    /// The places of the entries that its receiver has taken out, in order.
+    #[serde(skip)]
+    pub(crate) taken_out: Vec<u8>,
 }
 
 impl From<(BatchId, Bytes, Bytes)> for Batch {
     fn from((id, partitions, accepts): (BatchId, Bytes, Bytes)) -> Self {
-        let (mut batch, mut rest) =
-            (Self { id, partitions, accepts: Bytes::new(), ends: Arc::default() }, &accepts[..]);
+        let ((ends, taken_out), mut rest) = (Default::default(), &accepts[..]);
+        let mut batch = Self { id, partitions, accepts: Bytes::new(), ends, taken_out };
         let mut ends = Vec::with_capacity(batch.partitions().len());
         ends.extend(batch.partitions().map_while(|_| {
             (_, rest) = postcard::take_from_bytes::<Fields<SmallVec<[&[u8]; 4]>>>(rest).ok()?;
@@ -100,7 +103,7 @@ impl Batch {
         self.id
     }
 
-    /// That of each entry.
+    /// That of each entry, also of those that have been taken out.
     pub fn partitions(&self) -> impl ExactSizeIterator<Item = PartitionId> {
         let (all, _) = self.partitions.as_chunks();
         all.iter().take(MOST_ENTRIES).copied().map(PartitionId::from_bytes)
@@ -113,6 +116,24 @@ impl Batch {
 
     /// The same, but it leaves the reading of each to whoever takes it.
     pub fn unread_entries(&self) -> impl Iterator<Item = (PartitionId, UnreadAccept<'_>)> {
+        let is_left = |at: usize| self.taken_out.binary_search(&(at as u8)).is_err();
+        self.all_entries().enumerate().filter_map(move |(at, it)| is_left(at).then_some(it))
+    }
+
+    /// Gives the entries of some partitions, which are then to be handled as if they had come alone. The batch
+    /// no longer has them, and its vote leaves them out. It may be called once.
+    pub fn take_out(
+        &mut self,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Vec<(PartitionId, Accept)> {
+        assert!(self.taken_out.is_empty(), "entries have been taken out already");
+        let wanted = self.all_entries().enumerate().filter(|(_, (id, _))| is_wanted(*id));
+        let (places, entries) = wanted.map(|(at, (id, it))| (at as u8, (id, it.read()))).unzip();
+        self.taken_out = places;
+        entries
+    }
+
+    fn all_entries(&self) -> impl Iterator<Item = (PartitionId, UnreadAccept<'_>)> {
         let mut start = 0;
         self.partitions().zip(self.ends.iter()).map(move |(partition, &end)| {
             let range = std::mem::replace(&mut start, end) as usize..end as usize;
@@ -276,9 +297,7 @@ impl Draft {
     pub fn seal(self, id: BatchId) -> (Batch, Manifest) {
         let partitions = self.manifest.spans.iter().map(|it| it.partition.to_bytes());
         let partitions = Vec::from_iter(partitions).into_flattened().into();
-        (
-            Batch { id, partitions, accepts: self.accepts.into(), ends: self.ends.into() },
-            self.manifest,
-        )
+        let (accepts, ends) = (self.accepts.into(), self.ends.into());
+        (Batch { id, partitions, accepts, ends, taken_out: Vec::new() }, self.manifest)
     }
 }

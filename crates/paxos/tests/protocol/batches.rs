@@ -59,7 +59,7 @@ impl Follower {
 
     /// Takes each partition's entries with a fork of its own, as a wave's stripes do. Returns the records.
     fn take_apart(&mut self, batch: &Batch, fates: &[Fate]) -> Vec<(PartitionId, Record)> {
-        let mut voting = Voting::new(LEADER, batch.id(), &self.outbox);
+        let mut voting = Voting::new(LEADER, batch, &self.outbox);
         let (mut are_taken, mut records) = (vec![false; fates.len()], Vec::new());
         let mut forks = Vec::from_iter((0..PARTITIONS).map(|_| self.outbox.fork()));
         for (at, (id, accept)) in batch.unread_entries().enumerate() {
@@ -151,7 +151,7 @@ fn compare(seed: u64, has_forks: bool, mistake: Option<Mistake>) -> Option<[usiz
         if has_forks {
             written = batched.take_apart(&batch, &fates);
         } else {
-            let mut voting = Voting::new(LEADER, batch.id(), &batched.outbox);
+            let mut voting = Voting::new(LEADER, &batch, &batched.outbox);
             for (at, (id, accept)) in batch.entries().enumerate() {
                 batched.take(id, accept, fates[at]);
                 voting.note(&spans[at], &mut batched.outbox);
@@ -193,7 +193,7 @@ fn a_vote_does_not_stand_for_a_malformed_entry() {
     let (mut follower, rng) = (Follower::new(), &mut SmallRng::seed_from_u64(0));
     let accept = Accept { first: Slot(1), ..follower.draw(rng).1 };
     let batch = batch_of(&[0, 1].map(|it| (PartitionId(it, 0), accept.clone())), 1);
-    let mut voting = Voting::new(LEADER, batch.id(), &follower.outbox);
+    let mut voting = Voting::new(LEADER, &batch, &follower.outbox);
     for (id, accept) in batch.entries() {
         follower.take(id, accept.clone(), Fate::Given);
         voting.note(&Span::of(id, &accept), &mut follower.outbox);
@@ -202,4 +202,31 @@ fn a_vote_does_not_stand_for_a_malformed_entry() {
     follower.sync();
     let Some(Outgoing::Vote(_, vote)) = follower.outbox.poll_outgoing() else { panic!("no vote") };
     assert_eq!((vote.covers(0), vote.covers(1), vote.count()), (true, false, 1));
+}
+
+#[test]
+fn a_vote_stands_for_no_entry_that_was_taken_out_and_for_the_right_ones_of_the_rest() {
+    for wanted in 0..1 << PARTITIONS {
+        let (mut follower, rng) = (Follower::new(), &mut SmallRng::seed_from_u64(0));
+        let accept = Accept { first: Slot(1), ..follower.draw(rng).1 };
+        let entries =
+            Vec::from_iter((0..PARTITIONS).map(|it| (PartitionId(it, 0), accept.clone())));
+        let (mut batch, is_wanted) = (batch_of(&entries, 0), |it: u64| wanted & 1 << it != 0);
+        let expected = Vec::from_iter(entries.iter().filter(|(id, _)| is_wanted(id.0)).cloned());
+        assert_eq!(batch.take_out(|id| is_wanted(id.0)), expected);
+        let mut voting = Voting::new(LEADER, &batch, &follower.outbox);
+        for (id, accept) in batch.entries() {
+            let fate = if id.0 == 2 { Fate::Dropped } else { Fate::Given };
+            follower.take(id, accept.clone(), fate);
+            voting.note(&Span::of(id, &accept), &mut follower.outbox);
+        }
+        voting.finish(&mut follower.outbox);
+        follower.sync();
+        let Some(Outgoing::Vote(_, vote)) = follower.outbox.poll_outgoing() else {
+            panic!("no vote")
+        };
+        for at in 0..PARTITIONS {
+            assert_eq!(vote.covers(at as usize), !is_wanted(at) && at != 2, "{at} of {wanted:b}");
+        }
+    }
 }

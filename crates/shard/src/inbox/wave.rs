@@ -82,7 +82,7 @@ pub(super) fn run<'a>(
         match message {
             PeerMessage::Batch(batch) => {
                 calls.extend(batch.unread_entries().map(|(id, it)| (id, Call::Entry(from, it))));
-                let voting = Voting::new(from, batch.id(), partitions.outbox_mut());
+                let voting = Voting::new(from, batch, partitions.outbox_mut());
                 votings.push((voting, first..calls.len()));
             }
             PeerMessage::Paxos(id, message) => calls.push((*id, Call::Message(from, message))),
