@@ -50,10 +50,22 @@ A snapshot of one page takes 93 ms, against 86 for the page.
 | the same at the leader's node | 4.3, 4.9, 4.2 | 7.8, 9.4, 6.7 |
 | as many linearizable reads there | 4.0, 5.3, 4.6 | 7.8, 9.0, 6.7 |
 
-The leader is asked twice a second. But reads at its own node still cost its writes nearly a millisecond, as much as linearizable ones do.
-We had expected less. Our guess is the connections' work on the same thread, which was not profiled.
+The leader is asked twice a second. But servers' reads at its own node still cost its writes about a millisecond, nearly as much as linearizable ones.
+We had expected less. Players' connections have threads of their own, so we moved the kept answers there too. That gains servers nothing, and adds 0.3 ms to
+each of their reads. But players' reads then hardly touch the node's thread:
+
+| the same, with players' tokens at the leader's node | p50, ms | p99, ms |
+|---|---|---|
+| alone | 4.1, 3.8, 3.6 | 6.3, 4.7, 4.8 |
+| beside 100,000 reads a second within 1 s | 4.6, 3.8, 3.7 | 7.4, 5.0, 4.7 |
+| as many linearizable reads | 5.4, 4.4, 4.5 | 11.3, 6.7, 6.4 |
+
+So what servers still cost is probably their connections' work on that thread. It was not profiled.
 
 ## Checks
 
 An answer of some age claims to be that of a linearizable read which began so much earlier. So the simulator widens its span by the age, and
 gives it to the checks that were there. The audit holds its version against every write and read that had ended by then.
+Of 24 seeds, 3 failed when an answer was dated by its arrival, and 6 when a later version vouched for it.
+
+A second reader found a gap in the rule. Only a read of a key waits for its expiry to be logged, so another key's answer must not date it.
