@@ -31,10 +31,31 @@ An acknowledgement is logged after 10 s or 64 KiB, which is why a new leader rep
 That is 5 and 8.5% more. A write costs less at the full `peak`, so the share may be larger there, and has yet to be measured.
 With no feed, a write tests an empty map and an absent pointer a few times.
 
+## A partition's own expiry and pin
+
+Neither makes a version, so the first feed lacked them, and a lost partition came back with an expiry that had been put off. Provisional deadlines came back as final.
+
+| option | verdict |
+|---|---|
+| Let setting an expiry make a version | P19 promises that it does not |
+| Put the expiry in each change | A lease that is only ever put off makes no change |
+| Keep only the latest, and tell it when a group has caught up | A rewind to just before a wrong `expire` would get the wrong one. Not built |
+| **Order records by a version and a step** | Built. Each record has the expiry and the pin afterwards, so a lost step costs nothing later |
+
+## Order across a whole restore
+
+| option | verdict |
+|---|---|
+| The restore publishes only once every group has read the seals | A consumer could then keep clients out |
+| Withhold the new edition until the whole old one is read | Somebody must find that out for the whole cluster, and one dark partition would stop every name, the trail included |
+| **Before a name's first records, ask its partition in each earlier edition** | Built, in [`feeds/predecessors`](../crates/shard/src/feeds/predecessors.rs). It costs a lookup for each birth until the old editions are dropped |
+
+A group that slept through two restores got all eight names of the last edition first, and now gets only the two that are new.
+
 ## What it gives up
 
-- A whole restore does not wait for consumers, so the new edition's records may come before the old one's last.
-- A deleted partition retires only once every group has heard of it. A group that nobody reads keeps names and old editions.
+- A deleted partition retires only once every group has heard of it. A group that nobody reads keeps names, and the drop of an old edition stops and names it.
+  To let either go on unasked would lose records with no `gap` to say so.
 - A lost zone takes the changes that no consumer had yet.
 
 ## A continuous backup

@@ -40,7 +40,7 @@ func (b *Batch) Ack() { b.isAcked = true }
 type Record struct {
 	Event     Event
 	Partition string
-	// Edition numbers the keyspace's edition. A later one's versions are higher, but its records may come first.
+	// Edition numbers the keyspace's edition. A later one's versions are higher, and its records come later.
 	Edition uint64
 	// Version is the partition's, just afterwards.
 	Version uint64

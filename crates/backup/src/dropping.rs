@@ -5,16 +5,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::Reason;
-use edgeward_client::api::DropKeyspaceRequest;
 use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{DropKeyspaceRequest, Keyspace};
 use tokio::time::{Instant, sleep};
 
 use crate::evidence::Inquiry;
 use crate::forks::check_unforked;
+use crate::image::{edition_number, public_name};
 use crate::lost::announce_end;
 use crate::survey::list;
 use crate::{Admin, Cause};
@@ -54,6 +55,11 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     records(&inquiry).await?;
     check_unforked(admin, keyspace).await?;
     next_to_go().await?;
+    let readers = async || match &found {
+        Some(it) if it.state() == State::Replaced => await_readers(admin, it).await,
+        _ => Ok(()),
+    };
+    readers().await?;
     inquiry.catalog_version =
         step(DropKeyspaceRequest { close: true, ..blank() }).await?.catalog_version;
     records(&inquiry).await?;
@@ -64,6 +70,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
             break;
         }
         progress(left.len());
+        readers().await?;
         let names = Vec::from_iter(left.into_iter().map(|it| it.partition));
         for names in names.chunks(DELETED_AT_ONCE) {
             step(DropKeyspaceRequest { delete: names.to_vec(), ..blank() }).await?;
@@ -78,6 +85,30 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
         purge = step(DropKeyspaceRequest { purge, ..blank() }).await?.next_purge;
     }
     step(DropKeyspaceRequest { remove: true, ..blank() }).await?;
+    Ok(())
+}
+
+/// Its partitions keep their last changes until every group of the feed has them. It fails if one has stopped reading.
+async fn await_readers(admin: &Admin, it: &Keyspace) -> Result<()> {
+    let (edition, name, number) =
+        (&it.edition, public_name(&it.edition), edition_number(&it.edition));
+    for group in it.feed.iter().flat_map(|it| &it.groups) {
+        let (feed, mut fewest) = (admin.client.feed(name, group), (u32::MAX, Instant::now()));
+        loop {
+            let mut nodes = feed.backlogs().await?;
+            nodes.retain(|(_, it)| it.waiting_editions.contains(&number));
+            match nodes.iter().filter_map(|(_, it)| it.waiting_partitions).sum() {
+                0 => break,
+                waiting if waiting < fewest.0 => fewest = (waiting, Instant::now()),
+                _ => ensure!(
+                    fewest.1.elapsed() < admin.client.timeout(),
+                    "the group {group} has yet to read the last changes of {edition}. Run its consumers, \
+                     or give it up with `edgeward keyspace alter {name} --no-feed {group}`, and run this again"
+                ),
+            }
+            sleep(PAUSE / 10).await;
+        }
+    }
     Ok(())
 }
 

@@ -206,6 +206,11 @@ pub(crate) fn public_name(edition: &str) -> &str {
     edition.split_once('@').map_or(edition, |(name, _)| name)
 }
 
+/// The number in an edition's name. A keyspace's first has zero.
+pub(crate) fn edition_number(edition: &str) -> u64 {
+    edition.split_once('@').and_then(|(_, number)| number.parse().ok()).unwrap_or(0)
+}
+
 impl Expiry {
     pub(crate) fn new(at_ms: Option<u64>, provisional_ttl_ms: Option<u64>) -> Option<Self> {
         at_ms.map(|at_ms| Self { at_ms, provisional_ttl_ms })

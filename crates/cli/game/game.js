@@ -75,31 +75,32 @@ push(s.text()):t===9?e.whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.pu
 s.uint());return e}function Mn(s){let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=
 s.uint64():t===2?e.leader=s.uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function Sn(s){let e={partition:"",
 endsAtMs:0,write:void 0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(
-Ue));return e}function En(s){let e={records:[],leader:void 0,receipt:O,waitingPartitions:void 0,keptBytes:0,lagMs:0};for(let t;t=
-s.next();)t===1?e.records.push(s.message(Tn)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
-s.uint():t===5?e.keptBytes=s.uint():t===6&&(e.lagMs=s.uint());return e}function kn(s){let e={stage:0,micros:0};for(let t;t=
-s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}function oe(s){let e={key:"",value:O,version:0n,expiresAtMs:void 0};
-for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());
-return e}function _n(s){let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)
-t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.got=s.message(Rn):t===4?e.max=s.message(In):t===5&&(e.deletedRange=
-s.message(Ln));return e}function vn(s){let e={version:0n,edits:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===
-2&&e.edits.push(s.message(Tt));return e}function At(s){let e={generation:0,round:0,candidate:0,hop:0};for(let t;t=s.next();)
-t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.candidate=s.uint():t===4&&(e.hop=s.uint());return e}function bn(s){
-let e={ballot:void 0,dataGroups:[],witnessGroups:[]};for(let t;t=s.next();)t===1?e.ballot=s.message(At):t===2?e.dataGroups.
-push(s.message(yt)):t===3&&e.witnessGroups.push(s.message(yt));return e}function An(s){let e={unixMs:0,from:0,to:0,cause:0};
-for(let t;t=s.next();)t===1?e.unixMs=s.uint():t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}
-function Tn(s){let e={event:0,partition:"",edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],
-edits:[],after:0n,start:"",end:void 0,items:[],wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,
-provisionalKeys:[]};for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===
-4?e.version=s.uint64():t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():
-t===9?e.partners.push(s.message(Pn)):t===10?e.edits.push(s.message(Tt)):t===11?e.after=s.uint64():t===12?e.start=s.text():
-t===13?e.end=s.text():t===14?e.items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=
-s.uint():t===18?e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20&&e.provisionalKeys.push(s.message(Cn));return e}
-function Rn(s){let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(oe));return e}function In(s){let e={value:0n,
-raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=s.bool());return e}function Ln(s){let e={count:0,
-more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.bool());return e}function Tt(s){let e={kind:0,key:"",
-value:O,expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():
-t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():
+Ue));return e}function En(s){let e={records:[],leader:void 0,receipt:O,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[]};
+for(let t;t=s.next();)t===1?e.records.push(s.message(Tn)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
+s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7&&s.packed(()=>e.waitingEditions.push(s.uint()));return e}
+function kn(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}
+function oe(s){let e={key:"",value:O,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=
+s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());return e}function _n(s){let e={existed:void 0,sum:void 0,
+got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.
+got=s.message(Rn):t===4?e.max=s.message(In):t===5&&(e.deletedRange=s.message(Ln));return e}function vn(s){let e={version:0n,
+edits:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2&&e.edits.push(s.message(Tt));return e}function At(s){let e={
+generation:0,round:0,candidate:0,hop:0};for(let t;t=s.next();)t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.
+candidate=s.uint():t===4&&(e.hop=s.uint());return e}function bn(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};
+for(let t;t=s.next();)t===1?e.ballot=s.message(At):t===2?e.dataGroups.push(s.message(yt)):t===3&&e.witnessGroups.push(s.
+message(yt));return e}function An(s){let e={unixMs:0,from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():
+t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}function Tn(s){let e={event:0,partition:"",
+edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],edits:[],after:0n,start:"",end:void 0,items:[],
+wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,provisionalKeys:[],tradesSum:void 0};for(let t;t=
+s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():t===5?e.
+timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message(
+Pn)):t===10?e.edits.push(s.message(Tt)):t===11?e.after=s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():t===14?e.
+items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=
+s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(s.message(Cn)):t===21&&(e.tradesSum=s.uint());return e}function Rn(s){
+let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(oe));return e}function In(s){let e={value:0n,raised:!1};
+for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=s.bool());return e}function Ln(s){let e={count:0,more:!1};
+for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.bool());return e}function Tt(s){let e={kind:0,key:"",value:O,
+expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?
+e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():
 t===7&&(e.oldValueOmitted=s.bool());return e}function yt(s){let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.
 nodes.push(s.uint()));return e}function Pn(s){let e={keyspace:"",partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.
 text():t===2&&(e.partition=s.text());return e}function Cn(s){let e={key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.

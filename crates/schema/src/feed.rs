@@ -60,6 +60,7 @@ impl Feed {
 /// A consumer has done with whatever `node` last gave it, and asks for more.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Poll {
+    /// With nobody, a node asks the sealed partition of the request's address whether anything is `waiting` there.
     pub node: NodeId,
     pub group: GroupId,
     /// Tells it from the group's other consumers.
@@ -85,6 +86,8 @@ pub struct Batch {
     pub kept_bytes: u64,
     /// For how long the node has had the oldest change that the group has yet to acknowledge.
     pub lag_ms: u64,
+    /// The numbers of the editions of those that wait, if the poll wanted no partitions.
+    pub waiting_editions: Vec<u64>,
 }
 
 impl Batch {

@@ -53,6 +53,8 @@ pub struct Settings {
     pub expires_at_ms: Option<u64>,
     pub provisional_ttl_ms: Option<u64>,
     pub pinned: Option<String>,
+    /// That of its [`crate::TradeRecord`].
+    pub trades_sum: u64,
 }
 
 /// The keys whose deadlines are provisional, each with its time to live. No record tells when they become final.
@@ -130,13 +132,20 @@ pub(crate) const ABSENT: u8 = 0;
 pub(crate) const KEPT: u8 = 1;
 pub(crate) const OMITTED: u8 = 2;
 
+/// A partition's deadline, its pin and the sum of its trades.
+#[derive(Clone, Copy)]
+pub(crate) struct SettingsView<'a>(
+    pub(crate) Option<Deadline>,
+    pub(crate) &'a [u8],
+    pub(crate) u64,
+);
+
 /// All of a stored record that comes before its edits.
 pub(crate) struct Head<'a> {
     pub(crate) kind: Kind,
     pub(crate) was_empty: bool,
     pub(crate) time_ms: u64,
-    pub(crate) deadline: Option<Deadline>,
-    pub(crate) pin: &'a [u8],
+    pub(crate) settings: SettingsView<'a>,
     pub(crate) author: &'a [u8],
     pub(crate) old_values: &'a [u8],
     /// Each is a key as a string, and its time to live.
@@ -145,19 +154,22 @@ pub(crate) struct Head<'a> {
 
 impl Head<'_> {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let strings = [self.pin, self.author, self.old_values, self.provisional];
+        let SettingsView(deadline, pin, trades_sum) = self.settings;
+        let strings = [pin, self.author, self.old_values, self.provisional];
         let mut head = Vec::with_capacity(32 + strings.iter().map(|it| it.len()).sum::<usize>());
         head.push(self.kind as u8 | if self.was_empty { WAS_EMPTY } else { 0 });
         head.number(self.time_ms);
-        Deadline::seal(self.deadline, &mut head);
+        Deadline::seal(deadline, &mut head);
+        head.number(trades_sum);
         strings.iter().for_each(|it| head.string(it));
         head
     }
 }
 
-impl Settings {
-    pub(crate) fn new(deadline: Option<Deadline>, pin: &[u8]) -> Self {
+impl From<SettingsView<'_>> for Settings {
+    fn from(SettingsView(deadline, pin, trades_sum): SettingsView) -> Self {
         Self {
+            trades_sum,
             expires_at_ms: deadline.map(Deadline::at_ms),
             provisional_ttl_ms: deadline.and_then(Deadline::provisional_ttl_ms),
             pinned: (!pin.is_empty()).then(|| String::from_utf8_lossy(pin).into()),
@@ -205,8 +217,8 @@ impl Stretch {
 
 fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
     let (kind, mut rest) = (Kind::of(bytes)?, Cursor(&bytes[1..]));
-    let (time_ms, settings) =
-        (rest.number()?, Settings::new(Deadline::open(&mut rest)?, rest.string()?));
+    let (time_ms, deadline, sum) = (rest.number()?, Deadline::open(&mut rest)?, rest.number()?);
+    let settings = SettingsView(deadline, rest.string()?, sum).into();
     let author = Author::decode(rest.string()?);
     let (mut stored, mut old_values) = (Cursor(rest.string()?), Vec::new());
     while let Some(tag) = stored.byte() {

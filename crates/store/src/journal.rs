@@ -3,10 +3,9 @@
 use smallvec::SmallVec;
 
 use crate::codec::{Cursor, Encode};
-use crate::deadline::Deadline;
 use crate::feed::{
-    ABSENT, Backlog, GroupId, Head, KEPT, Kind, OMITTED, Owed, Point, Position, Stretch, Terms,
-    Update,
+    ABSENT, Backlog, GroupId, Head, KEPT, Kind, OMITTED, Owed, Point, Position, SettingsView,
+    Stretch, Terms, Update,
 };
 use crate::history::{Edits, History, Order};
 use crate::leaf::Value;
@@ -148,11 +147,11 @@ impl Journal {
         self.provisional.number(ttl_ms);
     }
 
-    /// The `deadline` and the `pin` are the partition's afterwards, and so is whether it `is_empty`.
+    /// The `settings` are the partition's afterwards, and so is whether it `is_empty`.
     pub(crate) fn record(
         &mut self,
         (kind, version, time_ms): (Kind, Version, u64),
-        (deadline, pin, is_empty): (Option<Deadline>, &[u8], bool),
+        (settings, is_empty): (SettingsView, bool),
         edits: &Edits,
         pager: &mut Pager,
     ) -> Result<(), Damage> {
@@ -163,8 +162,7 @@ impl Journal {
         };
         let (author, old_values) = (&self.author, &std::mem::take(&mut self.old_values));
         let provisional = &std::mem::take(&mut self.provisional);
-        let head =
-            Head { kind, was_empty, time_ms, deadline, pin, author, old_values, provisional };
+        let head = Head { kind, was_empty, time_ms, settings, author, old_values, provisional };
         self.last = match kind {
             Kind::Settings => Point { version, step: self.last.step + 1 },
             _ => version.into(),

@@ -2875,9 +2875,11 @@ type FeedResponse struct {
 	// What its partitions keep for all the feed's groups.
 	KeptBytes uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// For how long that node has had the oldest change that the group has yet to acknowledge.
-	LagMs         uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagMs uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// With a lease of zero: the editions that the waiting partitions are of.
+	WaitingEditions []uint64 `protobuf:"varint,7,rep,packed,name=waiting_editions,json=waitingEditions,proto3" json:"waiting_editions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
@@ -2952,12 +2954,19 @@ func (x *FeedResponse) GetLagMs() uint64 {
 	return 0
 }
 
+func (x *FeedResponse) GetWaitingEditions() []uint64 {
+	if x != nil {
+		return x.WaitingEditions
+	}
+	return nil
+}
+
 // One thing that has happened to a partition.
 type FeedRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Event     FeedRecord_Event       `protobuf:"varint,1,opt,name=event,proto3,enum=edgeward.v1.FeedRecord_Event" json:"event,omitempty"`
 	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The number of the keyspace's edition. A later edition's versions are higher, but its records may come first.
+	// The number of the keyspace's edition. A later edition's versions are higher, and its records come later.
 	Edition uint64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The partition's version just afterwards.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -2988,8 +2997,10 @@ type FeedRecord struct {
 	Pinned *string `protobuf:"bytes,19,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
 	// Among the edits or the items.
 	ProvisionalKeys []*FeedRecord_Provisional `protobuf:"bytes,20,rep,name=provisional_keys,json=provisionalKeys,proto3" json:"provisional_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For backups: a hash of all the trades that have changed the partition. Absent if it is the last record's.
+	TradesSum     *uint64 `protobuf:"varint,21,opt,name=trades_sum,json=tradesSum,proto3,oneof" json:"trades_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -3160,6 +3171,13 @@ func (x *FeedRecord) GetProvisionalKeys() []*FeedRecord_Provisional {
 		return x.ProvisionalKeys
 	}
 	return nil
+}
+
+func (x *FeedRecord) GetTradesSum() uint64 {
+	if x != nil && x.TradesSum != nil {
+		return *x.TradesSum
+	}
+	return 0
 }
 
 // Creates many partitions.
@@ -5917,7 +5935,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x18\n" +
 	"\areceipt\x18\x05 \x01(\fR\areceipt\x12\x1e\n" +
 	"\blease_ms\x18\x06 \x01(\rH\x00R\aleaseMs\x88\x01\x01B\v\n" +
-	"\t_lease_ms\"\x84\x02\n" +
+	"\t_lease_ms\"\xaf\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.edgeward.v1.FeedRecordR\arecords\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x18\n" +
@@ -5925,9 +5943,10 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x12waiting_partitions\x18\x04 \x01(\rH\x01R\x11waitingPartitions\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12\x15\n" +
-	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMsB\t\n" +
+	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12)\n" +
+	"\x10waiting_editions\x18\a \x03(\x04R\x0fwaitingEditionsB\t\n" +
 	"\a_leaderB\x15\n" +
-	"\x13_waiting_partitions\"\xfc\a\n" +
+	"\x13_waiting_partitions\"\xaf\b\n" +
 	"\n" +
 	"FeedRecord\x123\n" +
 	"\x05event\x18\x01 \x01(\x0e2\x1d.edgeward.v1.FeedRecord.EventR\x05event\x12\x1c\n" +
@@ -5951,7 +5970,9 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x11 \x01(\x04H\x01R\vexpiresAtMs\x88\x01\x01\x121\n" +
 	"\x12provisional_ttl_ms\x18\x12 \x01(\x04H\x02R\x10provisionalTtlMs\x88\x01\x01\x12\x1b\n" +
 	"\x06pinned\x18\x13 \x01(\tH\x03R\x06pinned\x88\x01\x01\x12N\n" +
-	"\x10provisional_keys\x18\x14 \x03(\v2#.edgeward.v1.FeedRecord.ProvisionalR\x0fprovisionalKeys\x1a6\n" +
+	"\x10provisional_keys\x18\x14 \x03(\v2#.edgeward.v1.FeedRecord.ProvisionalR\x0fprovisionalKeys\x12\"\n" +
+	"\n" +
+	"trades_sum\x18\x15 \x01(\x04H\x04R\ttradesSum\x88\x01\x01\x1a6\n" +
 	"\vProvisional\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x1aC\n" +
@@ -5968,7 +5989,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04_endB\x10\n" +
 	"\x0e_expires_at_msB\x15\n" +
 	"\x13_provisional_ttl_msB\t\n" +
-	"\a_pinned\"i\n" +
+	"\a_pinnedB\r\n" +
+	"\v_trades_sum\"i\n" +
 	"\x17CreatePartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +

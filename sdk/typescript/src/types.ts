@@ -146,7 +146,7 @@ export type FeedEdit = Edit & {
 /** One thing that has happened to a partition. */
 export type FeedRecord = {
   readonly partition: string;
-  /** The keyspace's edition. A later one's versions are higher, but its records may come first. */
+  /** The keyspace's edition. A later one's versions are higher, and its records come later. */
   readonly edition: number;
   /** The partition's version just afterwards. */
   readonly version: bigint;

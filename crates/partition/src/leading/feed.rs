@@ -4,6 +4,8 @@
 //! to have them.** Terms never give way to earlier ones, so that holds whatever lies between the two in the log.
 
 use bytes::Bytes;
+use edgeward_schema::Answer;
+use edgeward_schema::feed::Batch;
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update};
 use edgeward_store::{Clock, Command, Party, State};
@@ -61,6 +63,12 @@ impl<'a> Feeder<'a> {
         let stretch = self.core.with_state(env, |state, pages| state.stretch(reader, pages));
         residency::give_back_if_crowded(self.core, env);
         stretch.ok_or(NotNow::Reading)
+    }
+
+    /// Whether the group may have acknowledged nothing of this generation.
+    pub fn is_new_to(&self, reader: (GroupId, Option<&Position>)) -> bool {
+        let position = self.core.content().cached().and_then(|it| it.feed_position(reader));
+        position.is_none_or(|it| it.point <= self.core.descriptor().version.into())
     }
 
     /// Puts the groups' positions in the log, with the catalog's terms. An [`Effect::Backlog`] follows its commit.
@@ -122,6 +130,16 @@ pub(super) fn report(core: &Core, env: &mut Env) {
     if let Some(state) = core.content().cached().filter(|it| it.feed_revision().is_some()) {
         env.push(Effect::Backlog(state.backlog()));
     }
+}
+
+/// Says whether the group has yet to acknowledge anything, as far as the log knows, or may have more to come.
+pub(super) fn tell_successor(group: GroupId, core: &mut Core, env: &mut Env) -> Option<Answer> {
+    let is_read = core.with_state(env, |state, _| {
+        let last = state.backlog().map(|it| Position::at(it.last));
+        let is_read = state.feed_position((group, None)).is_none_or(|it| Some(it) >= last);
+        Ok(is_read && (state.is_sealed() || state.is_finished()))
+    })?;
+    Some(Answer::Fed(Box::new(Batch { waiting: Some(u32::from(!is_read)), ..Batch::default() })))
 }
 
 /// The lead has ended.

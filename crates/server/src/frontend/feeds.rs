@@ -50,7 +50,8 @@ pub(super) fn request(
         return Err(Error::new(Reason::NoSuchGroup, message));
     };
     let malformed = |message| Error::new(Reason::Malformed, message);
-    let node = u16::try_from(call.node).map_err(|_| malformed("no node has that number"))?;
+    let node = u16::try_from(call.node).ok().filter(|it| NodeId(*it) != NodeId::NOBODY);
+    let node = node.ok_or_else(|| malformed("no node has that number"))?;
     let receipt =
         receipt(&call.receipt, group).ok_or_else(|| malformed("that is no feed's receipt"))?;
     let lease_ms = match call.lease_ms.unwrap_or(DEFAULT_LEASE_MS) {
@@ -85,14 +86,22 @@ pub(super) fn response(
         let own = stretch.records().expect("a leader has read them from checked pages");
         records.extend(own.into_iter().map(|it| record(it, &party, &may_read)));
     }
-    let (leader, Batch { waiting: waiting_partitions, kept_bytes, lag_ms, .. }) =
+    let (leader, Batch { waiting: waiting_partitions, kept_bytes, lag_ms, waiting_editions, .. }) =
         (leader.map(answers::number), batch);
-    api::FeedResponse { records, leader, receipt, waiting_partitions, kept_bytes, lag_ms }
+    api::FeedResponse {
+        records,
+        leader,
+        receipt,
+        waiting_partitions,
+        kept_bytes,
+        lag_ms,
+        waiting_editions,
+    }
 }
 
 fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api::FeedRecord {
     let Record { point: Point { version, step }, time_ms, author, was_empty, event, .. } = record;
-    let Settings { expires_at_ms, provisional_ttl_ms, pinned } = record.settings;
+    let Settings { expires_at_ms, provisional_ttl_ms, pinned, trades_sum } = record.settings;
     let provisional = |(key, ttl_ms)| Provisional { key, ttl_ms };
     let mut it = api::FeedRecord {
         partition: party.name.clone(),
@@ -104,6 +113,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
         expires_at_ms,
         provisional_ttl_ms,
         pinned,
+        trades_sum: (was_empty || matches!(event, Event::Page(_))).then_some(trades_sum),
         provisional_keys: record.provisional.into_iter().map(provisional).collect(),
         ..Default::default()
     };
@@ -118,7 +128,11 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
                     it.partners = others.iter().map(|it| partner(it, &may_read)).collect();
                     false
                 }
-                Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => false,
+                Edit::SumBefore(_) => {
+                    it.trades_sum = Some(trades_sum);
+                    false
+                }
+                Edit::ExpiryBefore { .. } => false,
                 Edit::Put { .. } | Edit::Deleted { .. } | Edit::PartitionDeleted { .. } => true,
             });
             it.edits = answers::change(Change { version, edits }).edits;

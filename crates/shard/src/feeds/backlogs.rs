@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::edition::public_name;
+use edgeward_schema::edition::{number, public_name};
 use edgeward_schema::feed::Reach;
 use edgeward_store::feed::{Backlog, Point};
 
@@ -83,6 +83,11 @@ impl Backlogs {
         self.entries.get(&id).map(|it| it.backlog.last)
     }
 
+    /// The number of its edition.
+    pub(super) fn edition(&self, id: PartitionId) -> Option<u64> {
+        self.entries.get(&id).map(|it| number(&it.edition))
+    }
+
     pub(super) fn bytes(&self, feed: &str) -> u64 {
         self.bytes.get(feed).copied().unwrap_or(0)
     }
@@ -104,12 +109,14 @@ impl Backlogs {
         &mut self,
         (feed, id): (&str, PartitionId),
         point: Point,
-        now: Instant,
+        view: View,
     ) -> bool {
         let is_its_own = |it: &&Entry| it.is_delivered_by(feed) && point <= it.backlog.last;
         let Some(entry) = self.entries.get(&id).filter(is_its_own) else { return false };
-        let is_large = entry.lent_bytes >= RECORD_AFTER_BYTES;
-        self.record_by(id, false, if is_large { now } else { now + RECORD_AFTER });
+        // The next edition's records wait for those of one that is sealed.
+        let is_urgent =
+            entry.lent_bytes >= RECORD_AFTER_BYTES || view.catalog().is_sealed(&entry.edition);
+        self.record_by(id, false, view.now() + if is_urgent { ms(0) } else { RECORD_AFTER });
         true
     }
 

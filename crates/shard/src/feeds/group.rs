@@ -4,7 +4,7 @@
 //! or the end of its lease. That only spares the group repeats: every stretch begins where the group has
 //! acknowledged, whoever else may still be working on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use edgeward_store::Party;
 use edgeward_store::feed::{GroupId, Point, Position, Stretch};
 
 use super::backlogs::Backlogs;
+use super::predecessors::Predecessors;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
@@ -41,6 +42,7 @@ pub(super) struct Group {
     /// By consumer, each with its end.
     loans: BTreeMap<u64, (Instant, Vec<PartitionId>)>,
     polls: VecDeque<Waiter>,
+    predecessors: Predecessors,
     /// The next batch, its size, and when it was begun.
     draft: Vec<(PartitionId, Party, Stretch)>,
     draft_bytes: usize,
@@ -76,6 +78,7 @@ impl Group {
             lent,
             loans,
             polls,
+            predecessors: Predecessors::default(),
             draft,
             draft_bytes,
             drafted_at,
@@ -97,6 +100,11 @@ impl Group {
     pub(super) fn forget(&mut self, id: PartitionId) {
         self.ready.remove(&id);
         self.acknowledged.remove(&id);
+        self.predecessors.forget(id);
+    }
+
+    pub(super) fn predecessors(&mut self) -> &mut Predecessors {
+        &mut self.predecessors
     }
 
     pub(super) fn acknowledge(&mut self, id: PartitionId, position: Position) {
@@ -121,8 +129,14 @@ impl Group {
         self.take_back(ids, backlogs);
         let earlier = self.polls.iter().position(|it| it.consumer == consumer);
         let earlier = earlier.and_then(|at| self.polls.remove(at)).map(|it| it.key);
-        for key in earlier.into_iter().chain(lease.is_zero().then_some(key)) {
-            self.answer(key, Vec::new(), backlogs.bytes(feed), traffic, view);
+        if let Some(key) = earlier {
+            self.answer(key, Batch::default(), backlogs.bytes(feed), traffic, view);
+        }
+        if lease.is_zero() {
+            let waiting = self.ready.keys().chain(self.lent.keys());
+            let editions = BTreeSet::from_iter(waiting.filter_map(|id| backlogs.edition(*id)));
+            let batch = Batch { waiting_editions: Vec::from_iter(editions), ..Batch::default() };
+            self.answer(key, batch, backlogs.bytes(feed), traffic, view);
         }
         if let Some(pending) = traffic.requests().get(key) {
             let until = view.now() + WATCH_WAIT.min((pending.deadline() - view.now()) * 3 / 4);
@@ -168,11 +182,17 @@ impl Group {
             let stretches = self.take_draft();
             let ids = stretches.iter().map(|(id, ..)| *id).collect();
             self.loans.insert(poll.consumer, (now + poll.lease, ids));
-            self.answer(poll.key, stretches, backlogs.bytes(feed), traffic, view);
+            self.answer(
+                poll.key,
+                Batch { stretches, ..Batch::default() },
+                backlogs.bytes(feed),
+                traffic,
+                view,
+            );
         }
         while let Some(at) = self.polls.iter().position(|it| it.until <= now) {
             let poll = self.polls.remove(at).expect("it was just found");
-            self.answer(poll.key, Vec::new(), backlogs.bytes(feed), traffic, view);
+            self.answer(poll.key, Batch::default(), backlogs.bytes(feed), traffic, view);
         }
     }
 
@@ -204,18 +224,27 @@ impl Group {
         traffic: &mut Traffic,
         view: View,
     ) -> Result<(), NotNow> {
+        if self.predecessors.hold_up(id, view.now()) {
+            return Ok(());
+        }
         let reader = (self.id, self.acknowledged.get(&id));
         let found = partitions.table().find(id).and_then(|index| {
             partitions.run(index, traffic, view, |it, env| {
                 let mut leader = feeder(it, view)?;
                 let stretch = leader.stretch(reader, env).transpose()?;
-                Some(stretch.map(|it| (leader.party(), it)))
+                Some(stretch.map(|it| (leader.party(), it, leader.is_new_to(reader))))
             })
         });
-        let (found, since) = (found.transpose()?, self.ready.remove(&id).unwrap_or(view.now()));
+        let found = found.transpose()?;
+        if let Some((party, _, true)) = &found
+            && !self.predecessors.are_read((self.id, id), party, traffic, view)
+        {
+            return Ok(());
+        }
+        let since = self.ready.remove(&id).unwrap_or(view.now());
         match found {
-            Some((_, stretch)) if stretch.is_empty() => self.acknowledge(id, stretch.through),
-            Some((party, stretch)) => {
+            Some((_, stretch, _)) if stretch.is_empty() => self.acknowledge(id, stretch.through),
+            Some((party, stretch, _)) => {
                 if self.draft.is_empty() {
                     self.drafted_at = view.now();
                 }
@@ -253,7 +282,7 @@ impl Group {
     fn answer(
         &self,
         key: RequestKey,
-        stretches: Vec<(PartitionId, Party, Stretch)>,
+        batch: Batch,
         kept_bytes: u64,
         traffic: &mut Traffic,
         view: View,
@@ -261,7 +290,7 @@ impl Group {
         let waiting = Some((self.ready.len() + self.lent.len()) as u32);
         let oldest = self.ready.values().chain(self.lent.values().map(|it| &it.since)).min();
         let lag_ms = oldest.map_or(0, |since| (view.now() - *since).as_millis() as u64);
-        let batch = Answer::Fed(Box::new(Batch { stretches, waiting, kept_bytes, lag_ms }));
+        let batch = Answer::Fed(Box::new(Batch { waiting, kept_bytes, lag_ms, ..batch }));
         traffic.finish(
             key,
             Response { leader: Some(view.me().node), ..Response::of(Ok(batch)) },

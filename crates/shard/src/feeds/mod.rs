@@ -6,6 +6,7 @@
 
 mod backlogs;
 mod group;
+mod predecessors;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use edgeward_cluster::{Instant, View, ms};
 use edgeward_partition::{NotNow, RequestKey, feeder};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, Poll};
-use edgeward_schema::{Answer, Descriptor, Health, Response};
+use edgeward_schema::{Answer, Descriptor, Failure, Health, Response};
 use edgeward_store::feed::{Backlog, GroupId};
 
 use backlogs::Backlogs;
@@ -73,12 +74,25 @@ impl Feeds {
             return answer_for_absent(key, traffic, view);
         };
         for (id, position) in poll.receipt.0 {
-            if self.backlogs.on_acknowledged((feed, id), position.point, view.now()) {
+            if self.backlogs.on_acknowledged((feed, id), position.point, view) {
                 group.acknowledge(id, position);
             }
         }
         let lease = ms(poll.lease_ms.into());
         group.on_poll((key, poll.consumer, lease), (feed, &self.backlogs), traffic, view);
+    }
+
+    /// The partition of the same name in an earlier edition has said whether it has anything left for a group.
+    pub(crate) fn on_predecessor(
+        &mut self,
+        (group, id): (GroupId, PartitionId),
+        answer: &Result<Answer, Failure>,
+        view: View,
+    ) {
+        for group in self.groups.values_mut().filter_map(|it| it.get_mut(&group)) {
+            group.predecessors().on_answer(id, answer, view.now());
+            self.backlogs.last(id).is_none().then(|| group.forget(id));
+        }
     }
 
     /// Some pages are at hand only now.

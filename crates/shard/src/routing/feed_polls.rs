@@ -4,10 +4,17 @@ use edgeward_cluster::View;
 use edgeward_partition::RequestKey;
 use edgeward_schema::Operation;
 use edgeward_schema::edition::public_name;
+use edgeward_topology::NodeId;
 
 use super::forward::forward;
 use crate::feeds::{Feeds, answer_for_absent};
 use crate::traffic::Traffic;
+
+/// Any other is for the partition that it is addressed to.
+#[inline]
+pub(super) fn is_for_node(operation: &Operation) -> bool {
+    matches!(operation, Operation::Feed(poll) if poll.node != NodeId::NOBODY)
+}
 
 #[cold]
 pub(super) fn route(key: RequestKey, feeds: &mut Feeds, traffic: &mut Traffic, view: View) {

@@ -157,7 +157,7 @@ impl Router {
                 pending.stage_timer().enter(stage, view.now());
                 partitions.handle(index, Input::Request(key), traffic, view);
             }
-            None if matches!(pending.operation(), Operation::Feed(_)) => {
+            None if feed_polls::is_for_node(pending.operation()) => {
                 feed_polls::route(key, &mut self.feeds, traffic, view);
             }
             None if is_trade => self.trades.begin(key, traffic, view),
@@ -517,6 +517,7 @@ impl Router {
                     serve_in(generation, key, partitions, traffic, view);
                 }
             }
+            DirectoryRequest::Predecessor(it) => self.feeds.on_predecessor((it, id), &answer, view),
             DirectoryRequest::Walk => self.births.on_answer(id, answer, partitions, view),
             DirectoryRequest::Sweep => self.sweeps.on_answer(id, answer, view),
             // These end no search, or a later search could take their answers for its own.

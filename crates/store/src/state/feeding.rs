@@ -2,7 +2,7 @@
 
 use super::{Contents, Stage, State};
 use crate::deadline::Deadline;
-use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, Settings, Stretch, pin_in};
+use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, SettingsView, Stretch, pin_in};
 use crate::history::Edits;
 use crate::journal::Journal;
 use crate::key_range::{Direction, KeyRange};
@@ -20,6 +20,14 @@ impl State {
     /// `None` unless some group has yet to acknowledge something, as far as the log says.
     pub fn backlog(&self) -> Option<Backlog> {
         self.contents.journal.as_ref()?.backlog()
+    }
+
+    /// How far the group has come, if it has acknowledged that much besides what the log says.
+    pub fn feed_position(
+        &self,
+        (group, acknowledged): (GroupId, Option<&Position>),
+    ) -> Option<Position> {
+        self.contents.journal.as_ref()?.position(group, acknowledged)
     }
 
     /// Gets ready for [`Self::stretch`].
@@ -45,7 +53,7 @@ impl State {
         (group, acknowledged): (GroupId, Option<&Position>),
         pages: &mut dyn Pages,
     ) -> Result<Option<Stretch>, Damage> {
-        let (Contents { journal, keys, stage, is_sealed, deadline, note, .. }, mut pager) =
+        let (Contents { journal, keys, stage, is_sealed, deadline, note, trades, .. }, mut pager) =
             self.parts(pages)?;
         let Some(journal) = journal else { return Ok(None) };
         let Some(from) = journal.position(group, acknowledged) else { return Ok(None) };
@@ -68,7 +76,8 @@ impl State {
             let ttls_ms = keys.provisional_ttls_ms(&items, &mut pager)?.into_iter();
             let provisional =
                 ttls_ms.map(|(at, ms)| (items[at as usize].key.clone(), ms)).collect();
-            let settings = Settings::new(*deadline, pin_in(note));
+            let sum = trades.as_ref().map_or(0, |it| it.sum);
+            let settings = SettingsView(*deadline, pin_in(note), sum).into();
             stretch.page = Some((Page { start, end, items }, settings, provisional));
         }
         Ok(Some(stretch))
@@ -135,7 +144,8 @@ impl Contents {
         let version = Version(self.version.0 + u64::from(matches!(kind, Kind::Replaced)));
         // A partition's deletion ends its expiry.
         let deadline = self.deadline.filter(|_| !edits.is_deletion_of_partition());
-        let partition = (deadline, pin_in(&self.note), self.keys.size() == 0);
+        let sum = self.trades.as_ref().map_or(0, |it| it.sum);
+        let partition = (SettingsView(deadline, pin_in(&self.note), sum), self.keys.size() == 0);
         journal.record((kind, version, self.now_ms), partition, edits, pager)
     }
 

@@ -574,12 +574,14 @@ namespace Edgeward.Wire
     internal struct FeedResponseMessage
     {
         public const int RecordsField = 1;
+        public const int WaitingEditionsField = 7;
         public T[] ReadRecords<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(1, read);
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public Bytes Receipt => _receipt.Blob();
         public int? WaitingPartitions => _waitingPartitions.Field == 4 ? _waitingPartitions.Int32 : (int?)null;
         public long KeptBytes => _keptBytes.Integer;
         public long LagMs => _lagMs.Integer;
+        public T[] ReadWaitingEditions<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(7, read);
         private readonly ProtoReader _leader;
         private readonly ProtoReader _receipt;
         private readonly ProtoReader _waitingPartitions;
@@ -791,6 +793,7 @@ namespace Edgeward.Wire
         public long? ProvisionalTtlMs => _provisionalTtlMs.Field == 18 ? _provisionalTtlMs.Integer : (long?)null;
         public string Pinned => _pinned.Field == 19 ? _pinned.Text() : (string)null;
         public T[] ReadProvisionalKeys<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(20, read);
+        public long? TradesSum => _tradesSum.Field == 21 ? _tradesSum.Integer : (long?)null;
         private readonly ProtoReader _event;
         private readonly ProtoReader _partition;
         private readonly ProtoReader _edition;
@@ -807,6 +810,7 @@ namespace Edgeward.Wire
         private readonly ProtoReader _expiresAtMs;
         private readonly ProtoReader _provisionalTtlMs;
         private readonly ProtoReader _pinned;
+        private readonly ProtoReader _tradesSum;
         private readonly ProtoReader _allFields;
         public FeedRecordMessage(ProtoReader from) : this()
         {
@@ -831,6 +835,7 @@ namespace Edgeward.Wire
                     case 17: _expiresAtMs = from; break;
                     case 18: _provisionalTtlMs = from; break;
                     case 19: _pinned = from; break;
+                    case 21: _tradesSum = from; break;
                 }
             }
         }

@@ -868,10 +868,11 @@ export interface FeedResponse {
   waitingPartitions: number | undefined;
   keptBytes: number;
   lagMs: number;
+  waitingEditions: number[];
 }
 
 export function readFeedResponse(from: Reader): FeedResponse {
-  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0 };
+  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0, waitingEditions: [] };
   for (let field; (field = from.next());) {
     if (field === 1) it.records.push(from.message(readFeedRecord));
     else if (field === 2) it.leader = from.uint();
@@ -879,6 +880,7 @@ export function readFeedResponse(from: Reader): FeedResponse {
     else if (field === 4) it.waitingPartitions = from.uint();
     else if (field === 5) it.keptBytes = from.uint();
     else if (field === 6) it.lagMs = from.uint();
+    else if (field === 7) from.packed(() => it.waitingEditions.push(from.uint()));
   }
   return it;
 }
@@ -1022,10 +1024,11 @@ export interface FeedRecord {
   provisionalTtlMs: number | undefined;
   pinned: string | undefined;
   provisionalKeys: FeedRecordProvisional[];
+  tradesSum: number | undefined;
 }
 
 export function readFeedRecord(from: Reader): FeedRecord {
-  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false, step: 0, expiresAtMs: undefined, provisionalTtlMs: undefined, pinned: undefined, provisionalKeys: [] };
+  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false, step: 0, expiresAtMs: undefined, provisionalTtlMs: undefined, pinned: undefined, provisionalKeys: [], tradesSum: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.event = from.uint();
     else if (field === 2) it.partition = from.text();
@@ -1047,6 +1050,7 @@ export function readFeedRecord(from: Reader): FeedRecord {
     else if (field === 18) it.provisionalTtlMs = from.uint();
     else if (field === 19) it.pinned = from.text();
     else if (field === 20) it.provisionalKeys.push(from.message(readFeedRecordProvisional));
+    else if (field === 21) it.tradesSum = from.uint();
   }
   return it;
 }

@@ -259,3 +259,63 @@ async fn a_partition_that_was_lost_with_its_zone_is_told_of_as_restored() {
         ["restored", "state", "1"]
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_drop_of_an_old_edition_names_a_group_that_has_stopped_reading() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create bank --result-ttl 10s");
+    cluster.run("keyspace alter bank --feed idle,stats");
+    cluster.run("put bank/ada gold 1");
+    let backup = cluster.back_up("bank", "");
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
+    cluster.run_to_last("feed bank stats --count 4");
+    let drop = "keyspace drop bank@0 --confirm bank@0";
+    let output = cluster.operator_for(drop, Duration::from_secs(5)).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("group idle has yet to read"), "{said}");
+    let first = cluster.operator("feed bank idle --count 4").output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&first).contains("replaced"), "it has lost nothing");
+    cluster.run(drop);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_has_slept_through_whole_restores_gets_each_name_in_order() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace alter local --feed stats");
+    let clients = [cluster.client_at("z0-s0").await, cluster.client_at("z1-s0").await];
+    let names = Vec::from_iter((0..8).map(|it| format!("p{it}")));
+    let write = async |client: &Client, names: &[String]| {
+        for name in names {
+            client.partition("local", name.clone()).put("gold", "1").await.unwrap();
+        }
+    };
+    write(&clients[0], &names[..4]).await;
+    let restore = format!("restore {} --overwrite --delete-others", cluster.back_up("local", ""));
+    write(&clients[0], &names[4..6]).await;
+    cluster.run(&format!("{restore} --at z2-s0"));
+    cluster.run(&format!("{restore} --at z1-s0 --label again"));
+    write(&clients[1], &names).await;
+
+    // It reads the zone of the last edition first, where only the names that are new can be had.
+    let mut last = clients[1].feed("local", "stats").zones(["z1"]);
+    let is_new = |it: &Told| names[6..].iter().all(|name| !it.of(name).is_empty());
+    assert_eq!(Told::default().by(&mut last, is_new).await.0.len(), 2);
+    last.close().await;
+    let (mut feed, mut seen) = (clients[1].feed("local", "stats"), BTreeMap::<_, Vec<_>>::new());
+    let has_last =
+        |it: &Vec<FeedRecord>| it.iter().any(|it| it.edition > 0 && it.event() == Event::Change);
+    while !names[..6].iter().all(|it| seen.get(it.as_bytes()).is_some_and(has_last)) {
+        for record in tokio::time::timeout(PATIENCE, feed.next()).await.unwrap().unwrap() {
+            seen.entry(record.partition.to_vec()).or_default().push(record);
+        }
+        feed.ack();
+    }
+    for (at, name) in names[..6].iter().enumerate() {
+        let mut editions = Vec::from_iter(seen[name.as_bytes()].iter().map(|it| it.edition));
+        editions.dedup();
+        assert!(
+            editions.is_sorted() && editions.len() == if at < 4 { 3 } else { 2 },
+            "{name}: {editions:?}"
+        );
+    }
+}
