@@ -498,7 +498,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Gives the check of trades the state with which a log of the clients' has begun on this node.
+    /// Gives the checks of trades and feeds the state with which a log of the clients' has begun on this node.
     fn begin_shadow(&mut self, node: NodeId, id: PartitionId) {
         let Some(partition) = self.addresses.iter().position(|it| it.id() == id) else { return };
         let replica = self.replica(node, partition).expect("it has just applied a slot");
@@ -507,7 +507,9 @@ impl Cluster {
             (descriptor.first_state(), descriptor.issued_name().map(|it| it.ends_ms()));
         let fed =
             self.plan.has_feeds.then(|| (descriptor.keyspace.to_owned(), descriptor.first_state()));
-        self.checks.trades.begin(id, state, ends_ms);
+        if self.plan.has_trades {
+            self.checks.trades.begin(id, state, ends_ms);
+        }
         fed.into_iter().for_each(|(keyspace, state)| self.checks.feeds.begin(id, &keyspace, state));
     }
 
@@ -525,7 +527,9 @@ impl Cluster {
                 Trace::Committed { .. } if self.checks.may_fork => {}
                 Trace::Committed { partition, generation, slot, value, digest } => {
                     let (log, now) = ((partition, generation), self.agenda.now());
-                    if self.plan.has_trades && !self.checks.agreement.has_begun(log) {
+                    if (self.plan.has_trades || self.plan.has_feeds)
+                        && !self.checks.agreement.has_begun(log)
+                    {
                         self.begin_shadow(id, partition);
                     }
                     if self.checks.committed(member, log, slot, &value, now, &mut self.tally)? {

@@ -59,7 +59,7 @@ pub struct Plan {
     /// Whether the run ends with a whole restore, amid more load and faults.
     pub(crate) publishes_editions: bool,
     /// Whether its keyspaces get feeds, with consumers.
-    pub(crate) has_feeds: bool,
+    pub has_feeds: bool,
     /// Whether the load has reads with a greatest age or a least version.
     pub has_recent_reads: bool,
     /// The partition whose name has a home, if any. It has a keyspace to itself.
@@ -119,7 +119,7 @@ impl Plan {
     /// From this seed on, some writes and trades that differ have one request ID.
     pub const FIRST_SEED_WITH_REUSED_IDS: u64 = 400_000_000;
 
-    /// From this seed on, most have feeds.
+    /// From this seed on, most have feeds. Before it, one in five has.
     pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
 
     /// From this seed on, some reads may be old, and some names have homes.
@@ -201,6 +201,7 @@ impl Plan {
             skew_ms: dice.pick(&[0, 5, 500]),
             step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
             waves: draw_waves(seed),
+            has_feeds: Dice::new(seed.rotate_left(32) ^ 2).percent(20),
             ..Self::calm(shape, &[])
         };
         let plan = if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan };
@@ -226,7 +227,10 @@ impl Plan {
         Self {
             homed: (is_new && may_have_home && !self.seed.is_multiple_of(3)).then_some(last),
             has_trades: true,
-            has_feeds: self.seed >= Self::FIRST_SEED_WITH_FEEDS && dice.percent(75),
+            has_feeds: match self.seed >= Self::FIRST_SEED_WITH_FEEDS {
+                true => dice.percent(75),
+                false => self.has_feeds,
+            },
             has_recent_reads: self.seed >= Self::FIRST_SEED_WITH_RECENT_READS,
             drops_keyspace,
             raises_level,

@@ -10,7 +10,7 @@ use edgeward_node::{
     Address, Answer, Catalog, Failure, Fate, Listing, Operation, homes, is_registry, marker,
     version_after_loss,
 };
-use edgeward_store::{Body, Finding, Found, Read, RequestId, Version, Write};
+use edgeward_store::{Action, Body, Finding, Found, Read, RequestId, Version, Write};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::clients::Call;
@@ -40,6 +40,7 @@ impl Cluster {
         let names = used.iter().enumerate().filter(is_replaced).map(|(_, name)| name.as_str());
         let names = Vec::from_iter(names);
 
+        self.consumers.are_all_awake = false;
         self.start_load();
         let calm = self.dice.pick(&[0, 500, 1500]);
         self.wait(calm)?;
@@ -47,7 +48,9 @@ impl Cluster {
         let calm_at = self.agenda.now() + self.dice.within(2000..=9000) * MS;
         let mut operator = Operator { cluster: self, calm_at, is_calm: false };
         let number = operator.replace(&names)?;
+        operator.write_successor(&names, number)?;
         operator.cluster.wait(1500)?;
+        self.consumers.are_all_awake = true;
         self.stop_load();
         self.heal();
 
@@ -93,6 +96,22 @@ impl Operator<'_> {
             Rare::PublishedAmidFaults
         });
         Ok(number)
+    }
+
+    /// So that a feed has records of one name in both editions. The first partition's name is left empty.
+    fn write_successor(&mut self, names: &[&str], number: u64) -> Result<(), Violation> {
+        let cluster = &mut *self.cluster;
+        let is_fed = |it: &&Address| {
+            names.contains(&&**it.keyspace())
+                && cluster.catalog.feeds.contains_key(&**it.keyspace())
+        };
+        let chosen = &cluster.addresses[1..cluster.plan.partitions.len()];
+        let Some(old) = chosen.iter().find(is_fed) else { return Ok(()) };
+        let new = Address::new(stored_name(old.keyspace(), number).into(), old.name().clone());
+        cluster.checks.feeds.successors.insert(new.id(), old.id());
+        let put = Action::Put { key: key(0), value: Bytes::new(), ttl_ms: None };
+        let write = Body::encode(&writes::unconditional(vec![put])).expect("it is short");
+        self.write(&new, write).map(drop)
     }
 
     /// It wakes at some time during the restore, or after it.
@@ -222,7 +241,10 @@ impl Operator<'_> {
                 cluster.calm_down();
             }
             let call = cluster.operators_call(None, operation.clone());
-            let number = cluster.begin_call(Call { address: Some(address.clone()), ..call }, 1);
+            // A write from no site creates nothing.
+            let hides_site = !cluster.checks.feeds.successors.contains_key(&address.id());
+            let call = Call { address: Some(address.clone()), hides_site, ..call };
+            let number = cluster.begin_call(call, 1);
             cluster.advance(2 * SECOND, |it| it.answer_to(number).is_some())?;
             match cluster.answer_to(number).cloned().unwrap_or(Err(Failure::TimedOut)) {
                 Err(failure) if failure.fate() != Fate::Refused => {

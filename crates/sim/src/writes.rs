@@ -15,8 +15,10 @@ pub(crate) fn put_catalog(catalog: &Catalog) -> Write {
 
 /// The same, but a copy that comes late does nothing.
 pub(crate) fn replace_catalog(old: &Catalog, new: &Catalog) -> Write {
-    let is_old =
-        Condition { key: CATALOG_KEY.into(), test: Test::Value(Compare::Equal, old.encode()) };
+    // The founding catalog is stored nowhere.
+    let test =
+        if old.version == 0 { Test::Absent } else { Test::Value(Compare::Equal, old.encode()) };
+    let is_old = Condition { key: CATALOG_KEY.into(), test };
     let put = Action::Put { key: CATALOG_KEY.into(), value: new.encode(), ttl_ms: None };
     Write::Transaction(Transaction { conditions: vec![is_old], actions: vec![put] })
 }

@@ -23,6 +23,8 @@ pub(crate) struct Feeds {
     readers: BTreeMap<(GroupId, PartitionId), Reader>,
     /// The groups that are owed whatever is committed from now on, by keyspace.
     pub(crate) owed: BTreeMap<String, Vec<GroupId>>,
+    /// The partitions of new editions, each with that of its name in the old one.
+    pub(crate) successors: BTreeMap<PartitionId, PartitionId>,
     pub(crate) has_old_values: bool,
     /// Whether a budget can be reached.
     pub(crate) may_have_gaps: bool,
@@ -102,6 +104,12 @@ impl Feeds {
         tally: &mut Tally,
     ) -> Result<(), Violation> {
         let wrong = |why| Violation::WrongAnswer(format!("the feed of {id} {why}: {records:?}"));
+        if let Some(old) = self.successors.get(&id) {
+            tally.note(Rare::FedAfterRestore);
+            let is_early =
+                self.partitions.get(old).is_some_and(|it| self.is_owed((group, *old), it));
+            return if is_early { Err(wrong("has come before the old edition's")) } else { Ok(()) };
+        }
         let past =
             self.partitions.get(&id).ok_or_else(|| wrong("tells of no client's partition"))?;
         let (nothing, mut through) = (Reader::default(), None);
@@ -205,16 +213,23 @@ impl Feeds {
 
     /// A partition of which some group has yet to acknowledge something.
     pub(crate) fn unfed(&self) -> Option<PartitionId> {
-        let is_unfed = |(id, past): &(&PartitionId, &Past)| {
-            self.owed.get(&past.keyspace).into_iter().flatten().any(|group| {
-                let reader = self.readers.get(&(*group, **id));
-                let last = past.versions.values().next_back().filter(|it| it.owes_settings);
-                past.owes((reader.map_or(0, |it| it.version), u64::MAX))
-                    || last.is_some_and(|it| it.settings.last() != reader.map(|it| &it.settings.1))
-                    || reader.is_some_and(|it| it.lacks_state.is_some())
-            })
-        };
-        self.partitions.iter().find(is_unfed).map(|(id, _)| *id)
+        let groups = |past: &Past| self.owed.get(&past.keyspace).into_iter().flatten();
+        let mut all = self.partitions.iter();
+        let own = all.find(|(id, past)| groups(past).any(|it| self.is_owed((*it, **id), past)));
+        let mut successors = self.successors.iter();
+        let successor = successors.find(|(id, old)| {
+            let mut groups = self.partitions.get(old).into_iter().flat_map(groups);
+            groups.any(|it| !self.readers.contains_key(&(*it, **id)))
+        });
+        own.map(|it| *it.0).or(successor.map(|it| *it.0))
+    }
+
+    fn is_owed(&self, reader: (GroupId, PartitionId), past: &Past) -> bool {
+        let reader = self.readers.get(&reader);
+        let last = past.versions.values().next_back().filter(|it| it.owes_settings);
+        past.owes((reader.map_or(0, |it| it.version), u64::MAX))
+            || last.is_some_and(|it| it.settings.last() != reader.map(|it| &it.settings.1))
+            || reader.is_some_and(|it| it.lacks_state.is_some())
     }
 }
 

@@ -8,9 +8,11 @@ use edgeward_sim::{Plan, Rare, run, run_seeds};
 
 /// The first seeds have no matches and no starved nodes.
 const OF_LATER_SEEDS: [Rare; 2] = [Rare::LeftEpitaph, Rare::RepairsFirst];
-const OF_SEEDS_WITH_TRADES: [Rare; 9] = [
+const OF_SEEDS_WITH_TRADES: [Rare; 11] = [
     Rare::Traded,
     Rare::TradedInLine,
+    Rare::FedTrade,
+    Rare::FedAfterRestore,
     Rare::DueBesideHold,
     Rare::LevelRose,
     Rare::KeyspaceClosed,
@@ -19,17 +21,25 @@ const OF_SEEDS_WITH_TRADES: [Rare; 9] = [
     Rare::Published,
     Rare::PublishedAmidFaults,
 ];
-const OF_SEEDS_WITH_FEEDS: [Rare; 4] =
-    [Rare::Fed, Rare::FedTrade, Rare::FedSettings, Rare::FeedHadGap];
 const OF_SEEDS_WITH_RECENT_READS: [Rare; 3] =
     [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome];
+const OF_SEEDS_WITH_FEEDS: [Rare; 5] =
+    [Rare::Fed, Rare::FedTrade, Rare::FedAfterRestore, Rare::FedSettings, Rare::FeedHadGap];
+
+/// A seed that once found a bug, as it was then.
+pub(crate) fn without_feeds(seed: u64) -> Plan {
+    let mut plan = Plan::draw(seed);
+    plan.has_feeds = false;
+    plan
+}
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
     let comes_later = |it: &Rare| {
-        [&OF_LATER_SEEDS[..], &OF_SEEDS_WITH_TRADES, &OF_SEEDS_WITH_FEEDS].concat().contains(it)
+        OF_LATER_SEEDS.contains(it)
+            || OF_SEEDS_WITH_TRADES.contains(it)
             || OF_SEEDS_WITH_RECENT_READS.contains(it)
     };
     assert!(summary.unreached().iter().all(comes_later), "{summary}");
@@ -119,29 +129,28 @@ fn a_replay_tells_the_same_story_and_telling_it_changes_nothing() {
 #[test]
 fn a_call_that_outlasts_a_drop_may_write_to_the_next_keyspace() {
     for seed in [300_002_031, 300_005_841] {
-        assert_eq!(run(Plan::draw(seed), None).violation, None, "seed {seed}");
+        assert_eq!(run(without_feeds(seed), None).violation, None, "seed {seed}");
     }
 }
 
 #[test]
 fn a_match_that_never_began_may_retire_at_the_end_of_the_rest() {
-    assert_eq!(run(Plan::draw(300_004_735), None).violation, None);
+    assert_eq!(run(without_feeds(300_004_735), None).violation, None);
 }
 
 #[test]
 fn a_node_catches_up_after_one_zone_goes_back_and_another_loses_power() {
-    let summary = run_seeds(100_009_066..100_009_067, 1);
-    assert!(summary.violations.is_empty(), "{summary}");
+    assert_eq!(run(without_feeds(100_009_066), None).violation, None);
 }
 
 #[test]
 fn reports_of_forgotten_matches_do_not_keep_a_seal_from_counting() {
     for seed in [41_001_530, 41_001_714, 41_001_924] {
-        assert_eq!(run(Plan::draw(seed), None).violation, None, "seed {seed}");
+        assert_eq!(run(without_feeds(seed), None).violation, None, "seed {seed}");
     }
 }
 
 #[test]
 fn a_restore_seals_a_keyspace_whose_registry_is_taken_back_meanwhile() {
-    assert_eq!(run(Plan::draw(400_000_126), None).violation, None);
+    assert_eq!(run(without_feeds(400_000_126), None).violation, None);
 }
