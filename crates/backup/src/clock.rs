@@ -26,3 +26,10 @@ pub(crate) fn check_time(agreed_ms: Option<u64>) -> Result<(), Error> {
     );
     Err(Error::new(Reason::Unavailable, why))
 }
+
+/// Such as `2027-01-01T04:05:00.250Z`.
+pub fn timestamp(unix_ms: u64) -> String {
+    // The library panics beyond the year 9999.
+    let time = std::time::Duration::from_millis(unix_ms.min(253_402_300_799_999));
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + time).to_string()
+}

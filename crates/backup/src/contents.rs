@@ -16,7 +16,7 @@ use crate::transfers::{Ends, Records, end_ms};
 
 /// What one supply has for a target.
 pub(crate) struct Contents<'a, S> {
-    supply: &'a S,
+    pub(crate) supply: &'a S,
     target: &'a Target,
     pub(crate) about: About,
     pub(crate) names: BTreeSet<Bytes>,
@@ -91,7 +91,7 @@ impl<'a, S: Supply> Contents<'a, S> {
         let lasting = lasting.flatten().map(|name| {
             format!("the backup lacks the expiry of {keyspace}/{name}, so it would never expire")
         });
-        trading.chain(lasting).collect()
+        trading.chain(lasting).chain(self.about.doubts.iter().cloned()).collect()
     }
 }
 

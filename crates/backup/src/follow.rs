@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use edgeward_client::api::AlterKeyspaceRequest;
+use tokio::sync::watch;
 
 use crate::clock::unix_ms;
 use crate::trail::{Label, Trail};
@@ -17,16 +18,18 @@ use crate::{Admin, Backup, Manifest, Place};
 pub const TRAIL_GROUP: &str = "backup-";
 /// For how long batches are gathered into one file. A change waits for up to two of these, and two writes.
 const GATHER: Duration = Duration::from_millis(250);
+/// What a recorder had been given when it was killed waits this long for the next.
+const LEASE: Duration = Duration::from_secs(2);
 
 /// Follows one keyspace into one location.
 pub struct Recorder<'a> {
     admin: &'a Admin,
     root: &'a Place,
     keyspace: &'a str,
-    cluster_id: String,
     trail: Trail,
     group: String,
-    since_ms: u64,
+    /// The highest edition that a record has had.
+    edition: watch::Sender<u64>,
 }
 
 impl<'a> Recorder<'a> {
@@ -40,20 +43,16 @@ impl<'a> Recorder<'a> {
         let group = format!("{TRAIL_GROUP}{:08x}", rand::random::<u32>());
         let mut label = trail.label().await?.unwrap_or(Label { group, since_ms: None });
         let is_fed = feed.is_some_and(|it| it.groups.contains(&label.group));
-        let since_ms = match label.since_ms.take().filter(|_| is_fed) {
-            Some(since_ms) => since_ms,
-            None => {
-                trail.set_label(&label).await?;
-                let add_feed_groups = vec![label.group.clone()];
-                let keyspace = keyspace.into();
-                let change =
-                    AlterKeyspaceRequest { keyspace, add_feed_groups, ..Default::default() };
-                admin.client.alter_keyspace(change).await?;
-                let since_ms = *label.since_ms.insert(unix_ms());
-                trail.set_label(&label).await.map(|()| since_ms)?
-            }
-        };
-        Ok(Self { admin, root, keyspace, cluster_id, trail, group: label.group, since_ms })
+        if label.since_ms.take().is_none() || !is_fed {
+            trail.set_label(&label).await?;
+            let add_feed_groups = vec![label.group.clone()];
+            let keyspace = keyspace.into();
+            let change = AlterKeyspaceRequest { keyspace, add_feed_groups, ..Default::default() };
+            admin.client.alter_keyspace(change).await?;
+            label.since_ms = Some(unix_ms());
+            trail.set_label(&label).await?;
+        }
+        Ok(Self { admin, root, keyspace, trail, group: label.group, edition: <_>::default() })
     }
 
     /// Its group, and where it writes.
@@ -63,16 +62,26 @@ impl<'a> Recorder<'a> {
 
     /// Goes on until a write fails, or the cluster refuses it.
     pub async fn follow(&self) -> Result<Infallible> {
-        let mut feed = self.admin.client.feed(self.keyspace, &self.group);
+        let mut feed = self.admin.client.feed(self.keyspace, &self.group).lease(LEASE);
         let follow = async {
             loop {
-                self.trail.append(feed.gather(GATHER).await?).await?;
+                let records = feed.gather(GATHER).await?;
+                let edition = records.iter().map(|it| it.edition).max().unwrap_or(0);
+                self.trail.append(records).await?;
                 feed.ack();
+                self.edition
+                    .send_if_modified(|it| std::mem::replace(it, edition.max(*it)) < edition);
             }
         };
         let failure = follow.await;
         feed.close().await;
         failure
+    }
+
+    /// Ends once a whole restore has been seen, after which the earlier backups are of no use to the trail.
+    pub fn next_edition(&self) -> impl Future<Output = ()> {
+        let mut edition = self.edition.subscribe();
+        async move { drop(edition.changed().await) }
     }
 
     /// The time until which the trail has all that the nodes know of.
@@ -85,29 +94,13 @@ impl<'a> Recorder<'a> {
     /// Otherwise deletes the hours from before both the newest such backup and the time to `keep`.
     /// Returns what it took, and what it deleted.
     pub async fn keep_up(&self, keep: Duration) -> Result<(Vec<Backup>, Vec<Place>)> {
-        let Some(started_ms) = self.newest_base_ms().await? else {
+        let edition = self.admin.edition(self.keyspace).await?;
+        let suits = |it: &Manifest| it.address() == edition && it.started_ms <= unix_ms();
+        let Some(Backup { manifest, .. }) = self.trail.base(suits).await? else {
             let keyspaces = [self.keyspace.to_owned()].into();
             return Ok((crate::take(self.admin, &keyspaces, self.root, false).await?, Vec::new()));
         };
         let kept_ms = unix_ms().saturating_sub(keep.as_millis() as u64);
-        Ok((Vec::new(), self.trail.prune(started_ms.min(kept_ms)).await?))
-    }
-
-    async fn newest_base_ms(&self) -> Result<Option<u64>> {
-        let is_base = |it: &Manifest| {
-            (it.keyspace == self.keyspace && it.cluster_id.as_ref() == Some(&self.cluster_id))
-                && (it.salvaged.is_none() && it.missing.is_empty())
-                && (self.since_ms..=unix_ms()).contains(&it.started_ms)
-        };
-        // Their names have their times.
-        for place in self.root.children().await?.into_iter().rev() {
-            if place.file_name().starts_with(self.keyspace)
-                && let Ok(Some(Backup { manifest, .. })) = Backup::find(place).await
-                && is_base(&manifest)
-            {
-                return Ok(Some(manifest.started_ms));
-            }
-        }
-        Ok(None)
+        Ok((Vec::new(), self.trail.prune(manifest.started_ms.min(kept_ms)).await?))
     }
 }

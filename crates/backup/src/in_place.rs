@@ -15,7 +15,7 @@ use futures_util::TryStreamExt;
 
 use crate::contents::Contents;
 use crate::image::{Image, Partner, Trades};
-use crate::loader::Loader;
+use crate::loader::{Loader, Tally};
 use crate::supply::Supply;
 use crate::{Admin, Restored, Target};
 
@@ -53,6 +53,11 @@ pub(crate) async fn restore_in_place<S: Supply>(
         let (entries, _) = admin.partitions(&found.edition, Bytes::new()).await?;
         others.extend(entries.into_iter().map(|it| it.partition));
         others.retain(|name| !contents.names.contains(name));
+    }
+    if target.is_dry_run {
+        let (keyspaces, tally) =
+            (vec![keyspace.into()], Tally { loaded: total, ..Tally::default() });
+        return Ok(Restored { keyspaces, tally, others, ..Restored::default() });
     }
     // Trades under way name partitions of their own edition.
     loader.closes_first =
@@ -103,6 +108,7 @@ async fn probe<S: Supply>(
                 let live = Trades::from(answer.trades.unwrap_or_default());
                 let mut risks = risks.borrow_mut();
                 risks.insert(format!("{name} {}", difference(&live, &image)));
+                risks.extend(contents.supply.later_trades(&image.name).iter().cloned());
                 risks.extend(
                     contents.records.of(&contents.name_of(&image)).map(|it| it.to_string()),
                 );

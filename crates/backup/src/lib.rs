@@ -6,7 +6,7 @@
 //! is `room`, into hidden `editions`, with the `transfers` that have tickets ended. `lost` restores the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
-//! `follow` appends a feed to a `trail`, along which `roll` takes lost partitions forward.
+//! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `partners` names the trades that this may cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
@@ -39,7 +39,9 @@ mod own_copy;
 mod partners;
 mod place;
 mod registry;
+mod replay;
 mod restore;
+mod rewind;
 mod roll;
 mod room;
 mod salvage;
@@ -57,7 +59,7 @@ mod vanished;
 mod whole;
 
 pub use admin::{Admin, Pace};
-pub use clock::unix_ms;
+pub use clock::{timestamp, unix_ms};
 pub use damage::Damaged;
 pub use dropping::drop_keyspace;
 pub use editions::{Editions, Publication, Stage, is_unused};
@@ -71,12 +73,13 @@ pub use loader::Tally;
 pub use lost::{Recovery, Replacement, foresee, replace};
 pub use place::Place;
 pub use restore::restore;
+pub use rewind::{Rewind, Undone};
 pub use roll::{Rolled, roll};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};
 pub use schedule::Series;
 pub use sites::Unpinned;
-pub use survey::{Loss, Survey, survey};
+pub use survey::{Loss, Survey, survey, survey_again};
 pub use take::take;
 pub use target::{Restored, Target};
 pub use trail::Trail;

@@ -352,7 +352,7 @@ impl Recovery<'_> {
                 write_off_one(admin, inquiry, entry, abandoned, expects_trades)
             });
             let results: Vec<_> =
-                stream::iter(calls).buffered(admin.pace.parallel).try_collect().await?;
+                stream::iter(calls).buffered(admin.pace.reads).try_collect().await?;
             let mut changed = BTreeSet::new();
             for (name, ended) in results {
                 match ended {

@@ -18,7 +18,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     restore_from(admin, Cut { named: backup, rest: &rest, absent: &absent }, target).await
 }
 
-async fn restore_from<S: Supply>(
+pub(crate) async fn restore_from<S: Supply>(
     admin: &Admin,
     cut: Cut<'_, S>,
     target: &Target,

@@ -1,6 +1,7 @@
 //! Where a restore's images come from. Nothing else in a restore knows that they are files.
 
 use anyhow::Result;
+use bytes::Bytes;
 use edgeward_client::api::Keyspace;
 use futures_util::Stream;
 
@@ -16,6 +17,11 @@ pub(crate) trait Supply {
 
     /// Each partition once, and the same ones every time. It ends with an error if any is damaged or lacking.
     fn images(&self) -> impl Stream<Item = Result<Image>>;
+
+    /// A line for each trade that a partition is known to have made since its image.
+    fn later_trades(&self, _partition: &Bytes) -> &[String] {
+        &[]
+    }
 }
 
 /// What is known of a [`Supply`] without reading it.
@@ -35,6 +41,8 @@ pub(crate) struct About {
     pub(crate) unsettled: Vec<String>,
     /// The partitions that have lost their expiries, escaped.
     pub(crate) without_expiry: Vec<String>,
+    /// Any other ways in which it may not be of one moment.
+    pub(crate) doubts: Vec<String>,
 }
 
 /// The keyspaces of one moment, and the one that the operator has named.
@@ -68,6 +76,7 @@ impl Supply for Backup {
             predates_cuts: it.format < FIRST_CUT_FORMAT,
             unsettled: it.unsettled,
             without_expiry: it.without_expiry,
+            doubts: Vec::new(),
         }
     }
 

@@ -22,6 +22,8 @@ pub struct Target {
     pub delete_others: bool,
     /// If it is set, the restore goes on although an item may be lost or doubled, and first tells this why.
     pub accept_loss: Option<fn(&str)>,
+    /// Whether it stops just before its first change.
+    pub is_dry_run: bool,
     /// Runs with the same backup and label are one restore, which loads no partition twice.
     pub label: String,
     /// Where new partitions go. If empty, to their old site or zone if there is one of that name,
@@ -77,24 +79,29 @@ impl Target {
 
     /// Fails if there are any `risks`, unless the operator has accepted them.
     pub(crate) fn weigh(&self, state: &str, risks: &[String]) -> Result<()> {
-        let Some(warn) = self.accept_loss else { return refuse_losses(state, risks) };
-        shortened(risks).for_each(|it| warn(&it));
+        let most = if self.is_dry_run { usize::MAX } else { MOST_RISKS_NAMED };
+        let Some(warn) = self.accept_loss else { return refuse(state, risks, most) };
+        shortened(risks, most).for_each(|it| warn(&it));
         Ok(())
     }
 }
 
 /// Fails if there are any `risks`, and names them. `state` says what the command has done so far.
 pub(crate) fn refuse_losses(state: &str, risks: &[String]) -> Result<()> {
+    refuse(state, risks, MOST_RISKS_NAMED)
+}
+
+fn refuse(state: &str, risks: &[String], most: usize) -> Result<()> {
     ensure!(
         risks.is_empty(),
         "this may lose or double items, so {state}. To go on, and mend these by hand, add \
          --accept-loss\n  {}",
-        Vec::from_iter(shortened(risks)).join("\n  ")
+        Vec::from_iter(shortened(risks, most)).join("\n  ")
     );
     Ok(())
 }
 
-fn shortened(risks: &[String]) -> impl Iterator<Item = String> {
-    let more = risks.len().checked_sub(MOST_RISKS_NAMED).filter(|it| *it > 0);
-    risks.iter().take(MOST_RISKS_NAMED).cloned().chain(more.map(|it| format!("and {it} more")))
+fn shortened(risks: &[String], most: usize) -> impl Iterator<Item = String> {
+    let more = risks.len().checked_sub(most).filter(|it| *it > 0);
+    risks.iter().take(most).cloned().chain(more.map(|it| format!("and {it} more")))
 }

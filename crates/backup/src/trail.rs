@@ -3,17 +3,22 @@
 //! Each file is one write of a recorder, in a folder for its hour. Records may repeat. Nothing lists the files, since
 //! each record says by its version whether any before it is missing.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use edgeward_client::api::feed_record::Event;
 use edgeward_client::api::{FeedRecord, FeedResponse};
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
 use crate::clock::unix_ms;
+use crate::replay::copy;
+use crate::{Backup, Manifest, Place};
 
 const SUFFIX: &str = "-followed";
 const LABEL: &str = "recorder.json";
@@ -47,6 +52,58 @@ impl Trail {
         place.file_name().ends_with(SUFFIX).then(|| Self { place: place.clone() })
     }
 
+    /// Those in a location. If they are of several clusters, it takes the ones of that which `identify` gives.
+    pub async fn all_in(
+        root: &Place,
+        identify: impl AsyncFnOnce(&str) -> Result<String>,
+    ) -> Result<Vec<Self>> {
+        let mut all = Vec::from_iter(root.children().await?.iter().filter_map(Self::at));
+        ensure!(
+            !all.is_empty(),
+            "{root} has no continuous backup. Give what `edgeward backup follow` has as --to"
+        );
+        if all.iter().any(|it| it.cluster_id() != all[0].cluster_id()) {
+            let id = identify(all[0].keyspace()).await?;
+            all.retain(|it| it.cluster_id() == id);
+            ensure!(!all.is_empty(), "{root} has continuous backups of several other clusters");
+        }
+        Ok(all)
+    }
+
+    /// The one that it follows.
+    pub fn keyspace(&self) -> &str {
+        self.names().0
+    }
+
+    pub(crate) fn cluster_id(&self) -> &str {
+        self.names().1
+    }
+
+    fn names(&self) -> (&str, &str) {
+        let both = self.place.file_name().strip_suffix(SUFFIX).unwrap_or_default();
+        both.rsplit_once('-').unwrap_or_default()
+    }
+
+    /// The newest complete backup beside it that it is meant to go on from, and that `suits`.
+    pub(crate) async fn base(&self, suits: impl Fn(&Manifest) -> bool) -> Result<Option<Backup>> {
+        let since_ms = self.label().await?.and_then(|it| it.since_ms).unwrap_or(u64::MAX);
+        let is_base = |it: &Manifest| {
+            (it.keyspace == self.keyspace() && it.cluster_id.as_deref() == Some(self.cluster_id()))
+                && (it.salvaged.is_none() && it.missing.is_empty())
+                && (it.started_ms >= since_ms && suits(it))
+        };
+        // Their names have their times.
+        for place in self.place.siblings().await?.into_iter().rev() {
+            if place.file_name().starts_with(self.keyspace())
+                && let Ok(Some(backup)) = Backup::find(place).await
+                && is_base(&backup.manifest)
+            {
+                return Ok(Some(backup));
+            }
+        }
+        Ok(None)
+    }
+
     pub(crate) async fn label(&self) -> Result<Option<Label>> {
         let label = self.place.read(LABEL).await?.map(|it| serde_json::from_slice(&it));
         label.transpose().with_context(|| format!("cannot use {}/{LABEL}", self.place))
@@ -74,32 +131,66 @@ impl Trail {
         Ok(None)
     }
 
-    /// Each file that may have something which a backup from `started_ms` lacks, oldest first.
-    pub(crate) async fn read(
+    /// Shows each record, with the time of its file, oldest file first. It reads those that may have something which
+    /// a backup from the start of `times_ms` lacks, up to the end. `progress` is told how many it has read, and of how many.
+    pub(crate) async fn visit(
         &self,
-        started_ms: u64,
-    ) -> Result<impl Stream<Item = Result<Vec<FeedRecord>>>> {
-        let (since_ms, mut files) = (started_ms.saturating_sub(SKEW_MS), Vec::new());
+        times_ms: Range<u64>,
+        progress: impl Fn(u64, u64),
+        mut visit: impl FnMut(u64, FeedRecord),
+    ) -> Result<()> {
+        let (times_ms, mut files) =
+            (times_ms.start.saturating_sub(SKEW_MS)..times_ms.end, Vec::new());
         for hour in self.place.children().await? {
-            if *hour.file_name() >= *hour_of(since_ms) {
-                let wanted =
-                    hour.files().await?.into_iter().filter(|it| time_of(it) >= Some(since_ms));
-                files.extend(wanted.map(|file| (hour.clone(), file)));
+            if *hour.file_name() >= *hour_of(times_ms.start) {
+                let timed =
+                    hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, it)));
+                let wanted = timed.filter(|(time_ms, _)| times_ms.contains(time_ms));
+                files.extend(wanted.map(|(time_ms, file)| (time_ms, hour.clone(), file)));
             }
         }
-        let read = async |(hour, file): (Place, String)| {
+        let read = async |(time_ms, hour, file): (u64, Place, String)| {
             let records = hour.read(&file).await?.as_ref().map(decode).transpose();
-            records.map(Option::unwrap_or_default).with_context(|| {
+            records.map(|it| (time_ms, it.unwrap_or_default())).with_context(|| {
                 format!("{hour}/{file} is damaged. Move it away, to go on without its changes")
             })
         };
-        Ok(stream::iter(files).map(read).buffered(READS_AT_ONCE))
+        let (total, mut done) = (files.len() as u64, 0);
+        let mut files = pin!(stream::iter(files).map(read).buffered(READS_AT_ONCE));
+        while let Some((time_ms, records)) = files.try_next().await? {
+            records.into_iter().for_each(|it| visit(time_ms, it));
+            done += 1;
+            progress(done, total);
+        }
+        Ok(())
+    }
+
+    /// What it has of one partition from a time on, in order and with no repeats.
+    pub async fn history(
+        &self,
+        partition: &[u8],
+        times_ms: Range<u64>,
+        progress: impl Fn(u64, u64),
+    ) -> Result<Vec<FeedRecord>> {
+        let mut found = BTreeMap::new();
+        let keep = |file_ms, it: FeedRecord| {
+            let time_ms = if it.time_ms == 0 { file_ms } else { it.time_ms };
+            if it.partition == partition && times_ms.contains(&time_ms) {
+                let is_timeless = matches!(it.event(), Event::Gap | Event::State);
+                let place = (it.version, it.step, is_timeless, it.event, copy(&it.start));
+                // Or it would keep the whole file that it came in.
+                found.entry(place).or_insert_with(|| it.encode_to_vec());
+            }
+        };
+        self.visit(times_ms.start..u64::MAX, progress, keep).await?;
+        Ok(found.into_values().map(|it| FeedRecord::decode(&it[..])).collect::<Result<_, _>>()?)
     }
 
     /// Reads every file, and returns the number of records.
     pub async fn verify(&self) -> Result<u64> {
         ensure!(self.label().await?.is_some(), "{} has no {LABEL}", self.place);
-        self.read(0).await?.try_fold(0, async |sum, it| Ok(sum + it.len() as u64)).await
+        let mut count = 0;
+        self.visit(0..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|()| count)
     }
 
     /// Deletes the hours that a backup from `started_ms` has no use for, and returns them.
@@ -140,11 +231,14 @@ mod tests {
         let folder = tempfile::tempdir()?;
         let trail = Trail::new(&Place::open(&folder.path().to_string_lossy())?, "local", "ours");
         trail.set_label(&Label { group: "it".into(), since_ms: None }).await?;
-        assert_eq!(trail.end_ms().await?, None);
+        assert_eq!((trail.names(), trail.end_ms().await?), (("local", "ours"), None));
         trail.append(vec![FeedRecord::default(); 2]).await?;
         let end_ms = trail.end_ms().await?.expect("it has a file");
-        assert_eq!(trail.read(end_ms + SKEW_MS).await?.count().await, 1);
-        assert_eq!(trail.read(end_ms + SKEW_MS + 1).await?.count().await, 0);
+        for (started_ms, records) in [(end_ms + SKEW_MS, 2), (end_ms + SKEW_MS + 1, 0)] {
+            let mut count = 0;
+            trail.visit(started_ms..u64::MAX, |_, _| {}, |_, _| count += 1).await?;
+            assert_eq!(count, records);
+        }
         assert!(trail.prune(end_ms + SKEW_MS).await?.is_empty());
         assert_eq!(trail.verify().await?, 2);
 

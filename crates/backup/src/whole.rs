@@ -86,19 +86,24 @@ impl<'a, S: Supply> Whole<'a, S> {
             None => "nothing was changed",
         };
         target.weigh(state, &[self.risks(&all, &delivery), self.outsiders().await?].concat())?;
+        if earlier.is_none() {
+            for keyspace in self.keyspaces() {
+                if admin.keyspace(&keyspace.name).await?.is_some() {
+                    admin.time_to_restore(&keyspace.name).await?;
+                }
+            }
+            let sizes = all.iter().map(|it| &it.sizes);
+            room::check(admin, &Vec::from_iter(self.keyspaces().into_iter().zip(sizes))).await?;
+        }
+        if target.is_dry_run {
+            let loaded = all.iter().map(|it| it.names.len() as u64).sum();
+            let keyspaces = self.keyspaces().into_iter().map(|it| it.name).collect();
+            let tally = Tally { loaded, ..Tally::default() };
+            return Ok(Restored { keyspaces, tally, ..Restored::default() });
+        }
         let mut editions = match earlier {
             Some(editions) => editions,
-            None => {
-                for keyspace in self.keyspaces() {
-                    if admin.keyspace(&keyspace.name).await?.is_some() {
-                        admin.time_to_restore(&keyspace.name).await?;
-                    }
-                }
-                let sizes = all.iter().map(|it| &it.sizes);
-                room::check(admin, &Vec::from_iter(self.keyspaces().into_iter().zip(sizes)))
-                    .await?;
-                Editions::begin(admin, self.mark(), &self.keyspaces()).await?
-            }
+            None => Editions::begin(admin, self.mark(), &self.keyspaces()).await?,
         };
         match self.load_and_publish(&mut editions, &all, &delivery).await {
             Ok(tally) => Ok(self.report(&editions, tally)),

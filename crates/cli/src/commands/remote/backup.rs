@@ -3,15 +3,16 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Restored, Tally, Target, Trail};
+use edgeward_backup::{Backup, Place, Restored, Rewind, Tally, Target, Trail, Undone};
 use serde_json::json;
 
 use super::follow::Follow;
+use super::history::parse_time;
 use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use super::schedule::Schedule;
 use super::transfers::warn_of_cut;
-use super::{Run, bytes};
+use super::{Run, bytes, progress};
 use crate::connection::Options;
 
 const HEADING: &str = "BACKUP\tSTARTED\tPARTITIONS\tKEYS\tMIB\tSTATE\n";
@@ -39,7 +40,7 @@ enum Action {
     },
     /// Keep running, back up keyspaces at an interval, and delete old backups
     Schedule(Schedule),
-    /// Keep running, and save every change of keyspaces beside their backups, for `lost restore`
+    /// Keep running, and save every change of keyspaces beside their backups, for `lost restore`, `history` and rewinds
     Follow(Follow),
     /// List the backups in a location
     List { location: String },
@@ -49,8 +50,18 @@ enum Action {
 
 #[derive(clap::Args)]
 pub(crate) struct Restore {
-    /// As `edgeward backup list` shows it. A whole restore also takes the rest of its cut, from the same folder
+    /// As `edgeward backup list` shows it. A whole restore also takes the rest of its cut, from the same folder.
+    /// With --as-of, the location that `edgeward backup follow` writes to
     backup: String,
+    /// Rewind to this moment, such as 2027-01-01T04:05:00Z, or 15m for that long ago
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    as_of: Option<u64>,
+    /// The one to rewind, unless all go back [default: local, or the only one that is followed]
+    #[arg(long, requires = "as_of")]
+    keyspace: Option<String>,
+    /// Check everything and say what would be done, but change nothing
+    #[arg(long)]
+    dry_run: bool,
     /// Restore only this backup of its cut, and into this keyspace. It is created if need be
     #[arg(long, value_name = "KEYSPACE")]
     into: Option<String>,
@@ -120,30 +131,45 @@ impl Run for Restore {
     const CAN_BE_PARTLY_DONE: bool = true;
 
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let Self {
-            backup,
-            into,
-            partition,
-            overwrite,
-            delete_others,
-            accept_loss,
-            label,
-            at: sites,
-            pacing,
-        } = self;
-        let (backup, admin) = (open(&backup).await?, pacing.connect(options).await?);
-        let partitions = partition.into_iter().map(bytes).collect();
-        let accept_loss = accept_loss.then_some::<fn(&str)>(|risk| eprintln!("warning: {risk}"));
-        let target =
-            Target { into, overwrite, delete_others, accept_loss, label, sites, partitions };
-        let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
+        let admin = self.pacing.connect(options).await?;
+        let warn: fn(&str) = |risk| eprintln!("warning: {risk}");
+        let target = Target {
+            into: self.into,
+            overwrite: self.overwrite,
+            delete_others: self.delete_others,
+            accept_loss: self.accept_loss.then_some(warn),
+            is_dry_run: self.dry_run,
+            label: self.label,
+            sites: self.at,
+            partitions: self.partition.into_iter().map(bytes).collect(),
+        };
+        let (restored, missing, undone) = match self.as_of {
+            Some(as_of_ms) => {
+                let (root, keyspace) = (Place::open(&self.backup)?, self.keyspace.as_deref());
+                let files = progress::of_files();
+                let rewind =
+                    Rewind::plan(&admin, (&root, keyspace), as_of_ms, &target, files).await?;
+                (!output.is_json).then(|| eprintln!("{}", rewind.undone));
+                (rewind.restore(&admin, &target).await?, Vec::new(), Some(rewind.undone))
+            }
+            None => {
+                let backup = open(&self.backup).await?;
+                let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
+                (restored, backup.manifest.missing, None)
+            }
+        };
         let Tally { occupied, traded, unpinned, .. } = &restored.tally;
-        report(&restored, &backup.manifest.missing, output)?;
+        report(&restored, (&missing, undone), self.dry_run, output)?;
         Ok(occupied.is_empty() && traded.is_empty() && unpinned.is_empty())
     }
 }
 
-fn report(restored: &Restored, missing: &[String], output: &mut Output) -> Result<()> {
+fn report(
+    restored: &Restored,
+    (missing, undone): (&[String], Option<Undone>),
+    is_dry_run: bool,
+    output: &mut Output,
+) -> Result<()> {
     let Restored { keyspaces, tally, published, replaced, others } = restored;
     let Tally { loaded, done_before, finished, occupied, traded, unpinned, .. } = tally;
     let [others, occupied, traded] = [others, occupied, traded]
@@ -160,10 +186,15 @@ fn report(restored: &Restored, missing: &[String], output: &mut Output) -> Resul
         return output.line(json!({
             "loaded": loaded, "done_before": done_before, "finished": finished, "missing": missing,
             "occupied": occupied, "traded": traded, "others": others, "unpinned": unpinned,
-            "published": published, "replaced": replaced,
+            "published": published, "replaced": replaced, "dry_run": is_dry_run, "undone": undone,
         }));
     }
-    output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
+    output.line(match is_dry_run {
+        true => format!(
+            "Nothing was changed. It would restore up to {loaded} partitions into {keyspace}."
+        ),
+        false => format!("Restored {loaded} partitions into {keyspace}."),
+    })?;
     if *finished > 0 {
         output.line(format!("{finished} are matches that have finished, and were left out."))?;
     }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::pacing::Pacing;
 use super::schedule::serve_metrics;
@@ -76,6 +76,7 @@ impl Follow {
         };
         let keep_up = async {
             loop {
+                let next_edition = recorder.next_edition();
                 match recorder.keep_up(self.keep).await {
                     Ok((taken, deleted)) => {
                         taken.iter().for_each(|Backup { place, .. }| eprintln!("Took {place}"));
@@ -83,7 +84,7 @@ impl Follow {
                     }
                     Err(error) => job.fail("back up or prune", &error),
                 }
-                sleep(KEEP_UP_EVERY).await;
+                timeout(KEEP_UP_EVERY, next_edition).await.ok();
             }
         };
         tokio::select! {

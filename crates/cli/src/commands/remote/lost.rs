@@ -90,7 +90,7 @@ impl Run for Args {
         if let Some(salvage) = roll(&admin, &holdings, &survey, is_confirmed).await? {
             let all = with_rolled.get_or_init(|| [&backups[..], &[salvage]].concat());
             holdings = Holdings::read(&admin, edition, all).await?;
-            survey = edgeward_backup::survey(&admin, edition, zone, &holdings).await?;
+            survey = edgeward_backup::survey_again(&admin, &survey, &holdings).await?;
         }
         let holdings = &holdings;
         warn_of_directory(&survey);

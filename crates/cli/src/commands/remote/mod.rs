@@ -8,6 +8,7 @@ mod feed_lags;
 mod follow;
 mod forks;
 mod grant;
+mod history;
 mod host_notes;
 mod invite;
 mod keys;
@@ -75,6 +76,8 @@ pub(crate) enum Command {
     Watch(Remote<keys::Watch>),
     /// Print every change in a keyspace as JSON lines, as one of a group of consumers
     Feed(Remote<feed::Args>),
+    /// Show who changed what in a partition, and with whom it traded, from a continuous backup
+    History(Remote<history::Args>),
     /// Delete a partition after a while, or cancel that
     Expire(Remote<keys::Expire>),
     /// Show a partition's leader, replicas, intents and recent moves
@@ -95,7 +98,7 @@ pub(crate) enum Command {
     Import(Remote<lines::Import>),
     /// Back up a keyspace once or on a schedule, or list or verify backups
     Backup(Remote<backup::Args>),
-    /// Load a backup. Exits with 4 if it left some partitions alone, or with 3 if that was all of them
+    /// Load a backup, or rewind to a moment. Exits with 4 if it left some partitions alone, or with 3 if that was all of them
     Restore(Remote<backup::Restore>),
     /// List or restore the partitions of a zone that is gone for good
     Lost(Remote<lost::Args>),
@@ -144,6 +147,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Issue(remote) => execute(remote),
         Command::Watch(remote) => execute(remote),
         Command::Feed(remote) => execute(remote),
+        Command::History(remote) => execute(remote),
         Command::Expire(remote) => execute(remote),
         Command::Where(remote) => execute(remote),
         Command::Move(remote) => execute(remote),

@@ -1,7 +1,5 @@
 //! The flags that limit how hard a bulk command works the cluster.
 
-use std::cell::RefCell;
-
 use anyhow::Result;
 use edgeward_backup::{Admin, Pace};
 
@@ -21,14 +19,7 @@ pub(super) struct Pacing {
 impl Pacing {
     /// The connection shows a bar while it works through partitions.
     pub(super) async fn connect(&self, options: &Options) -> Result<Admin> {
-        let shown = RefCell::new(None);
-        let progress = move |done, total| {
-            let mut shown = shown.borrow_mut();
-            let bar = shown.get_or_insert_with(progress::partitions);
-            bar.set_length(total);
-            bar.set_position(done);
-            shown.take_if(|_| done == total);
-        };
+        let progress = progress::of_partitions();
         Ok(Admin::new(options.connect().await?, self.pace(), progress).telling_of_pins(warn_of_pin))
     }
 

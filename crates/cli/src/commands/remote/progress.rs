@@ -1,11 +1,33 @@
 //! Shows how far a long command has come, on standard error.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 
 /// Where standard error is a log, a line is printed this often.
 const LOG_GAP: Duration = Duration::from_secs(10);
+
+/// Is told how many partitions are done, and of how many. It shows a bar until that is all of them.
+pub(super) fn of_partitions() -> impl Fn(u64, u64) {
+    counting(partitions)
+}
+
+/// The same for the files of a trail.
+pub(super) fn of_files() -> impl Fn(u64, u64) {
+    counting(|| bar(None, "{wide_bar} {human_pos} of {human_len} files of changes, {eta} left"))
+}
+
+fn counting(new: fn() -> ProgressBar) -> impl Fn(u64, u64) {
+    let shown = RefCell::new(None);
+    move |done, total| {
+        let mut shown = shown.borrow_mut();
+        let bar = shown.get_or_insert_with(new);
+        bar.set_length(total);
+        bar.set_position(done);
+        shown.take_if(|_| done == total);
+    }
+}
 
 /// A bar that counts partitions.
 pub(super) fn partitions() -> ProgressBar {

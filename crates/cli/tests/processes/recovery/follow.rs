@@ -18,7 +18,7 @@ use crate::deploy::words_starting;
 use crate::support::{TestCluster, until};
 
 /// It is killed when it is dropped.
-struct Recorder(Child, String);
+pub(super) struct Recorder(Child, String);
 
 impl Drop for Recorder {
     fn drop(&mut self) {
@@ -29,18 +29,24 @@ impl Drop for Recorder {
 impl TestCluster {
     /// Returns once it follows `local`, and has a backup to go on from.
     fn follow(&self) -> (Recorder, String) {
-        let mut command = self.operator("backup follow local --to backups --metrics 127.0.0.1:0");
+        self.follow_all(&["local"])
+    }
+
+    pub(super) fn follow_all(&self, keyspaces: &[&str]) -> (Recorder, String) {
+        let names = keyspaces.join(" ");
+        let mut command =
+            self.operator(&format!("backup follow {names} --to backups --metrics 127.0.0.1:0"));
         let mut recorder = Recorder(command.stderr(Stdio::piped()).spawn().unwrap(), String::new());
         let mut log =
             BufReader::new(recorder.0.stderr.take().unwrap()).lines().map_while(Result::ok);
         recorder.1 = log.next().unwrap().split('/').nth(2).unwrap().to_owned();
         assert!(log.by_ref().take(20).any(|it| it.starts_with("Following")));
         std::thread::spawn(move || log.for_each(|line| eprintln!("{line}")));
-        until("a backup is taken", || !self.backups("complete").is_empty());
+        until("a backup is taken", || self.backups("complete").len() >= keyspaces.len());
         (recorder, self.backups("complete").remove(0))
     }
 
-    fn backups(&self, state: &str) -> Vec<String> {
+    pub(super) fn backups(&self, state: &str) -> Vec<String> {
         let listed = self.run("backup list backups");
         let all = listed["backups"].as_array().unwrap().iter().filter(|it| it["state"] == state);
         all.map(|it| it["backup"].as_str().unwrap().to_owned()).collect()
@@ -53,7 +59,7 @@ impl TestCluster {
         groups[0].as_str().unwrap().to_owned()
     }
 
-    fn until_followed(&self) {
+    pub(super) fn until_followed(&self) {
         let backlog = format!("feed local {} --backlog", self.group());
         until("the recorder has everything", || {
             self.run(&backlog)["nodes"]

@@ -27,6 +27,7 @@ mod premises;
 mod recorders;
 mod repeats;
 mod retire;
+mod rewind;
 mod salvages;
 mod schedule;
 mod whole;

@@ -1,0 +1,343 @@
+//! Chooses what each partition has at a moment, from what trails tell. It does no I/O.
+//!
+//! **The rule: a partition has its records up to a limit, and a trade that is within any limit is in all its partitions.**
+//!
+//! Each limit begins at the partition's first record from after the moment. A trade's parts apply at different times, but a
+//! late one has held its keys since before any applied. So it is *grafted*: its edits are added, without the records between.
+//! Only if the leaders' clocks differ can one of those have changed its keys. The trade's other partitions are then
+//! *lowered* to before it, and take no grafts. Limits only fall, so that ends. No clock decides whether a trade is whole.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use edgeward_client::api::FeedRecord;
+use edgeward_client::api::edit::Kind;
+use edgeward_client::api::feed_record::{Event, Partner};
+
+use crate::clock::timestamp;
+use crate::cut::Name;
+use crate::loader::hash;
+use crate::replay::copy;
+
+/// A version and a step.
+type Point = (u64, u64);
+
+pub(super) struct Moment {
+    time_ms: u64,
+    numbers: BTreeMap<Name, usize>,
+    courses: Vec<Course>,
+    trades: BTreeMap<String, Trade>,
+    /// No later file has a record that is within a limit, or is grafted.
+    pub(super) last_file_ms: u64,
+}
+
+/// What is known of one partition. Its *late* records are those from after the moment.
+pub(super) struct Course {
+    pub(super) name: Name,
+    /// The version in its backup.
+    pub(super) base: u64,
+    /// Its version now, if it has been asked and has changed since its generation began.
+    pub(super) live: Option<u64>,
+    limit: Option<(Point, Edge)>,
+    /// Whether a late record is of a restore.
+    is_restored: bool,
+    /// The highest version that is known to be from before the moment.
+    early: Option<u64>,
+    /// The highest that a gap has taken.
+    lost: u64,
+    /// The versions that records have made, as ranges from the first to the last.
+    versions: BTreeMap<u64, u64>,
+    /// The first late version to change each key, by its hash, or to change all.
+    first_touch: HashMap<u64, u64>,
+    first_wipe: Option<u64>,
+    /// Those that late records have.
+    sums: BTreeMap<u64, u64>,
+    grafts: BTreeSet<u64>,
+}
+
+/// What the record at a limit says of the state before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Edge {
+    /// That it has the version before, or for settings the same.
+    Follows,
+    /// That, or else that it has no keys.
+    FollowsOrEmpty,
+    /// Only that the feed had given it.
+    Restored,
+}
+
+#[derive(Default)]
+struct Trade {
+    /// With those whose parts changed nothing, and so have no record.
+    partitions: Vec<usize>,
+    parts: Vec<Part>,
+}
+
+struct Part {
+    partition: usize,
+    version: u64,
+    time_ms: u64,
+    file_ms: u64,
+    /// Their hashes, if it is late.
+    keys: Vec<u64>,
+}
+
+impl Moment {
+    pub(super) fn new(time_ms: u64) -> Self {
+        let (numbers, courses, trades, last_file_ms) = Default::default();
+        Self { time_ms, numbers, courses, trades, last_file_ms }
+    }
+
+    pub(super) fn course(&self, name: &Name) -> Option<&Course> {
+        self.numbers.get(name).map(|it| &self.courses[*it])
+    }
+
+    pub(super) fn courses(&self) -> &[Course] {
+        &self.courses
+    }
+
+    pub(super) fn course_mut(&mut self, name: &Name) -> &mut Course {
+        let number = self.number(name);
+        &mut self.courses[number]
+    }
+
+    fn number(&mut self, name: &Name) -> usize {
+        if let Some(number) = self.numbers.get(name) {
+            return *number;
+        }
+        let name = Name { keyspace: name.keyspace.clone(), partition: copy(&name.partition) };
+        self.numbers.insert(name.clone(), self.courses.len());
+        self.courses.push(Course::new(name));
+        self.courses.len() - 1
+    }
+
+    /// Records may repeat, and come in any order.
+    pub(super) fn note(&mut self, keyspace: &Arc<str>, file_ms: u64, record: &FeedRecord) {
+        let name = Name { keyspace: keyspace.clone(), partition: record.partition.clone() };
+        let (partition, FeedRecord { version, time_ms, .. }) = (self.number(&name), record);
+        let course = &mut self.courses[partition];
+        let is_late = *time_ms > self.time_ms;
+        match record.event() {
+            Event::Gap => course.lost = course.lost.max(*version),
+            Event::State if file_ms > self.time_ms => {}
+            _ if is_late => course.note_late(record),
+            _ => course.early = course.early.max(Some(*version)),
+        }
+        if matches!(record.event(), Event::Change | Event::Restored | Event::Replaced) {
+            course.note_version(*version);
+        }
+        if !is_late {
+            self.last_file_ms = self.last_file_ms.max(file_ms);
+        }
+        if record.partners.is_empty() {
+            return;
+        }
+        let name = |it: &Partner| Name {
+            keyspace: it.keyspace.as_str().into(),
+            partition: it.partition.clone(),
+        };
+        let partners = Vec::from_iter(record.partners.iter().map(|it| self.number(&name(it))));
+        let trade = self.trades.entry(record.trade_id.clone()).or_default();
+        if trade.parts.iter().all(|it| it.partition != partition) {
+            let keys = record.edits.iter().filter(|_| is_late).map(|it| hash(&it.key)).collect();
+            trade.parts.push(Part {
+                partition,
+                version: *version,
+                time_ms: *time_ms,
+                file_ms,
+                keys,
+            });
+            trade.partitions = [partners, vec![partition]].concat();
+        }
+    }
+
+    /// Lowers and grafts. Returns the trades that may still not be whole among the partitions that are `wanted`.
+    pub(super) fn settle(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Vec<String> {
+        let Self { courses, trades, .. } = self;
+        let mut has_lowered = true;
+        while std::mem::take(&mut has_lowered) {
+            for Trade { parts, .. } in trades.values() {
+                if !parts.iter().any(|it| courses[it.partition].stands_in_way_of(it)) {
+                    continue;
+                }
+                for Part { partition, version, .. } in parts {
+                    let course = &mut courses[*partition];
+                    if course.is_within(*version) && *version > course.base {
+                        course.limit = Some(((*version, 0), Edge::Follows));
+                        has_lowered = true;
+                    }
+                }
+            }
+        }
+        let mut doubts = Vec::new();
+        for (id, Trade { partitions, parts }) in &self.trades {
+            if !parts.iter().any(|it| self.courses[it.partition].is_within(it.version)) {
+                continue;
+            }
+            for number in partitions {
+                let course = &mut self.courses[*number];
+                let is_whole = match parts.iter().find(|it| it.partition == *number) {
+                    Some(part) if course.is_within(part.version) => true,
+                    Some(part)
+                        if course.reaches(part.version) && !course.stands_in_way_of(part) =>
+                    {
+                        self.last_file_ms = self.last_file_ms.max(part.file_ms);
+                        course.grafts.insert(part.version)
+                    }
+                    Some(_) => false,
+                    None => !is_wanted(&course.name) || course.is_known_until_now(),
+                };
+                let name = &course.name;
+                doubts.extend(
+                    (!is_whole).then(|| format!("{name} may lack its part of the trade {id}")),
+                );
+            }
+        }
+        doubts
+    }
+
+    /// Each trade that is undone, as a line for each partition that it had changed.
+    pub(super) fn undone_trades(
+        &self,
+    ) -> impl Iterator<Item = impl Iterator<Item = (&Name, String)>> {
+        let is_undone = |part: &Part| {
+            let course = &self.courses[part.partition];
+            !course.is_within(part.version) && !course.grafts.contains(&part.version)
+        };
+        let undone = self.trades.iter().filter(move |(_, it)| it.parts.iter().all(is_undone));
+        undone.map(move |(id, Trade { partitions, parts })| {
+            parts.iter().map(move |part| {
+                let others = partitions.iter().filter(|it| **it != part.partition);
+                let others = Vec::from_iter(others.map(|it| self.courses[*it].name.to_string()));
+                let (name, time) = (&self.courses[part.partition].name, timestamp(part.time_ms));
+                (
+                    name,
+                    format!(
+                        "{name} traded with {} at {time}, in the trade {id}",
+                        others.join(" and ")
+                    ),
+                )
+            })
+        })
+    }
+}
+
+impl Course {
+    fn new(name: Name) -> Self {
+        let (base, live, limit, is_restored, early, lost) = Default::default();
+        let (versions, first_touch, first_wipe, sums, grafts) = Default::default();
+        Self {
+            name,
+            base,
+            live,
+            limit,
+            is_restored,
+            early,
+            lost,
+            versions,
+            first_touch,
+            first_wipe,
+            sums,
+            grafts,
+        }
+    }
+
+    fn note_late(&mut self, record: &FeedRecord) {
+        let (version, event) = (record.version, record.event());
+        let edge = match event {
+            Event::Restored => Edge::Restored,
+            _ if record.was_empty || event == Event::Replaced => Edge::FollowsOrEmpty,
+            _ => Edge::Follows,
+        };
+        self.limit = self.limit.into_iter().chain([((version, record.step), edge)]).min();
+        if event == Event::Settings {
+            return;
+        }
+        self.is_restored |= event == Event::Restored;
+        for edit in &record.edits {
+            let first = self.first_touch.entry(hash(&edit.key)).or_insert(version);
+            *first = version.min(*first);
+        }
+        if event != Event::Change
+            || record.edits.iter().any(|it| it.kind() == Kind::PartitionDeleted)
+        {
+            self.first_wipe = self.first_wipe.into_iter().chain([version]).min();
+        }
+        self.sums.extend(record.trades_sum.map(|sum| (version, sum)));
+    }
+
+    fn is_within(&self, version: u64) -> bool {
+        version <= self.base || self.limit.is_none_or(|(limit, _)| (version, 0) < limit)
+    }
+
+    fn note_version(&mut self, version: u64) {
+        let before =
+            self.versions.range(..=version).next_back().filter(|(_, last)| **last + 1 >= version);
+        let (first, last) =
+            before.map_or((version, version), |(first, last)| (*first, version.max(*last)));
+        let last = self.versions.remove(&(last + 1)).unwrap_or(last);
+        self.versions.insert(first, last);
+    }
+
+    /// The first version that is beyond its limit.
+    fn first_undone(&self) -> u64 {
+        self.limit.map_or(u64::MAX, |((version, step), _)| version + u64::from(step > 0))
+    }
+
+    /// Whether the trail has every change from the limit up to this one.
+    fn reaches(&self, version: u64) -> bool {
+        let range = self.versions.range(..=self.first_undone()).next_back();
+        version < self.first_undone() || range.is_some_and(|(_, last)| *last >= version)
+    }
+
+    /// Whether a change between the limit and this part may have touched its keys. It knows those of late changes only.
+    fn stands_in_way_of(&self, part: &Part) -> bool {
+        !self.is_within(part.version)
+            && (self.early >= Some(self.first_undone())
+                || self.first_wipe.is_some_and(|it| it < part.version)
+                || part.keys.iter().any(|key| self.first_touch[key] < part.version))
+    }
+
+    /// Whether a part that was under way at the moment would be among its records. No hold outlasts a wipe.
+    fn is_known_until_now(&self) -> bool {
+        let end = self.first_wipe.map(|it| it - 1).or(self.live).unwrap_or(0);
+        // A restore skips versions.
+        self.reaches(end) || self.is_restored && self.lost == 0
+    }
+
+    /// Whether its backup may not be what it has at the moment.
+    pub(super) fn has_changed(&self) -> bool {
+        self.early >= Some(self.base) || !self.grafts.is_empty()
+    }
+
+    /// Whether the record is within its limit. A state has no time, so another record must show that it is early.
+    pub(super) fn takes(&self, record: &FeedRecord) -> bool {
+        self.limit.is_none_or(|(limit, _)| (record.version, record.step) < limit)
+            && Some(record.version) <= self.early
+    }
+
+    /// If it grafts this version: the sums of its trades before and after that. The first is `None` if it is the limit's.
+    pub(super) fn graft(&self, version: u64) -> Option<(Option<u64>, u64)> {
+        let before = self.sums.range(..version).next_back().map(|(_, sum)| *sum);
+        Some((before, *self.sums.get(self.grafts.get(&version)?)?))
+    }
+
+    /// Whether the records that it takes are known to be all, if they lead to this version.
+    pub(super) fn is_complete(&self, version: u64, is_empty: bool) -> bool {
+        let Some(((next, step), edge)) = self.limit else {
+            let has_all = Some(version) >= self.early && version >= self.lost;
+            return has_all && self.live.map_or(is_empty, |it| version >= it);
+        };
+        let has_all = Some(version) >= self.early && (version >= self.lost || self.lost >= next);
+        version + u64::from(step == 0) >= next
+            || has_all && (edge == Edge::Restored || edge == Edge::FollowsOrEmpty && is_empty)
+    }
+
+    /// How many of its changes are known to be undone.
+    pub(super) fn undone(&self) -> u64 {
+        let first = self.first_undone();
+        let undone =
+            self.versions.iter().map(|(start, last)| (last + 1).saturating_sub(first.max(*start)));
+        undone.sum::<u64>() - self.grafts.len() as u64
+    }
+}

@@ -1,0 +1,184 @@
+//! Random histories of trades that hold keys and apply late, by leaders whose clocks differ.
+
+use std::collections::BTreeSet;
+
+use edgeward_client::api::Edit;
+use edgeward_client::api::feed_record::Partner;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const PARTITIONS: usize = 4;
+const KEYS: usize = 3;
+const TICKS: u64 = 300;
+
+/// A key's value lists the operations that have changed it, so that one cannot be had without those before.
+type Keys = [Vec<u16>; KEYS];
+
+#[derive(Default)]
+struct World {
+    keys: [Keys; PARTITIONS],
+    held: [[bool; KEYS]; PARTITIONS],
+    /// Each with its sum of trades.
+    versions: [(u64, u64); PARTITIONS],
+    skews: [u64; PARTITIONS],
+    /// The parts that have yet to apply: their trade, their place, and their partner.
+    parts: Vec<(u16, (usize, usize), usize)>,
+    /// When each operation first applied, and how many keys it changes.
+    operations: BTreeMap<u16, (u64, usize)>,
+    records: Vec<FeedRecord>,
+}
+
+fn name(partition: usize) -> Name {
+    Name { keyspace: "local".into(), partition: vec![b'a' + partition as u8].into() }
+}
+
+impl World {
+    fn draw(random: &mut SmallRng, most_skew: u64) -> Self {
+        let skews = [(); PARTITIONS].map(|()| random.random_range(0..=most_skew));
+        let mut it = Self { skews, ..Self::default() };
+        for now in 1..TICKS {
+            let places =
+                [(); 2].map(|()| (random.random_range(..PARTITIONS), random.random_range(..KEYS)));
+            let ([one, other], id) = (places, now as u16);
+            let are_free = places.iter().all(|(partition, key)| !it.held[*partition][*key]);
+            match random.random_range(0..3) {
+                0 if are_free => it.apply((id, one, None), now, 1),
+                1 if are_free && one.0 != other.0 => {
+                    let changes_both = random.random_ratio(4, 5);
+                    it.apply((id, one, Some(other.0)), now, 1 + usize::from(changes_both));
+                    it.held[other.0][other.1] = changes_both;
+                    it.parts.extend(changes_both.then_some((id, other, one.0)));
+                }
+                _ if !it.parts.is_empty() && random.random_ratio(1, 2) => {
+                    let (id, place, partner) =
+                        it.parts.swap_remove(random.random_range(..it.parts.len()));
+                    it.apply((id, place, Some(partner)), now, 2);
+                }
+                _ => {}
+            }
+        }
+        for (id, place, partner) in std::mem::take(&mut it.parts) {
+            it.apply((id, place, Some(partner)), TICKS, 2);
+        }
+        it
+    }
+
+    fn apply(
+        &mut self,
+        (id, (partition, key), partner): (u16, (usize, usize), Option<usize>),
+        now: u64,
+        keys: usize,
+    ) {
+        self.operations.entry(id).or_insert((now, keys));
+        self.held[partition][key] = false;
+        self.keys[partition][key].push(id);
+        let (version, sum) = &mut self.versions[partition];
+        (*version, *sum) = (*version + 1, *sum + partner.map_or(0, |_| u64::from(id)));
+        let value = self.keys[partition][key].iter().flat_map(|it| it.to_be_bytes()).collect();
+        let partner =
+            partner.map(|it| Partner { keyspace: "local".into(), partition: name(it).partition });
+        self.records.push(FeedRecord {
+            partition: name(partition).partition,
+            version: *version,
+            time_ms: now + self.skews[partition],
+            was_empty: *version == 1,
+            trade_id: partner.as_ref().map_or(String::new(), |_| id.to_string()),
+            trades_sum: (partner.is_some() || *version == 1).then_some(*sum),
+            partners: partner.into_iter().collect(),
+            edits: vec![Edit { key: vec![key as u8].into(), value, ..Edit::default() }],
+            ..FeedRecord::default()
+        });
+    }
+
+    /// How many keys have each operation at that time, unless it has doubts.
+    fn rewind(&self, records: &[FeedRecord], time_ms: u64) -> Option<BTreeMap<u16, usize>> {
+        let (mut moment, mut replay) = (Moment::new(time_ms), Replay::default());
+        (0..PARTITIONS)
+            .for_each(|it| moment.course_mut(&name(it)).live = Some(self.versions[it].0));
+        records.iter().for_each(|it| moment.note(&"local".into(), 2 * TICKS, it));
+        let (mut is_sure, mut counts) = (moment.settle(|_| true).is_empty(), BTreeMap::new());
+        let trades = BTreeSet::from_iter(
+            self.records.iter().filter_map(|it| it.trade_id.parse::<u16>().ok()),
+        );
+        for course in moment.courses() {
+            let own = records.iter().filter(|it| it.partition == course.name.partition);
+            own.for_each(|it| replay.add(course, it));
+            let (image, is_empty) = replay.finish(course).unwrap_or((Image::default(), true));
+            is_sure &= course.is_complete(image.version, is_empty);
+            let ids = image.keys.iter().flat_map(|(_, held)| held.value.chunks(2));
+            let ids = Vec::from_iter(ids.map(|it| u16::from_be_bytes([it[0], it[1]])));
+            let sum: u64 =
+                ids.iter().filter(|it| trades.contains(it)).map(|it| u64::from(*it)).sum();
+            assert!(!is_sure || image.moment.trades.unwrap_or_default().sum == sum);
+            ids.into_iter().for_each(|id| *counts.entry(id).or_default() += 1);
+        }
+        is_sure.then_some(counts)
+    }
+
+    fn until(&self, time_ms: u64) -> BTreeMap<u16, usize> {
+        let early = self.operations.iter().filter(|(_, (at_ms, _))| *at_ms <= time_ms);
+        early.map(|(id, (_, keys))| (*id, *keys)).collect()
+    }
+}
+
+fn shuffled(world: &World, random: &mut SmallRng) -> Vec<FeedRecord> {
+    let mut records = [&world.records[..], &world.records[world.records.len() / 2..]].concat();
+    records.shuffle(random);
+    records
+}
+
+#[test]
+fn with_one_clock_it_has_exactly_what_was_decided_by_then() {
+    for seed in 0..500 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (world, time_ms) = (World::draw(random, 0), random.random_range(..TICKS));
+        assert_eq!(
+            world.rewind(&shuffled(&world, random), time_ms),
+            Some(world.until(time_ms)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn whatever_the_clocks_every_trade_is_whole() {
+    let mut lowered = 0;
+    for seed in 0..1000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (world, time_ms) = (World::draw(random, 40), random.random_range(40..TICKS));
+        let counts = world.rewind(&shuffled(&world, random), time_ms).expect("nothing is missing");
+        for (id, count) in &counts {
+            assert!(
+                world.operations[id].1 == *count && world.operations[id].0 <= time_ms,
+                "seed {seed}: {id}"
+            );
+        }
+        let early = world.records.iter().filter(|it| it.time_ms <= time_ms);
+        lowered += usize::from(
+            early.filter_map(|it| it.trade_id.parse().ok()).any(|id| !counts.contains_key(&id)),
+        );
+    }
+    assert!(lowered > 50, "{lowered}");
+}
+
+#[test]
+fn whatever_a_trail_lacks_it_is_right_or_it_has_doubts() {
+    let mut sure = 0;
+    for seed in 0..2000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (world, time_ms) = (World::draw(random, 0), random.random_range(..TICKS));
+        let mut records = world.records.clone();
+        match seed % 2 {
+            0 => records.truncate(random.random_range(..records.len())),
+            _ => _ = records.remove(random.random_range(..records.len())),
+        }
+        if let Some(counts) = world.rewind(&records, time_ms) {
+            assert_eq!(counts, world.until(time_ms), "seed {seed}");
+            sure += 1;
+        }
+    }
+    assert!((100..1500).contains(&sure), "{sure}");
+}

@@ -1,0 +1,42 @@
+# Rewinds
+
+## The problem
+
+A cheater minted gold and passed it on. The last backup was an hour old, and nothing could name his trades. A [trail](feeds.md#a-continuous-backup) has every change with its time,
+but a trade's parts apply at different times and by different clocks, and a trail can lack records without showing it.
+
+## Which state is "as of T"
+
+| option | verdict |
+|---|---|
+| Each partition takes its records up to T | It cuts every trade that is under way at T |
+| Then lower each partition to before any trade that another lacks, until nothing changes | This was the plan. It throws away writes that were acknowledged before T: all that a decider took while it waited for a dark holder, and whatever traded with those. Not built |
+| Raise the late partitions up to their parts | It takes in writes from after T, which may be the cheat. Not built |
+| **Add only the late part's edits, and lower only if a record between has touched its keys** | Built. A late part has held its keys since before the decision, so nothing between can have changed them, and a reader at T would have waited for it and seen it. Only clocks that differ cause a lowering |
+
+The rule is in [`rewind/moment`](../crates/backup/src/rewind/moment.rs). With one clock, 500 random histories give exactly what had been decided by T.
+With clocks up to 40 steps apart, 1,000 give whole trades, and over 50 of those need a lowering.
+A wrong guess: that a trade's `partners` are only the parts that write. They are all of them, so a part that has no record is either missing or changed nothing.
+
+## How it knows that nothing is missing
+
+| option | verdict |
+|---|---|
+| The recorder's lag is past T | A partition that has no leader shows no backlog, and a file can be lost |
+| Compare with the next full backup | It is exact, but the usual case is a cheat of the last hour, which has none |
+| **A partition's next record follows on, or else its version now is the trail's** | Built. It costs one read of each partition. A whole restore's seal is such a next record, so a second rewind needs no other proof |
+
+A partition answers only while no trade holds a key to change it, which also tells a part that changed nothing from one that is yet to come.
+The guard of a restore in place compares sums of trades, so the feed now gives the true sum. The roll after a lost zone had made one up.
+
+## What the audit found
+
+A recorder that was killed every few seconds starved one partition for 23 s. Each dead recorder had left a poll, which took the partition under a lease of 10 s.
+The rewind refused, and named that partition. A recorder's lease is now 2 s.
+By reading: after a whole restore the recorder took no new backup, and `lost restore` refuses one of an older edition. It now takes one at the first record of the new edition.
+
+## What is left
+
+- Each command reads the whole trail from its backup on. A filter of the names in each hour would spare `history` and one player's rewind most of that.
+- `backup/cut` stays. A backup could be "save any version, then roll to one T", but that would make a feed a condition of every backup.
+- Bases are taken for each keyspace apart. A trade whose parts lie over ten minutes apart, across the oldest of them, is taken for one whose first part changed nothing.
