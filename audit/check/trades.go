@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -41,6 +42,24 @@ func Books(verdict *Verdict, promise Promise, deals []*record.Deal, accounts []*
 		verdict.Require(promise, slices.Min(times) == slices.Max(times) && times[0] <= 1, "%s applied %v times", deal.Receipt, times)
 	}
 	return true
+}
+
+// stampError is how far the time of a change may be from the record's clock, while no clock is wrong.
+const stampError = 100 * time.Millisecond
+
+// AsOf also requires a rewound bank to have each deal that had been answered by then, and none that was yet to be sent.
+func AsOf(verdict *Verdict, deals []*record.Deal, it record.Rewound) {
+	if !Books(verdict, Rewinds, deals, it.Accounts) {
+		return
+	}
+	for _, deal := range deals {
+		has := it.Accounts[deal.Accounts[0]].Last.Items[deal.Receipt] != nil
+		wasAnswered := deal.Receipt != "" && slices.ContainsFunc(deal.Attempts, func(a *record.Attempt) bool {
+			return a.Reply.GetWrite().GetApplied() && a.End < it.At-stampError
+		})
+		wasSent := deal.Attempts[0].Start < it.At+stampError
+		verdict.Require(Rewinds, has && wasSent || !has && !wasAnswered, "as of %.3f it has %s: %v, after %v", it.At.Seconds(), deal.Receipt, has, deal.Attempts)
+	}
 }
 
 // turn is when a deal took effect, and its place in the order of each of its accounts.

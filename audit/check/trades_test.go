@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -63,5 +64,32 @@ func TestTrades(t *testing.T) {
 		{"what was refused applies", Trades, func(b *books) {
 			b.payment.Reply = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Fate: pb.Fate_FATE_RETRY}}}
 		}},
+	})
+}
+
+// rewound has a payment that was sent at 2 s and answered at 3 s, and a bank that has it as of 4 s.
+type rewound struct{ record.Rewound }
+
+func TestRewinds(t *testing.T) {
+	item := func(n int64) *pb.Item { return &pb.Item{Value: fmt.Append(nil, n)} }
+	applied := &pb.Reply{Response: &pb.Reply_Write{Write: &pb.WriteResponse{Applied: true}}}
+	payment := &record.Attempt{Start: 2 * time.Second, End: 3 * time.Second, Reply: applied}
+	fresh := func() *rewound {
+		it := &rewound{record.Rewound{At: 4 * time.Second}}
+		for _, gold := range []int64{-5, 5} {
+			items := map[string]*pb.Item{record.Gold: item(gold), "r/1": item(1)}
+			it.Accounts = append(it.Accounts, &record.Partition{Last: &record.Snapshot{Items: items}})
+		}
+		return it
+	}
+	undo := func(it *rewound) { it.Accounts[0].Last.Items, it.Accounts[1].Last.Items = nil, nil }
+	judge := func(v *Verdict, it *rewound) {
+		AsOf(v, []*record.Deal{{Accounts: []int{0, 1}, Receipt: "r/1", Attempts: []*record.Attempt{payment}}}, it.Rewound)
+	}
+	plant(t, fresh, judge, []spoiled[rewound]{
+		{"it lacks what was under way", sound, func(it *rewound) { it.At = 2500 * time.Millisecond; undo(it) }},
+		{"it lacks what had been answered", Rewinds, undo},
+		{"it has what was yet to be sent", Rewinds, func(it *rewound) { it.At = time.Second }},
+		{"it has half", Rewinds, func(it *rewound) { it.Accounts[1].Last.Items = nil }},
 	})
 }

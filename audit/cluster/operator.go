@@ -78,8 +78,7 @@ func (l *Layout) note(text string) {
 // Backup runs a command that saves one backup in the folder given by --to, and returns where that
 // is. It is empty if there was nothing to save.
 func (l *Layout) Backup(limit time.Duration, args ...string) (string, error) {
-	folder, err := os.MkdirTemp(l.Folder, "backup-")
-	Must(err)
+	folder := l.NewFolder()
 	if _, err := l.Operate(limit, append(args, "--to", folder)...); err != nil {
 		Must(os.RemoveAll(folder))
 		return "", err

@@ -22,15 +22,17 @@ type recovery struct {
 	zone, keyspace string
 	backups        []string
 	// said is what the last restore printed. It names what an earlier one did, too.
-	said string
+	said     string
+	recorder *cluster.Recorder
 }
 
 // lostZone gives a zone up, for a keyspace of its own whose partitions are moving in and out. The zone
-// then comes back with the old data, from its disks or still in its leaders' memory.
-func (d *Director) lostZone() {
+// then comes back with the old data, from its disks or still in its leaders' memory. If it is followed, it may lose
+// only what came after the time that its recorder last gave.
+func (d *Director) lostZone(followed bool) {
 	zone := d.zone()
 	r := &recovery{Director: d, Loss: record.Loss{Nodes: d.Cluster.Zones[zone]},
-		zone: cluster.ZoneName(zone), keyspace: fmt.Sprint("doomed-", d.Played[d.scene])}
+		zone: cluster.ZoneName(zone), keyspace: fmt.Sprint("doomed-", d.Played["lost-zone"]+d.Played["lost-trail"])}
 	partitions, stop, err := d.Load.Populate(&pb.Keyspace{Name: r.keyspace, FD: 1})
 	if check.Done(d.Verdict, check.LostZone, err); err != nil {
 		return
@@ -38,7 +40,18 @@ func (d *Director) lostZone() {
 	defer stop()
 	d.linger()
 	r.Backup = record.Now()
-	if !d.insist(check.LostZone, func() error { return r.save("backup", "create", r.keyspace) }) {
+	save, folder := func() error { return r.save("backup", "create", r.keyspace) }, ""
+	if followed {
+		folder = d.Cluster.NewFolder()
+		r.recorder = d.Cluster.Follow(r.keyspace, folder)
+		defer r.recorder.Kill()
+		save = func() error {
+			backup, err := cluster.FirstBackup(folder)
+			r.backups = []string{"--from", backup}
+			return err
+		}
+	}
+	if !d.insist(check.LostZone, save) {
 		return
 	}
 	// The zone is well, so this must give nothing up. The histories will tell.
@@ -58,6 +71,9 @@ func (d *Director) lostZone() {
 // loseAndRecover interrupts the first restore, and half the time lets the zone return before the next.
 func (r *recovery) loseAndRecover(recovered func()) {
 	frozen, early := r.RNG.IntN(2) == 0, r.RNG.IntN(2) == 0
+	if r.recorder != nil {
+		r.insist(check.LostZone, r.awaitRecorder)
+	}
 	r.say("nodes %v (frozen: %v, back early: %v)", r.Nodes, frozen, early)
 	if frozen {
 		r.freeze(r.Nodes...)
@@ -90,6 +106,18 @@ func (r *recovery) loseAndRecover(recovered func()) {
 	r.Fenced = <-fenced
 	r.say("fenced everywhere at %.2f, and back at %.2f", r.Fenced.Seconds(), r.Returning.Seconds())
 	r.Dark.End = record.Now()
+}
+
+// awaitRecorder succeeds once the recorder says that it is well past its backup, and takes it at its word.
+func (r *recovery) awaitRecorder() error {
+	until, err := r.recorder.SavedUntil()
+	saved := record.Now() - time.Since(until)
+	if err != nil || saved < r.Backup+5*time.Second {
+		return fmt.Errorf("the recorder has saved all until %v (%v)", until, err)
+	}
+	r.Backup = saved
+	r.say("saved until %.2f", saved.Seconds())
+	return nil
 }
 
 func (r *recovery) bringBack() {

@@ -34,6 +34,12 @@ type Deal struct {
 // Sequel is a key that no trade holds. The deal's caller writes it in one account once the deal has applied.
 func (d *Deal) Sequel() string { return "after/" + d.Receipt }
 
+// Rewound is a bank's accounts, as they were read after a restore as of a moment.
+type Rewound struct {
+	At       time.Duration
+	Accounts []*Partition
+}
+
 // Restored is a partition as it was read after a backup of it had been restored elsewhere.
 type Restored struct {
 	*Snapshot
@@ -45,7 +51,8 @@ type Restored struct {
 type Loss struct {
 	// Nodes is the zone's.
 	Nodes []int
-	// Backup is when the backup began, and Dark is from the zone's end until its return was complete.
+	// Backup is when the backup began, or until when a recorder said that it had saved everything.
+	// Dark is from the zone's end until its return was complete.
 	Backup time.Duration
 	Dark   Span
 	// Recovered is when the command had finished, and Returning is when the zone was started again.
