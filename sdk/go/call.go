@@ -102,6 +102,8 @@ type operation struct {
 	timeout  time.Duration
 	// Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate.
 	isPatient bool
+	// Takes the replies that come before the last, under the dispatcher's lock. It may be nil.
+	push func(*pb.Reply)
 }
 
 type result struct {
@@ -115,17 +117,17 @@ func (p Partition) call(ctx context.Context, kind kind, id RequestID, request *p
 }
 
 func (p Partition) callWith(ctx context.Context, kind kind, id RequestID, encode encoder) (*pb.Reply, error) {
-	return p.run(ctx, kind, id, 0, encode)
+	return p.run(ctx, kind, id, 0, encode, nil)
 }
 
 // callPatiently makes a call whose timeout does not count a slow link or the wait for a token's rate.
 // The context still ends it.
 func (p Partition) callPatiently(ctx context.Context, kind kind, timeout time.Duration, request *pb.Call) (*pb.Reply, error) {
-	return p.run(ctx, kind, "", timeout, func(buffer []byte) ([]byte, error) { return encodeMessage(buffer, request) })
+	return p.run(ctx, kind, "", timeout, func(buffer []byte) ([]byte, error) { return encodeMessage(buffer, request) }, nil)
 }
 
 // run makes any call. It is patient if it is given a timeout of its own.
-func (p Partition) run(ctx context.Context, kind kind, id RequestID, timeout time.Duration, encode encoder) (*pb.Reply, error) {
+func (p Partition) run(ctx context.Context, kind kind, id RequestID, timeout time.Duration, encode encoder, push func(*pb.Reply)) (*pb.Reply, error) {
 	d := p.client.dispatcher
 	c := p.client.spareCalls.Get().(*call)
 	defer p.client.spareCalls.Put(c)
@@ -142,7 +144,7 @@ func (p Partition) run(ctx context.Context, kind kind, id RequestID, timeout tim
 	if timeout != 0 || !limited {
 		deadline = now.Add(cmp.Or(timeout, p.client.timeout))
 	}
-	c.operation = operation{kind, encoded, id, p.keyspace, d.leaders.hash(p), deadline, deadline.Sub(now), timeout != 0}
+	c.operation = operation{kind, encoded, id, p.keyspace, d.leaders.hash(p), deadline, deadline.Sub(now), timeout != 0, push}
 	if err := ctx.Err(); err != nil || c.timeout <= 0 {
 		return nil, c.failure(timeIsUp(), cmp.Or(err, context.DeadlineExceeded))
 	}

@@ -57,7 +57,7 @@ type step struct {
 	MaxWait                        *uint32 `json:"max_wait_ms"`
 	MinTime                        *uint32 `json:"min_time_ms"`
 	Calls                          uint64
-	Placement                      bool
+	Placement, More                bool
 }
 
 type scriptedError struct{ pb.Error }
@@ -289,7 +289,7 @@ func (w *world) reply(s step) {
 	}
 	for _, call := range w.calls[s.Call] {
 		a := call.attempts[cmp.Or(s.Attempt, len(call.attempts))-1]
-		a.node.say(false, &pb.Reply{Tag: a.call.Tag, Response: reply.Response, Successor: s.Successor})
+		a.node.say(false, &pb.Reply{Tag: a.call.Tag, Response: reply.Response, Successor: s.Successor, More: s.More})
 	}
 }
 

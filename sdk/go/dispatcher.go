@@ -407,6 +407,12 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 		d.leaders.set(c.hash, *leader, *cmp.Or(reply.Successor, leader))
 		d.routes.noteLeader(*leader)
 	}
+	if reply.More {
+		if c.push != nil {
+			c.push(reply)
+		}
+		return
+	}
 	if reply.Response != nil && reply.GetError() == nil {
 		// It may answer an earlier attempt: they all have one request ID, and so one result.
 		d.budget.earn(c.wasRetried && c.place == sent && reply.Tag == c.tag())

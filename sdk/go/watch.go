@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 
 const (
 	// Longer than a node holds a step that has no changes.
-	stepTimeout      = 8 * time.Second
+	stepTimeout = 8 * time.Second
+	// The most replies of one step.
+	stepCredit       = 1024
 	stepPause        = 200 * time.Millisecond
 	snapshotPageSize = 1000
 	// A mirror ends once this many snapshots in a row could not keep up with the partition's changes.
@@ -82,13 +85,77 @@ func (p Partition) WatchAfter(ctx context.Context, prefix string, version uint64
 func (p Partition) watch(ctx context.Context, prefix string, start *uint64) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		for after := start; ; {
-			update, err := p.changes(ctx, stepTimeout, prefix, after)
-			if err == nil {
-				after = &update.Through
-			} else if err = waitOut(ctx, err); err == nil {
-				continue
+			began := after
+			for update, err := range p.step(ctx, prefix, after) {
+				if err != nil {
+					// A refusal may not hold for the version that it has reached since.
+					if errors.Is(err, ErrRefused) && began != nil && *began < *after {
+						break
+					}
+					if err = waitOut(ctx, err); err != nil {
+						yield(Update{}, err)
+						return
+					}
+					break
+				}
+				if after != nil {
+					// Each attempt at a step begins where the first did.
+					wasMark := len(update.Changes) == 0
+					update.Changes = slices.DeleteFunc(update.Changes, func(it Change) bool { return it.Version <= *after })
+					if update.Through = max(update.Through, *after); !wasMark && len(update.Changes) == 0 {
+						after = &update.Through
+						continue
+					}
+				}
+				if after = &update.Through; !yield(update, nil) {
+					return
+				}
 			}
-			if !yield(update, err) || err != nil {
+		}
+	}
+}
+
+// step gives the replies of one step as a node pushes them. Its credit bounds those that wait for the loop.
+func (p Partition) step(ctx context.Context, prefix string, after *uint64) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var mu sync.Mutex
+		var pushed []*pb.Reply
+		wake, done := make(chan struct{}, 1), make(chan result, 1)
+		push := func(reply *pb.Reply) {
+			mu.Lock()
+			defer mu.Unlock()
+			if pushed = append(pushed, reply); len(wake) == 0 {
+				wake <- struct{}{}
+			}
+		}
+		watch := &pb.WatchRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Prefix: []byte(prefix), After: after, Credit: stepCredit}
+		encode := func(buffer []byte) ([]byte, error) {
+			return encodeMessage(buffer, &pb.Call{Request: &pb.Call_Watch{Watch: watch}})
+		}
+		go func() {
+			reply, err := p.run(ctx, kindWatch, "", stepTimeout, encode, push)
+			done <- result{reply, err}
+		}()
+		for {
+			var last *result
+			select {
+			case <-wake:
+			case ended := <-done:
+				last = &ended
+			}
+			mu.Lock()
+			replies := pushed
+			pushed = nil
+			mu.Unlock()
+			for _, reply := range replies {
+				if !yield(updateFrom(reply, 0), nil) {
+					return
+				}
+			}
+			if last != nil {
+				yield(updateFrom(last.reply, 0), last.err)
 				return
 			}
 		}
@@ -112,7 +179,11 @@ func (p Partition) changes(ctx context.Context, timeout time.Duration, prefix st
 	if err != nil {
 		return Update{}, err
 	}
-	update := Update{Through: max(reply.GetWatch().GetThrough(), watch.GetAfter())}
+	return updateFrom(reply, watch.GetAfter()), nil
+}
+
+func updateFrom(reply *pb.Reply, after uint64) Update {
+	update := Update{Through: max(reply.GetWatch().GetThrough(), after)}
 	for _, change := range reply.GetWatch().GetChanges() {
 		edits := make([]Edit, len(change.Edits))
 		for i, edit := range change.Edits {
@@ -120,7 +191,7 @@ func (p Partition) changes(ctx context.Context, timeout time.Duration, prefix st
 		}
 		update.Changes = append(update.Changes, Change{change.Version, edits})
 	}
-	return update, nil
+	return update
 }
 
 func editFrom(edit *pb.Edit) Edit {

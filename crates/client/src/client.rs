@@ -11,7 +11,7 @@ use edgeward_api::{
     Topology, call, reply,
 };
 
-use crate::dispatch::{Observer, Pending, Tracer};
+use crate::dispatch::{Observer, Pending, Replies, Tracer};
 use crate::tasks::Tasks;
 use crate::{Builder, ClusterClient, Footprint, Partition, Stats, Trace, repeat};
 
@@ -83,6 +83,21 @@ impl Client {
         done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
     ) {
         self.start_call(request, timeout, false, done);
+    }
+
+    /// Starts a step of a watch, and gives all its replies. The last closes the channel.
+    pub(crate) fn start_step(
+        &self,
+        step: edgeward_api::WatchRequest,
+        timeout: Duration,
+    ) -> Replies {
+        let (pushes, replies) = tokio::sync::mpsc::unbounded_channel();
+        let (now, last) = (Instant::now(), pushes.clone());
+        let done = Box::new(move |result| drop(last.send(result)));
+        let mut call = Pending::new(call::Request::Watch(step), now, timeout, done);
+        call.push_to(pushes);
+        self.tasks.shared.start(now, call);
+        replies
     }
 
     /// A patient call's timeout does not count a slow link, or the wait for a token's rate.

@@ -11,6 +11,7 @@ use edgeward_api::call::Request;
 use edgeward_api::{self as api, Error, Location, Reason, RequestId, WriteResponse, reply};
 use tokio::sync::oneshot;
 
+use crate::dispatch::Replies;
 use crate::transaction::millis;
 use crate::{Client, Transaction, repeat};
 
@@ -161,6 +162,18 @@ impl Partition {
     /// One step of a [watch](Self::watch), which ends at its timeout like any other call.
     pub fn changes(&self, prefix: Bytes, after: Option<u64>) -> Operation<api::WatchResponse> {
         operation!(self, Watch, WatchRequest { prefix, after })
+    }
+
+    /// One step of a watch, with the most replies that a node may push.
+    pub(crate) fn start_step(
+        &self,
+        prefix: Bytes,
+        after: Option<u64>,
+        (credit, timeout): (u32, Duration),
+    ) -> Replies {
+        let (keyspace, partition) = (self.keyspace.clone(), self.name.clone());
+        let step = api::WatchRequest { keyspace, partition, prefix, after, credit };
+        self.client.start_step(step, timeout)
     }
 }
 

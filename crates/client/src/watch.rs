@@ -7,10 +7,13 @@ use bytes::Bytes;
 use edgeward_api::{Change, Error, Fate, ScanResponse, WatchResponse, edit};
 use rand::Rng;
 
-use crate::{Partition, Pending, Scan};
+use crate::dispatch::Replies;
+use crate::{Partition, Scan};
 
 /// Longer than a node holds a step that has no changes.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(8);
+/// The most replies of one step.
+const CREDIT: u32 = 1024;
 const PAUSE: Duration = Duration::from_millis(200);
 const PAGE_KEYS: u32 = 1000;
 
@@ -23,7 +26,8 @@ pub struct Watch {
     partition: Partition,
     prefix: Bytes,
     through: Option<u64>,
-    step: Option<Pending<WatchResponse>>,
+    /// The step under way, and the version at which it began.
+    step: Option<(Replies, Option<u64>)>,
 }
 
 /// The keys with a prefix, as they were at one version.
@@ -117,18 +121,33 @@ impl Watch {
     /// safe to cancel. After [`crate::Reason::ChangesGone`], call [`Self::restart`].
     pub async fn next(&mut self) -> Result<WatchResponse, Error> {
         loop {
-            let step = self.step.get_or_insert_with(|| {
-                let step = self.partition.changes(self.prefix.clone(), self.through);
-                step.timeout(STEP_TIMEOUT).into_future()
+            let (replies, began) = self.step.get_or_insert_with(|| {
+                (
+                    self.partition.start_step(
+                        self.prefix.clone(),
+                        self.through,
+                        (CREDIT, STEP_TIMEOUT),
+                    ),
+                    self.through,
+                )
             });
-            let result = step.await;
-            self.step = None;
-            match result {
+            let Some(result) = replies.recv().await else {
+                self.step = None;
+                continue;
+            };
+            match result.and_then(WatchResponse::try_from) {
                 Ok(mut response) => {
+                    // Each attempt at a step begins where the first did.
+                    let was_mark = response.changes.is_empty();
+                    response.changes.retain(|it| Some(it.version) > self.through);
                     self.through = self.through.max(Some(response.through));
                     response.through = self.through.unwrap_or_default();
-                    return Ok(response);
+                    if was_mark || !response.changes.is_empty() {
+                        return Ok(response);
+                    }
                 }
+                // That may not hold for the version that it has reached since.
+                Err(error) if error.fate() == Fate::Refused && *began != self.through => {}
                 Err(error) if error.fate() == Fate::Refused => return Err(error),
                 Err(_) => pause().await,
             }

@@ -1,6 +1,6 @@
 //! A node's one memory budget, and the share of it that each use gets.
 //!
-//! The shares add up to 51 of 64 parts. The rest is for the table of partitions, the state engine,
+//! The shares add up to 52 of 64 parts. The rest is for the table of partitions, the state engine,
 //! each connection's buffers, the copies that are made on the way to the disk, and what the allocator has yet to give back.
 
 /// How much memory a node may use. Every limit on bytes in memory is derived from it.
@@ -99,6 +99,11 @@ impl MemoryBudget {
     /// For all the replies that clients have not read.
     pub fn unread_replies(self) -> usize {
         self.parts(4)
+    }
+
+    /// For the changes that the node keeps for its clients' watches.
+    pub fn recent_changes(self) -> usize {
+        self.parts(1)
     }
 
     /// For each of the three queues in which peers' messages wait: for the node's turn, for the

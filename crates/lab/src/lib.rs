@@ -11,6 +11,7 @@ mod bins;
 mod breakdown;
 mod climb;
 mod clock;
+mod crowd;
 mod exchange;
 mod experiment;
 mod load;

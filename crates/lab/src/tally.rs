@@ -39,6 +39,8 @@ pub(crate) enum Measure {
     Sync,
     Turn,
     Watch,
+    /// From the first loss of a player's stream until a player has another.
+    Reconnect,
     /// From the call of a write until a feed's consumer has it.
     FeedLag,
     /// By the outage's place in the plan.
@@ -175,6 +177,9 @@ pub(crate) enum Worst {
     SettledElectionZones,
     SettledLocalElectionZones,
     SetUpUs,
+    /// The size of the crowd, and what each of them adds to its node's memory.
+    Players,
+    RssBytesPerPlayer,
     /// The CPU that a node of one machine took in a second, on average, before the load.
     IdleCpuUs,
     ClockErrorUs,

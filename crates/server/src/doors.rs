@@ -17,12 +17,17 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const MOST_THREADS: usize = 4;
+/// On a core that it shares with the node's thread, one of these gets a quarter of the time.
+const NICENESS: i32 = 5;
 
 /// It leaves the node a core, if there are two.
 pub(crate) fn runtime() -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = (cores - 1).clamp(1, MOST_THREADS);
-    Builder::new_multi_thread().worker_threads(threads).thread_name("doors").enable_all().build()
+    let mut runtime = Builder::new_multi_thread();
+    runtime.worker_threads(threads).thread_name("doors").enable_all();
+    // On Linux this holds for the one thread.
+    runtime.on_thread_start(|| _ = rustix::process::nice(NICENESS)).build()
 }
 
 /// Where one connection runs. By default it has nowhere to move to.

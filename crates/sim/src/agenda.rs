@@ -32,6 +32,8 @@ pub(crate) enum Event {
     /// A consumer asks a node for more.
     Poll(usize),
     GiveUpPoll(Ticket),
+    /// A watcher that shares a node's subscription has room for more.
+    Push(usize),
 }
 
 /// A frame on its way.

@@ -178,6 +178,7 @@ impl Cluster {
                 Ok(())
             }
             Event::Attempt(call) => self.attempt(call),
+            Event::Push(watcher) => self.push(watcher),
             Event::Poll(lane) => self.poll(lane),
             Event::GiveUpPoll(ticket) => self.give_up_poll(ticket),
         }

@@ -122,7 +122,7 @@ impl Plan {
     /// From this seed on, most have feeds. Before it, one in five has.
     pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
 
-    /// From this seed on, some reads may be old, and some names have homes.
+    /// From this seed on, some reads may be old, some names have homes, and most have pushed watches.
     pub const FIRST_SEED_WITH_RECENT_READS: u64 = 600_000_000;
 
     /// The share of the seeds that make limits smaller.
@@ -243,6 +243,11 @@ impl Plan {
     /// Whether its clients send one request ID with several requests.
     pub(crate) fn reuses_ids(&self) -> bool {
         self.seed >= Self::FIRST_SEED_WITH_REUSED_IDS && self.first_level() >= Level::FOURTH
+    }
+
+    /// Whether some watchers share their nodes' subscriptions.
+    pub(crate) fn has_pushes(&self) -> bool {
+        self.seed >= Self::FIRST_SEED_WITH_RECENT_READS && !self.seed.is_multiple_of(3)
     }
 
     /// The lowest level at which its clients trade.

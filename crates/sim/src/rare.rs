@@ -80,6 +80,7 @@ rare! {
     ProposedTwice: "one request was committed in two slots",
     UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",
     WatchChangedLeader: "a watch went on under another leader",
+    Pushed: "a watcher was pushed changes from its node's subscription",
     WatchedExpiry: "a watcher saw an expiry",
     Traded: "a trade applied",
     TradedInLine: "a part of a trade applied while another was behind it in a line",

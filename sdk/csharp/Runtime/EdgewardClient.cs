@@ -102,6 +102,9 @@ namespace Edgeward
         /// <summary>Names a partition, without asking any node. Its first write creates it.</summary>
         public Partition GetPartition(string keyspace, Bytes name) => new Partition(this, new Route(keyspace, name.ToArray()), _timeout);
 
+        /// <summary>Mirrors the keys with a prefix in the partitions that <see cref="Mirrors.Set"/> names.</summary>
+        public Mirrors MirrorMany(string keyspace, Bytes prefix = default) => new Mirrors(name => GetPartition(keyspace, name), prefix);
+
         /// <summary>
         /// Runs a transaction in each of up to 32 partitions, all or none, as if at one moment. The answer counts
         /// conditions and lists results through all the parts in order, and has no version.

@@ -231,8 +231,14 @@ namespace Edgeward
 
         internal Task<Update> WatchStepAsync(Bytes prefix, long? after, CancellationToken cancellationToken) =>
             CallAsync(
-                RequestType.Watch, WatchRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, prefix, after),
+                RequestType.Watch, WatchRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, prefix, after, 0),
                 null, Responses.Update, cancellationToken, isPatient: true);
+
+        /// <summary>A step with up to <paramref name="credit"/> replies. The task gives the last.</summary>
+        internal Task<Update> WatchStepAsync(Bytes prefix, long? after, int credit, Action<Update> onPush) =>
+            Client.Session.CallAsync(
+                RequestType.Watch, _route, WatchRequestMessage.Encode(Session.BeginRequest(), Keyspace, Name, prefix, after, credit),
+                null, _timeout, Responses.Update, CancellationToken.None, isPatient: true, onPush: reply => onPush(Responses.Update(reply)));
 
         private Task<Page> PageAsync(Bounds bounds, KeyRange range, int limit, bool reverse, bool isPatient, CancellationToken cancellationToken)
         {

@@ -56,7 +56,7 @@ namespace Edgeward.Tests
                     world.Run(step["ms"].Integer);
                     Expect(world.Take(call), step);
                     break;
-                case "reply": world.Reply(call, Optional(step["leader"]), step["error"], (int)step["attempt"].Integer); break;
+                case "reply": world.Reply(call, Optional(step["leader"]), step["error"], (int)step["attempt"].Integer, more: step["more"].Boolean); break;
                 case "set": nodes.ForEach(node => node.Set(step)); break;
                 case "close": nodes.FindAll(node => node.IsOpen).ForEach(node => node.Close(step["error"])); break;
                 case "outcome":

@@ -21,6 +21,7 @@ namespace Edgeward.Tests
             suite.TestAsync("live: large values pass, and huge ones are refused", () => SizesAsync(fresh()));
             suite.TestAsync("live: a request ID applies once, and has an outcome", () => RequestIdsAsync(fresh()));
             suite.TestAsync("live: a watch sees expiry, through a cancellation and a move", () => WatchAsync(fresh()));
+            suite.TestAsync("live: mirrors follow a changing set, and a refusal ends only one", () => MirrorsAsync(client.Value, fresh(), fresh()));
             suite.TestAsync("live: a partition can be created, pinned and unpinned", () => PlacementAsync(fresh()));
             suite.TestAsync("live: an issued name is given once, and finishes", () => IssueAsync(client.Value, fresh()));
             suite.TestAsync("live: a transfer says why it did not finish", () => TransfersAsync(fresh(), fresh()));
@@ -51,6 +52,29 @@ namespace Edgeward.Tests
             Assert.True(await partition.DeleteAsync("n") && !await partition.DeleteAsync("n"));
             Lookup lookup = await partition.LookUpAsync(binary);
             Assert.Equal("3 1", $"{lookup.Version} {lookup.Item.Version}");
+        }
+
+        private static async Task MirrorsAsync(EdgewardClient client, Partition one, Partition two)
+        {
+            Mirrors mirrors = client.MirrorMany("local", "a");
+            Func<Bytes[], Task<string>> told = async names =>
+            {
+                mirrors.Set(names);
+                Mirrored news = await mirrors.NextAsync();
+                return $"{Array.IndexOf(names, news.Partition)} {news.Snapshot?.Items.Count}{news.Error?.Reason}";
+            };
+            await one.PutAsync("a1", "");
+            Assert.Equal("0 1", await told(new[] { one.Name }));
+            Assert.Equal("1 0", await told(new[] { one.Name, two.Name }));
+            Assert.Equal("2 BadName", await told(new[] { one.Name, two.Name, (Bytes)"" }));
+            await one.PutAsync("a2", "");
+            await two.PutAsync("b", "");
+            await two.PutAsync("a", "");
+            Assert.Equal("0 1", await told(new[] { two.Name }));
+            Assert.Equal("0 2", await told(new[] { one.Name, two.Name }));
+            Task<Mirrored> waiting = mirrors.NextAsync();
+            mirrors.Dispose();
+            Assert.True(await waiting == null);
         }
 
         private static T Reusing<T>(Func<Bytes, T> call)

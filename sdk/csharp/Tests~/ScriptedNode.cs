@@ -134,7 +134,7 @@ namespace Edgeward.Tests
             Say(new ProtoWriter().Boolean(4, wasSilent));
         }
 
-        public void Reply(Attempt attempt, long? leader, Json error, long? successor = null)
+        public void Reply(Attempt attempt, long? leader, Json error, long? successor = null, bool more = false)
         {
             var response = new ProtoWriter();
             if (error.IsNull)
@@ -147,7 +147,7 @@ namespace Edgeward.Tests
                 response.Integer(4, error["leader"].IsNull ? leader : error["leader"].Integer).Integer(6, error["retry_after_ms"].Integer);
             }
             ProtoWriter reply = new ProtoWriter().Integer(1, attempt.Tag).Blob(error.IsNull ? attempt.ResponseField : 2, (Bytes)response.ToArray());
-            Say(new ProtoWriter().Blob(1, (Bytes)reply.Integer(14, successor).ToArray()));
+            Say(new ProtoWriter().Blob(1, (Bytes)reply.Integer(14, successor).Integer(16, more ? 1 : 0).ToArray()));
         }
 
         public void Read()

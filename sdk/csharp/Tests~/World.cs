@@ -117,13 +117,13 @@ namespace Edgeward.Tests
         }
 
         /// <summary>Answers one attempt at every call of this name: the one with this number, or else the last.</summary>
-        public void Reply(string name, long? leader = null, Json error = default, int number = 0, long? successor = null)
+        public void Reply(string name, long? leader = null, Json error = default, int number = 0, long? successor = null, bool more = false)
         {
             Turn();
             foreach (var attempts in _attempts.Where(attempt => attempt.Name == name).GroupBy(attempt => attempt.Label).ToList())
             {
                 Attempt chosen = number == 0 ? attempts.Last() : attempts.ElementAt(number - 1);
-                Nodes[chosen.Node].Reply(chosen, leader, error, successor);
+                Nodes[chosen.Node].Reply(chosen, leader, error, successor, more);
             }
         }
 

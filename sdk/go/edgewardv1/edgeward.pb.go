@@ -2496,7 +2496,10 @@ type WatchRequest struct {
 	Prefix []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Changes after this version. If absent, the first response is a progress mark with the present
 	// version. If those changes are no longer kept, the error is `REASON_CHANGES_GONE`.
-	After         *uint64 `protobuf:"varint,4,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	After *uint64 `protobuf:"varint,4,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// Only on a stream, and with `after`: the step may have up to so many replies, which the node pushes
+	// as changes come. All but the last say `more`.
+	Credit        uint32 `protobuf:"varint,5,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2555,6 +2558,13 @@ func (x *WatchRequest) GetPrefix() []byte {
 func (x *WatchRequest) GetAfter() uint64 {
 	if x != nil && x.After != nil {
 		return *x.After
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
 	}
 	return 0
 }
@@ -4547,7 +4557,9 @@ type Reply struct {
 	// It is empty if the call was refused on arrival, or if the node was too far behind to take it.
 	Trace []*Span `protobuf:"bytes,15,rep,name=trace,proto3" json:"trace,omitempty"`
 	// The node that would lead the partition next, if the response's `leader` failed.
-	Successor     *uint32 `protobuf:"varint,14,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	Successor *uint32 `protobuf:"varint,14,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	// The call goes on, and will have another reply: see `WatchRequest.credit`.
+	More          bool `protobuf:"varint,16,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4698,6 +4710,13 @@ func (x *Reply) GetSuccessor() uint32 {
 		return *x.Successor
 	}
 	return 0
+}
+
+func (x *Reply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type isReply_Response interface {
@@ -5897,12 +5916,13 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fDeletedRange\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04moreB\x06\n" +
-	"\x04kind\"\x85\x01\n" +
+	"\x04kind\"\x9d\x01\n" +
 	"\fWatchRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x19\n" +
-	"\x05after\x18\x04 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x05after\x18\x04 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x16\n" +
+	"\x06credit\x18\x05 \x01(\rR\x06creditB\b\n" +
 	"\x06_after\"\x80\x01\n" +
 	"\rWatchResponse\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1b\n" +
@@ -6115,7 +6135,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	" \x01(\rR\x10destinationLimit\x12\x12\n" +
 	"\x04part\x18\r \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18\x0e \x01(\fR\blastPart\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x85\x05\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x99\x05\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -6129,7 +6149,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06issued\x18\t \x01(\v2#.edgeward.v1.IssuePartitionResponseH\x00R\x06issued\x12/\n" +
 	"\x04feed\x18\r \x01(\v2\x19.edgeward.v1.FeedResponseH\x00R\x04feed\x12'\n" +
 	"\x05trace\x18\x0f \x03(\v2\x11.edgeward.v1.SpanR\x05trace\x12!\n" +
-	"\tsuccessor\x18\x0e \x01(\rH\x01R\tsuccessor\x88\x01\x01B\n" +
+	"\tsuccessor\x18\x0e \x01(\rH\x01R\tsuccessor\x88\x01\x01\x12\x12\n" +
+	"\x04more\x18\x10 \x01(\bR\x04moreB\n" +
 	"\n" +
 	"\bresponseB\f\n" +
 	"\n" +

@@ -7,11 +7,13 @@ import { routeOf } from "./dispatch/call.js";
 import type { Stats } from "./dispatch/dispatcher.js";
 import { EdgewardError, failWrite, refused } from "./errors.js";
 import { type FeedBatch, type FeedOptions, feed } from "./feed.js";
-import { Partition } from "./partition.js";
+import { Mirrors } from "./mirrors.js";
+import { Partition, copied } from "./partition.js";
 import type { Session } from "./session.js";
 import type { Topology } from "./topology.js";
 import type { Action, Condition, ResultsOf } from "./transaction.js";
 import type { Applied, WriteOptions, Written } from "./types.js";
+import type { SnapshotOptions } from "./watch.js";
 import * as requests from "./wire/requests.js";
 
 /** What a trade does in one partition. */
@@ -69,6 +71,14 @@ export class Client {
   /** Names a partition, which costs nothing. Its first write creates it. */
   partition(keyspace: string, name: Bytes): Partition {
     return new Partition(this.#session, keyspace, toText(name));
+  }
+
+  /** Mirrors the keys with a prefix in the partitions that {@link Mirrors.set} names. */
+  mirrorMany(keyspace: string, options: Omit<SnapshotOptions, "signal"> = {}): Mirrors {
+    const shared = copied(options);
+    return new Mirrors((name, signal) =>
+      this.partition(keyspace, name).mirror({ ...shared, signal }),
+    );
   }
 
   /**

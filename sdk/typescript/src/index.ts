@@ -5,6 +5,7 @@ export { Client, type IssueOptions, type Issued, type TradePart } from "./client
 export type { Stats } from "./dispatch/dispatcher.js";
 export { EdgewardError, type Fate, type Reason } from "./errors.js";
 export type { FeedBatch, FeedOptions } from "./feed.js";
+export type { Mirrored, Mirrors } from "./mirrors.js";
 export { Partition, type ScanOptions } from "./partition.js";
 export type { ClusterNode, Topology, Zone } from "./topology.js";
 export * from "./transaction.js";

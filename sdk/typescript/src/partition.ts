@@ -261,7 +261,7 @@ export class Partition {
       page: (range, limit, signal) =>
         this.#call<"scan">("read", requests.scan(this, range, limit), { signal, isPatient: true }),
       step: (prefix, after, options) =>
-        this.#call<"watch">("watch", requests.watch(this, prefix, after), options),
+        this.#call<"watch">("watch", requests.watch(this, prefix, after, options.credit), options),
       pause: (ms, signal) => this.#session.pause(ms, signal),
     };
   }
@@ -284,8 +284,10 @@ type StepOptions = ScanOptions & watches.WatchOptions & transfers.TransferOption
 /**
  * For a call of several steps, whose caller may change the object or its arrays meanwhile. Each option
  * is read by name, since a spread would miss a getter of its class.
+ *
+ * @internal
  */
-function copied(options: StepOptions): Record<keyof StepOptions, unknown> & StepOptions {
+export function copied(options: StepOptions): Record<keyof StepOptions, unknown> & StepOptions {
   const copy = (bytes?: Bytes) => (bytes instanceof Uint8Array ? toText(bytes) : bytes);
   const { prefix, start, end, as, reverse, limit, after, signal, timeoutMs, onTrace } = options;
   const keys = { prefix: copy(prefix), start: copy(start), end: copy(end), as: copy(as) };

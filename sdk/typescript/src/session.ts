@@ -45,7 +45,10 @@ export interface ConnectOptions {
 }
 
 /** @internal */
-export type Options = CallOptions & { isPatient?: boolean };
+export type Options = CallOptions & {
+  isPatient?: boolean;
+  onPush?(update: Responses["watch"]): void;
+};
 
 /** @internal */
 export class Session {
@@ -126,7 +129,13 @@ export class Session {
     kind: Kind,
     route: Route,
     request: Request,
-    { signal, timeoutMs = this.timeoutMs, onTrace, isPatient = kind === "watch" }: Options = {},
+    {
+      signal,
+      timeoutMs = this.timeoutMs,
+      onTrace,
+      onPush,
+      isPatient = kind === "watch",
+    }: Options = {},
     requestId?: string,
   ): Promise<Responses[Name]> {
     return new Promise((resolve, reject) => {
@@ -140,6 +149,7 @@ export class Session {
         timeoutMs,
         isPatient,
         onTrace,
+        onPush,
         resolve,
         reject,
       };

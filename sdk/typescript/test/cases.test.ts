@@ -17,7 +17,7 @@ interface Steps {
   learn: { leader: number; successor?: number; partition?: string };
   wait: { ms: number };
   expect: { ms: number; call: string; attempts: Bounds; at?: number[]; timeout_ms?: Bounds };
-  reply: { call: string; attempt?: number; leader?: number; error?: Failure };
+  reply: { call: string; attempt?: number; leader?: number; error?: Failure; more?: boolean };
   set: { nodes: number[]; silent?: boolean; room?: number; refuse?: Partial<Failure> };
   close: { nodes: number[]; error?: Failure };
   outcome: { call: string; state: string; error?: Failure; placement?: boolean };
@@ -42,8 +42,8 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
       assert(isWithin(timeoutMs, timeout_ms ?? [1, Infinity]), `one had ${timeoutMs} ms`);
     }
   },
-  reply(world, { call, attempt, leader, error }) {
-    world.reply(call, error ? { error } : { write: { leader } }, attempt);
+  reply(world, { call, attempt, leader, error, more }) {
+    world.reply(call, error ? { error } : { write: { leader }, more }, attempt);
   },
   set(world, { nodes, silent, room, refuse, ...advice }) {
     for (const node of nodes.map((id) => world.node(id))) {

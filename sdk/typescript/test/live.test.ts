@@ -288,6 +288,28 @@ test("a clock that is ahead fails a write, and `now` mends that", async (t) => {
   assert.equal(await partition.add("n", 1), 1n);
 });
 
+test("mirrors follow a changing set of partitions, and a refusal ends only one", async () => {
+  const mirrors = client.mirrorMany("local", { prefix: "a" });
+  const news = mirrors[Symbol.asyncIterator]();
+  const told = async (...names: string[]) => {
+    mirrors.set(names);
+    const { partition, snapshot, error } = await next(news);
+    return `${partition} ${snapshot?.items.size ?? error!.reason}`;
+  };
+  await local("cell/1").put("a1", "");
+  assert.equal(await told("cell/1"), "cell/1 1");
+  assert.equal(await told("cell/1", "cell/2"), "cell/2 0");
+  assert.equal(await told("cell/1", "cell/2", ""), " bad_name");
+  await local("cell/1").put("a2", "");
+  await local("cell/2").put("b", "");
+  await local("cell/2").put("a", "");
+  assert.equal(await told("cell/2"), "cell/2 1");
+  assert.equal(await told("cell/1", "cell/2"), "cell/1 2");
+  const waiting = news.next();
+  mirrors.close();
+  assert((await waiting).done);
+});
+
 test("a watch and a mirror see puts, expiries and the partition's end, until aborted", async () => {
   const [partition, controller] = [local("watched"), new AbortController()];
   const { signal } = controller;

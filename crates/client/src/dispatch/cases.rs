@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use edgeward_api::{Error, Fate, Reason, ReplyBatch, Topology, reply, topology};
+use edgeward_api::{Error, Fate, Reason, Reply, ReplyBatch, Topology, reply, topology};
 use serde::Deserialize;
 
 use super::world::{World, success};
@@ -66,6 +66,8 @@ enum Step {
         attempt: Option<usize>,
         leader: Option<u32>,
         error: Option<Failure>,
+        #[serde(default)]
+        more: bool,
     },
     Set(Settings),
     Close {
@@ -181,9 +183,10 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
         }
         Step::Wait { ms } => world.run(*ms),
         Step::Expect(expectation) => expect(world, expectation)?,
-        Step::Reply { call, attempt, leader, error } => {
+        Step::Reply { call, attempt, leader, error, more } => {
             let error = error.as_ref().map(|it| reply::Response::Error(it.error().unwrap()));
-            world.reply(call, *attempt, &error.unwrap_or(success(*leader)));
+            let response = error.or(Some(success(*leader)));
+            world.reply_with(call, *attempt, &Reply { response, more: *more, ..Reply::default() });
         }
         Step::Set(settings) => set(world, settings),
         Step::Close { nodes, error } => {

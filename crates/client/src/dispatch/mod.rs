@@ -41,6 +41,7 @@ pub use self::links::{LinkId, Order};
 pub use self::mistake::Mistake;
 use self::mistake::Planted;
 pub use self::outbox::FRAME_HEADER_BYTES;
+pub(crate) use self::pending::Replies;
 use self::pending::{Finished, Kind, Place, no_room};
 pub use self::pending::{Pending, went_unanswered};
 use self::stream::{Held, Standing, Stream};
@@ -422,6 +423,7 @@ impl Dispatcher {
         match response {
             reply::Response::Error(error) if is_awaited => self.on_error(now, id, node, error),
             reply::Response::Error(error) => call.on_error(error),
+            response if reply.more => call.push(response),
             // Even from an earlier attempt: they all have one request ID, and so one result.
             response => {
                 self.budget.on_success(is_awaited && call.was_retried());

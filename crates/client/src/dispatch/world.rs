@@ -133,12 +133,21 @@ impl World {
 
     /// Answers one attempt at every call of this name: the last, or that with this number.
     pub(super) fn reply(&mut self, name: &str, attempt: Option<usize>, response: &reply::Response) {
+        self.reply_with(
+            name,
+            attempt,
+            &Reply { response: Some(response.clone()), ..Reply::default() },
+        );
+    }
+
+    pub(super) fn reply_with(&mut self, name: &str, attempt: Option<usize>, reply: &Reply) {
         let attempt = |call: &Started| {
             let (node, call) = &call.attempts[attempt.unwrap_or(call.attempts.len()) - 1];
             (*node, call.tag)
         };
         for (node, tag) in self.calls[name].iter().map(attempt).collect::<Vec<_>>() {
-            self.answer(node, tag, response.clone());
+            let replies = vec![Reply { tag, ..reply.clone() }];
+            self.say(node, ReplyBatch { replies, ..Default::default() });
         }
     }
 
@@ -150,7 +159,7 @@ impl World {
         self.unexpected.retain(|(other, ..)| *other != name);
         let (node, Call { tag, .. }) = self.calls[&name][0].attempts[0];
         let reply =
-            Reply { tag, response: Some(success(Some(leader))), successor, trace: Vec::new() };
+            Reply { tag, response: Some(success(Some(leader))), successor, ..Reply::default() };
         self.say(node, ReplyBatch { replies: vec![reply], ..Default::default() });
     }
 

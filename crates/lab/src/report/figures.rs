@@ -16,7 +16,7 @@ const S: f64 = 1e6;
 const LATER_S: u32 = 2;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 46] = [
+const QUANTILES: [(&str, Measure, f64, f64); 48] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -50,7 +50,9 @@ const QUANTILES: [(&str, Measure, f64, f64); 46] = [
     ("sync_p99_ms", Measure::Sync, 0.99, MS),
     ("sync_p999_ms", Measure::Sync, 0.999, MS),
     ("turn_p99_ms", Measure::Turn, 0.99, MS),
+    ("watch_p50_ms", Measure::Watch, 0.5, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
+    ("reconnect_p99_s", Measure::Reconnect, 0.99, S),
     ("feed_lag_p50_ms", Measure::FeedLag, 0.5, MS),
     ("feed_lag_p99_ms", Measure::FeedLag, 0.99, MS),
     ("cut_off_write_p99_ms", Measure::CutOffWrite, 0.99, MS),
@@ -65,10 +67,12 @@ const QUANTILES: [(&str, Measure, f64, f64); 46] = [
     ("lab_lateness_p99_ms", Measure::Lateness, 0.99, MS),
 ];
 
-const WORSTS: [(&str, Worst, f64); 7] = [
+const WORSTS: [(&str, Worst, f64); 9] = [
     ("settled_live_intents_max", Worst::SettledLiveIntents, 1.0),
     ("settled_election_zones_max", Worst::SettledElectionZones, 1.0),
     ("settled_local_election_zones_max", Worst::SettledLocalElectionZones, 1.0),
+    ("players", Worst::Players, 1.0),
+    ("rss_kb_per_player", Worst::RssBytesPerPlayer, 1024.0),
     ("set_up_s", Worst::SetUpUs, S),
     ("idle_cpu_percent_per_node", Worst::IdleCpuUs, S / 100.0),
     ("clock_error_ms", Worst::ClockErrorUs, MS),

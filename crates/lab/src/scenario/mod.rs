@@ -1,5 +1,6 @@
 //! A scenario file: what to run, what to do to it, and what to expect.
 
+mod crowd;
 mod fault;
 mod matches;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::crowd::Crowd;
 pub(crate) use self::fault::{Between, Fault, FaultKind, LinkFailure};
 pub(crate) use self::matches::Matches;
 use crate::target::Target;
@@ -35,6 +37,8 @@ pub(crate) struct Scenario {
     pub(crate) moves: Moves,
     /// If present, partitions with issued names come and go, on top of the load.
     pub(crate) matches: Option<Matches>,
+    /// If present, players connect and watch, on top of the load.
+    pub(crate) crowd: Option<Crowd>,
     pub(crate) faults: Vec<Fault>,
     /// If present, the rate is stepped up from `load.writes_per_s` until the cluster falls behind.
     pub(crate) steps: Option<Steps>,
@@ -254,6 +258,10 @@ impl Scenario {
             "a scenario can have one spike, and only of a load"
         );
         self.matches.iter().try_for_each(Matches::validate)?;
+        ensure!(
+            self.crowd.is_none_or(|it| it.players > 0 && self.steps.is_none() && !load.watch),
+            "a crowd needs players, and neither steps nor load.watch"
+        );
         if let Some(steps) = &self.steps {
             ensure!(steps.factor > 1.0 && load.writes_per_s > 0.0, "the steps must rise");
             ensure!(steps.step_s > 0.0, "steps.step_s must be positive");
@@ -289,6 +297,7 @@ impl Default for Scenario {
             load: Load::default(),
             moves: Moves::default(),
             matches: None,
+            crowd: None,
             faults: Vec::new(),
             steps: None,
             targets: BTreeMap::new(),

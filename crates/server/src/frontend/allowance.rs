@@ -61,6 +61,8 @@ struct Table {
 
 struct Account {
     served: Bucket,
+    /// Apart, since other people's writes decide what a watch costs.
+    watched: Bucket,
     intake: Bucket,
     names: Bucket,
     open: [Arc<Semaphore>; 3],
@@ -99,15 +101,15 @@ impl Allowances {
         let mut table = self.0.lock().expect("no holder panics");
         if table.accounts.len() >= table.sweep_at {
             table.accounts.retain(|_, it| {
-                let buckets = [&it.served, &it.intake, &it.names];
+                let buckets = [&it.served, &it.watched, &it.intake, &it.names];
                 Arc::strong_count(it) > 1 || buckets.iter().any(|bucket| bucket.owes(now_us))
             });
             table.sweep_at = MIN_SWEEP.max(2 * table.accounts.len());
         }
         let account = table.accounts.entry((key_id.into(), subject.into())).or_insert_with(|| {
             let open = Resource::ALL.map(|it| Arc::new(Semaphore::new(it.limit().0)));
-            let (served, intake, names, buffered_bytes) = Default::default();
-            Arc::new(Account { served, intake, names, open, buffered_bytes })
+            let (served, watched, intake, names, buffered_bytes) = Default::default();
+            Arc::new(Account { served, watched, intake, names, open, buffered_bytes })
         });
         Allowance { account: account.clone(), rate: rate.into(), spending: Arc::default() }
     }
@@ -124,6 +126,19 @@ impl Allowance {
     /// Charges as much for a further part of a request that has been taken.
     pub(super) fn take_more(&self, bytes: usize, now_us: u64) {
         self.charge_bytes(UNIT_BYTES + bytes, now_us);
+    }
+
+    /// Like [`Self::take`], for a step of a watch.
+    pub(super) fn take_step(&self, bytes: usize, now_us: u64) -> Result<(), Error> {
+        self.refuse_for(self.account.watched.wait_us(now_us))?;
+        self.account.watched.charge(UNIT_BYTES + bytes, self.rate, now_us);
+        Ok(())
+    }
+
+    /// Charges for a step's reply. Returns whether another may follow at once.
+    pub(super) fn charge_push(&self, bytes: usize, now_us: u64) -> bool {
+        self.account.watched.charge(bytes, self.rate, now_us);
+        self.account.watched.wait_us(now_us) == 0
     }
 
     /// Charges for the lifetime of a name that is to be issued, or refuses it at no charge.

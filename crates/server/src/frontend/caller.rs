@@ -25,6 +25,7 @@ use super::issuing::{self, Terms};
 use super::keyspaces::{Keyspaces, check_id};
 use super::player::{Cost, Piece, Player};
 use super::quota::{Pool, Room};
+use super::subscriptions::Subscriptions;
 use super::token::Token;
 use super::{feeds, request_ids, requests};
 use crate::handle::payload;
@@ -39,6 +40,7 @@ pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) struct Caller {
     pub(super) handle: NodeHandle,
     pub(super) denials: Arc<Denials>,
+    subscriptions: Arc<Subscriptions>,
     pub(super) connection: Arc<Connection>,
     identity: Identity,
     origin: NodeId,
@@ -73,6 +75,7 @@ impl Caller {
     pub(super) fn new(
         handle: NodeHandle,
         denials: Arc<Denials>,
+        subscriptions: Arc<Subscriptions>,
         connection: Arc<Connection>,
         identity: Identity,
         site: Option<&str>,
@@ -82,6 +85,7 @@ impl Caller {
         let mut caller = Self {
             handle,
             denials,
+            subscriptions,
             connection,
             identity,
             origin,
@@ -131,6 +135,10 @@ impl Caller {
 
     pub(super) fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    pub(super) fn subscriptions(&self) -> &Arc<Subscriptions> {
+        &self.subscriptions
     }
 
     /// Connections take turns in the node's admission queue, and each is known by its address.
@@ -220,7 +228,8 @@ impl Caller {
             }
             request => self.check((request, Piece::First), timeout_ms, keyspaces, catalog)?,
         };
-        let pool = if request.operation.is_long_poll() { Pool::Watches } else { Pool::Calls };
+        let watches = if self.player().is_some() { Pool::PlayersWatches } else { Pool::Watches };
+        let pool = if request.operation.is_long_poll() { watches } else { Pool::Calls };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
         Ok((Admitted { asked, room, issued: issues.then(Arc::default), group }, request))
@@ -356,6 +365,18 @@ impl Caller {
         catalog: &Catalog,
     ) -> reply::Response {
         self.forget(admitted);
+        self.reply(admitted, response, token, catalog)
+    }
+
+    /// Like [`Self::finish`], but the request keeps its room.
+    #[inline]
+    pub(super) fn reply(
+        &self,
+        admitted: &Admitted,
+        response: Response,
+        token: &OnceCell<Result<(), Error>>,
+        catalog: &Catalog,
+    ) -> reply::Response {
         // A request can wait for long, and must not bring news from after a revocation. A change has
         // been made by now, and its caller is told so, unless that would show what keys hold.
         if (!admitted.changes_things() || answers::shows_values(&response))
@@ -390,8 +411,12 @@ impl Caller {
         if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {
             reply = issuing::reply(name, reply);
         }
-        if let Some(allowance) = self.allowance() {
-            allowance.charge_bytes(reply.encoded_len(), now_us());
+        match (self.allowance(), &reply) {
+            (Some(it), reply::Response::Watch(_)) => {
+                _ = it.charge_push(reply.encoded_len(), now_us());
+            }
+            (Some(it), _) => it.charge_bytes(reply.encoded_len(), now_us()),
+            (None, _) => {}
         }
         reply
     }

@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::caller::{Caller, DEFAULT_TIMEOUT, MAX_TIMEOUT};
 use super::denials::qualify;
-use super::framing::{Unused, streamed};
+use super::framing::{Unused, frame, streamed};
 use super::upload::StreamInput;
 use super::{answers, requests, stream};
 
@@ -130,7 +130,7 @@ impl Data for Service {
             futures_util::stream::try_unfold(start, async |(caller, patience, mut watch)| {
                 let response = watch_step(&caller, &watch, patience).await?;
                 watch.after = Some(response.through);
-                Ok(Some((response, (caller, WATCH_PATIENCE, watch))))
+                Ok(Some((frame(&response), (caller, WATCH_PATIENCE, watch))))
             });
         Ok(streamed(steps))
     }

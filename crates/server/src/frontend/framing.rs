@@ -38,22 +38,28 @@ pub(super) struct Messages {
 }
 
 pub(super) fn frame(message: &impl Message) -> Bytes {
-    let size = message.encoded_len();
+    frame_after(&[], message)
+}
+
+/// One message, which begins with fields that are encoded already.
+pub(super) fn frame_after(fields: &[u8], message: &impl Message) -> Bytes {
+    let size = fields.len() + message.encoded_len();
     let mut framed = Vec::with_capacity(PREFIX_BYTES + size);
     framed.put_u8(0);
     framed.put_u32(size.try_into().expect("every message is far smaller"));
+    framed.extend_from_slice(fields);
     message.encode(&mut framed).expect("a vector has room");
     framed.into()
 }
 
-/// The response of a handler that streams. It ends with the first error.
-pub(super) fn streamed<M: Message>(
-    messages: impl Stream<Item = Result<M, Status>> + Send + 'static,
+/// The response of a handler that streams messages, each in its [`frame`]. It ends with the first error.
+pub(super) fn streamed<M>(
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
 ) -> tonic::Response<Unused<M>> {
     let frames = stream::unfold(Some(Box::pin(messages)), async |messages| {
         let mut messages = messages?;
         let status = match messages.next().await {
-            Some(Ok(message)) => return Some((Frame::data(frame(&message)), Some(messages))),
+            Some(Ok(message)) => return Some((Frame::data(message), Some(messages))),
             Some(Err(status)) => status,
             None => Status::ok(""),
         };

@@ -5,6 +5,7 @@
 //! `stream`, `cluster` and `overview` are the gRPC services. `http` only translates JSON into calls to those,
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 //! `websocket` likewise turns a socket into a call of the stream. `cors` comes before all of them.
+//! A stream's watches are pushed their changes from the node's `subscriptions`.
 //!
 //! `intake` and `head` count what a connection holds below all routes, `upload` its messages as they
 //! arrive, and `body_quota` its replies. `quota` refuses what is too much, and `backlog` closes.
@@ -46,10 +47,12 @@ mod revocations;
 mod root;
 mod splitter;
 mod stream;
+mod subscriptions;
 mod tickets;
 mod token;
 mod upload;
 mod websocket;
+mod when_woken;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -90,6 +93,7 @@ use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
 use self::places::Places;
 use self::quota::{Pools, Quota};
+use self::when_woken::WhenWoken;
 use crate::doors::Home;
 use crate::listener::Throttle;
 use crate::metrics::Names;
@@ -173,7 +177,7 @@ impl Frontend {
             .merge(grpc)
             .fallback(refusal::no_such_route);
         let places = Places::new(handle.clone(), max_connections, memory);
-        let gate = Gate::new(handle.clone(), keys, places, is_plaintext);
+        let gate = Gate::new(handle.clone(), keys, places, memory, is_plaintext);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()))
@@ -249,17 +253,22 @@ impl Frontend {
                     .await;
             }
         };
-        let stopped = async {
-            self.handle.stopping().await;
-            tokio::time::sleep(CLOSING_TIME).await;
-        };
+        let cut_off = pin!(async {
+            tokio::select! {
+                biased;
+                () = held_too_much(&connection) => {}
+                () = async {
+                    self.handle.stopping().await;
+                    tokio::time::sleep(CLOSING_TIME).await;
+                } => {}
+                () = connection.outlived_token(&self.handle) => {}
+            }
+        });
         tokio::select! {
             biased;
             // Not gracefully, which would wait for the client to read.
-            () = held_too_much(&connection) => {}
+            () = WhenWoken::new(cut_off) => {}
             () = serving => {}
-            () = stopped => {}
-            () = connection.outlived_token(&self.handle) => {}
         }
     }
 

@@ -31,6 +31,8 @@ pub(super) enum Pool {
     Calls,
     /// Apart, because they wait by design and must not crowd calls out.
     Watches,
+    /// Apart again, so that a crowd leaves servers theirs.
+    PlayersWatches,
     /// Large replies that a client has not read.
     Replies,
     /// The bodies of unary and HTTP requests, from their first part until they are answered.
@@ -44,6 +46,7 @@ impl Pool {
     fn capacity(self, memory: MemoryBudget, is_player: bool) -> usize {
         let bytes = match self {
             Self::Calls | Self::Watches => return 48 << 10,
+            Self::PlayersWatches => return 8 * memory.connections() as usize,
             Self::Replies | Self::Uploads => memory.uploads(),
             Self::Heads => memory.request_heads(),
         };
@@ -53,7 +56,7 @@ impl Pool {
     /// What a connection may hold even if the pool is full.
     fn reserve(self) -> usize {
         match self {
-            Self::Calls | Self::Watches => 0,
+            Self::Calls | Self::Watches | Self::PlayersWatches => 0,
             Self::Replies | Self::Uploads => 8,
             Self::Heads => 56,
         }
@@ -64,7 +67,9 @@ impl Pool {
             Self::Calls | Self::Uploads | Self::Heads => {
                 Error::new(Reason::Overloaded, "too many requests are under way: slow down")
             }
-            Self::Watches => Error::new(Reason::TooManyWatches, "too many watches are open"),
+            Self::Watches | Self::PlayersWatches => {
+                Error::new(Reason::TooManyWatches, "too many watches are open")
+            }
             Self::Replies => {
                 Error::new(Reason::Overloaded, "too many replies are waiting to be read")
             }
@@ -74,9 +79,9 @@ impl Pool {
 
 /// What all connections use of each [`Pool`].
 pub(super) struct Pools {
-    used: [AtomicUsize; 5],
+    used: [AtomicUsize; 6],
     /// How often a connection was refused that held no more than its reserve.
-    shortages: [AtomicUsize; 5],
+    shortages: [AtomicUsize; 6],
     memory: MemoryBudget,
 }
 
@@ -89,9 +94,9 @@ impl Pools {
 /// One connection's use of the pools. Whatever it still holds is freed when it is dropped.
 pub(super) struct Quota {
     all: Arc<Pools>,
-    own: [AtomicUsize; 5],
+    own: [AtomicUsize; 6],
     /// All that it has ever given back.
-    returned: [AtomicUsize; 5],
+    returned: [AtomicUsize; 6],
     is_player: AtomicBool,
 }
 

@@ -194,11 +194,6 @@ impl Batches {
         }
     }
 
-    /// Frees the input of a stream that will read no more.
-    pub(super) fn close(&mut self) {
-        (self.body, self.unread, self.partial) = Default::default();
-    }
-
     /// `None` if it has used up `unread`.
     fn take_message(&mut self) -> Result<Option<Bytes>, Error> {
         let wanted = (PREFIX_BYTES - self.prefix.len()).min(self.unread.len());

@@ -12,6 +12,7 @@ mod http;
 mod overload;
 mod players;
 mod proxies;
+mod pushes;
 mod sdk;
 mod signing_keys;
 mod silence;

@@ -3,6 +3,7 @@
 //! Requests and answers take no time on their way. That gives the history the tightest bounds
 //! there can be; `Harm::Pause` holds them up instead.
 
+mod audiences;
 mod consumers;
 mod recent;
 mod reuse;
@@ -16,6 +17,7 @@ use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response
 use edgeward_store::{Edit, Finding, Read, Rejection, RequestId};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
+use audiences::Audiences;
 pub(crate) use consumers::Consumers;
 use workload::Workload;
 
@@ -28,6 +30,7 @@ use crate::{Cluster, Harm, Plan, Rare, Violation};
 
 pub(crate) struct Clients {
     workload: Workload,
+    audiences: Audiences,
     pub(crate) calls: Vec<Call>,
     /// The call of each unanswered attempt, and when the attempt began.
     attempts: BTreeMap<Ticket, (usize, Micros)>,
@@ -84,9 +87,18 @@ impl Call {
 
 impl Clients {
     pub(crate) fn new(plan: &Plan, topology: &Topology, dice: &mut Dice) -> Self {
-        let (calls, attempts, leaders, writes) = Default::default();
+        let (audiences, calls, attempts, leaders, writes) = Default::default();
         let workload = Workload::new(plan, topology, dice);
-        Self { workload, calls, attempts, tickets: 0, leaders, writes, unrecorded: Address::root() }
+        Self {
+            workload,
+            audiences,
+            calls,
+            attempts,
+            tickets: 0,
+            leaders,
+            writes,
+            unrecorded: Address::root(),
+        }
     }
 
     /// The next partition is a match, which `birth` asks for from `site`.
@@ -258,7 +270,9 @@ impl Cluster {
             Err(failure) if failure.fate() != Fate::Refused => self.retry(number, failure),
             result => {
                 self.meter_answer(number, leader);
-                self.continue_watch(number, &result, leader);
+                if !self.end_step(number, &result) {
+                    self.continue_watch(number, &result, leader);
+                }
                 if let Ok(Answer::Written(_)) = result {
                     self.read_after_write(number);
                 }
@@ -278,7 +292,10 @@ impl Cluster {
             self.clients.leaders.remove(&partition);
         }
         match call.tries_left {
-            0 => call.result = Some(Err(failure)),
+            0 => {
+                call.result = Some(Err(failure.clone()));
+                self.end_step(number, &Err(failure));
+            }
             _ => self.agenda.after(self.dice.scale(5 * MS..=300 * MS), Event::Attempt(number)),
         }
     }

@@ -106,6 +106,10 @@ impl Workload {
         }
     }
 
+    pub(super) fn is_active(&self) -> bool {
+        self.is_active
+    }
+
     pub(super) fn add_match(&mut self, site: SiteId, birth: Operation) {
         self.homes.push(site);
         self.births.push(birth);
@@ -125,6 +129,9 @@ impl Cluster {
             if self.dice.percent(40) {
                 let prefix = self.dice.pick(&[Bytes::new(), key_prefix(0), key_prefix(1)]);
                 let site = draw_site(&self.topology, &mut self.dice);
+                if self.plan.has_pushes() {
+                    self.gather_audience(partition, site, &prefix);
+                }
                 self.watch(partition, site, Operation::FROM_NOW, prefix);
             }
         }

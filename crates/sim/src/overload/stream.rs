@@ -120,7 +120,7 @@ impl Stream {
         }
         let (successor, response) =
             (response.successor.map(|node| node.0.into()), Some(reply_to(response)));
-        self.replies.push(Reply { tag, response, successor, trace: Vec::new() });
+        self.replies.push(Reply { tag, response, successor, ..Reply::default() });
     }
 
     pub(super) fn take_earliest_due(&mut self) -> Option<Micros> {

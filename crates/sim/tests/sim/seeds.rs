@@ -21,8 +21,8 @@ const OF_SEEDS_WITH_TRADES: [Rare; 11] = [
     Rare::Published,
     Rare::PublishedAmidFaults,
 ];
-const OF_SEEDS_WITH_RECENT_READS: [Rare; 3] =
-    [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome];
+const OF_SEEDS_WITH_RECENT_READS: [Rare; 4] =
+    [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome, Rare::Pushed];
 const OF_SEEDS_WITH_FEEDS: [Rare; 5] =
     [Rare::Fed, Rare::FedTrade, Rare::FedAfterRestore, Rare::FedSettings, Rare::FeedHadGap];
 

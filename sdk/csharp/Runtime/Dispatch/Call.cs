@@ -66,6 +66,9 @@ namespace Edgeward.Dispatch
         /// <summary>Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate.</summary>
         public bool IsPatient { get; set; }
 
+        /// <summary>Takes the replies that come before the last, on the event loop. It may be null.</summary>
+        public Action<ReplyMessage> OnPush { get; set; }
+
         /// <summary>No attempt begins from then on, since it would mostly turn a clean failure into a doubt.</summary>
         public double Cutoff => Deadline - Math.Min(MaxCutoffMs, _timeoutMs / 10);
 

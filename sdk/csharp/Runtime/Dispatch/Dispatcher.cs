@@ -353,6 +353,11 @@ namespace Edgeward.Dispatch
         {
             if (!_calls.TryGetValue(reply.Tag >> Call.AttemptBits, out Call call)) return;
             if (reply.Leader.HasValue) NoteLeader(call.Route, reply.Leader.Value, reply.Body.Successor);
+            if (reply.Body.More)
+            {
+                call.OnPush?.Invoke(reply.Body);
+                return;
+            }
             if (reply.Error == null)
             {
                 // Even an earlier attempt's success counts: they all have one request ID, and so one result.

@@ -68,9 +68,9 @@ namespace Edgeward.Dispatch
         /// <summary>Makes a call. Only a write has a request ID, which must be in its request too.</summary>
         public Task<T> CallAsync<T>(
             RequestType type, Route route, ProtoWriter request, WriteId id, TimeSpan timeout,
-            Func<ReplyMessage, T> decode, CancellationToken cancellationToken, bool isPatient = false)
+            Func<ReplyMessage, T> decode, CancellationToken cancellationToken, bool isPatient = false, Action<ReplyMessage> onPush = null)
         {
-            var call = new Call<T>(type, route, request.ToArray(), id, _loop.Now, timeout.TotalMilliseconds, decode) { IsPatient = isPatient };
+            var call = new Call<T>(type, route, request.ToArray(), id, _loop.Now, timeout.TotalMilliseconds, decode) { IsPatient = isPatient, OnPush = onPush };
             request.Clear();
             if (cancellationToken.IsCancellationRequested)
             {

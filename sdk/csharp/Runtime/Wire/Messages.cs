@@ -100,8 +100,8 @@ namespace Edgeward.Wire
 
     internal struct WatchRequestMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? prefix = null, long? after = null) =>
-            to.Text(1, keyspace).Blob(2, partition).Blob(3, prefix).Integer(4, after);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, Bytes? partition = null, Bytes? prefix = null, long? after = null, int? credit = null) =>
+            to.Text(1, keyspace).Blob(2, partition).Blob(3, prefix).Integer(4, after).Integer(5, credit);
     }
 
     internal struct CreatePartitionRequestMessage
@@ -284,10 +284,12 @@ namespace Edgeward.Wire
         public FeedResponseMessage? Feed => _response.Field == 13 ? new FeedResponseMessage(_response.Message()) : (FeedResponseMessage?)null;
         public T[] ReadTrace<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(15, read);
         public int? Successor => _successor.Field == 14 ? _successor.Int32 : (int?)null;
+        public bool More => _more.Boolean;
         private readonly ProtoReader _tag;
         public ResponseCase Response => (ResponseCase)_response.Field;
         private readonly ProtoReader _response;
         private readonly ProtoReader _successor;
+        private readonly ProtoReader _more;
         private readonly ProtoReader _allFields;
         public ReplyMessage(ProtoReader from) : this()
         {
@@ -308,6 +310,7 @@ namespace Edgeward.Wire
                     case 9: _response = from; break;
                     case 13: _response = from; break;
                     case 14: _successor = from; break;
+                    case 16: _more = from; break;
                 }
             }
         }

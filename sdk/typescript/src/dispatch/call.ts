@@ -48,6 +48,8 @@ export interface Operation {
   /** Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate. */
   readonly isPatient: boolean;
   readonly onTrace: ((trace: Trace) => void) | undefined;
+  /** Takes the replies that come before the last. */
+  onPush?(response: Response): void;
   resolve(response: Response): void;
   reject(error: EdgewardError): void;
 }
@@ -182,6 +184,10 @@ export class Call {
   onError(error: Failure): void {
     if (error.fate !== "unknown") this.#inDoubt--;
     this.#lastError = error;
+  }
+
+  push(response: Response): void {
+    this.#operation.onPush?.(response);
   }
 
   succeed(response: Response): void {

@@ -305,6 +305,7 @@ export class Dispatcher {
     const isAwaited = call.onReply(now, stream.node, reply);
     const leader = (reply.response ?? reply.error)?.leader;
     if (leader !== undefined) this.noteLeader(call.route, leader, reply.successor);
+    if (reply.response && reply.more) return call.push(reply.response);
     if (reply.response) {
       // Even from an earlier attempt: they all have one request ID, and so one result.
       this.#budget.onSuccess(isAwaited && call.wasRetried);

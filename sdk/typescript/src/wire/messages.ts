@@ -315,6 +315,7 @@ export interface WatchRequestOut {
   readonly partition: Bytes;
   readonly prefix: Bytes;
   readonly after?: bigint;
+  readonly credit?: number;
 }
 
 export function writeWatchRequest(to: Writer, it: WatchRequestOut): Writer {
@@ -322,6 +323,7 @@ export function writeWatchRequest(to: Writer, it: WatchRequestOut): Writer {
   to.bytes(2, it.partition);
   to.bytes(3, it.prefix);
   to.uint64(4, it.after);
+  to.uint32(5, it.credit);
   return to;
 }
 
@@ -657,10 +659,11 @@ export interface Reply {
   feed: FeedResponse | undefined;
   trace: Span[];
   successor: number | undefined;
+  more: boolean;
 }
 
 export function readReply(from: Reader): Reply {
-  const it: Reply = { tag: 0, error: undefined, get: undefined, write: undefined, scan: undefined, outcome: undefined, watch: undefined, location: undefined, count: undefined, issued: undefined, feed: undefined, trace: [], successor: undefined };
+  const it: Reply = { tag: 0, error: undefined, get: undefined, write: undefined, scan: undefined, outcome: undefined, watch: undefined, location: undefined, count: undefined, issued: undefined, feed: undefined, trace: [], successor: undefined, more: false };
   for (let field; (field = from.next());) {
     if (field === 1) it.tag = from.uint();
     else if (field === 2) it.error = from.message(readError);
@@ -675,6 +678,7 @@ export function readReply(from: Reader): Reply {
     else if (field === 13) it.feed = from.message(readFeedResponse);
     else if (field === 15) it.trace.push(from.message(readSpan));
     else if (field === 14) it.successor = from.uint();
+    else if (field === 16) it.more = from.bool();
   }
   return it;
 }

@@ -61,6 +61,8 @@ export interface Reply {
   error?: Failure;
   stages?: Stages;
   successor?: number;
+  /** The call goes on. */
+  more?: boolean;
 }
 
 /** Reads one socket's messages, and joins the batches that come in parts. */
@@ -98,6 +100,7 @@ export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
 function reply(it: wire.Reply): Reply {
   const reply: Reply = { tag: it.tag, response: response(it) };
   if (it.successor !== undefined) reply.successor = it.successor;
+  if (it.more) reply.more = true;
   if (it.error) reply.error = failure(it.error);
   for (const span of it.trace) {
     const [stages, stage] = [(reply.stages ??= {}), STAGES[span.stage] ?? "unknown"];

@@ -61,8 +61,12 @@ function freshness({ maxAgeMs, atLeast }: Freshness): Freshness {
 export const outcome = ({ keyspace, name }: Address, requestId: string) =>
   request({ outcome: { keyspace, partition: name, requestId } });
 
-export const watch = ({ keyspace, name }: Address, prefix: Bytes = "", after?: bigint) =>
-  request({ watch: { keyspace, partition: name, prefix, after } });
+export const watch = (
+  { keyspace, name }: Address,
+  prefix: Bytes = "",
+  after?: bigint,
+  credit?: number,
+) => request({ watch: { keyspace, partition: name, prefix, after, credit } });
 
 export const feed = (poll: wire.FeedRequestOut) => request({ feed: poll });
 

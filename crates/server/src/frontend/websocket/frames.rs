@@ -1,6 +1,6 @@
 //! Reads a client's frames (RFC 6455, section 5), and joins them into messages.
 //!
-//! The library that writes frames would set aside all that a frame announces, and keep it.
+//! A library would set aside all that a frame announces, and keep it.
 
 use std::sync::Arc;
 
@@ -21,11 +21,11 @@ const READ_BYTES: usize = 8 << 10;
 const MAX_CONTROL_BYTES: u64 = 125;
 
 const CONTINUATION: u8 = 0;
-const TEXT: u8 = 1;
-const BINARY: u8 = 2;
-const CLOSE: u8 = 8;
+pub(super) const TEXT: u8 = 1;
+pub(super) const BINARY: u8 = 2;
+pub(super) const CLOSE: u8 = 8;
 const PING: u8 = 9;
-const PONG: u8 = 10;
+pub(super) const PONG: u8 = 10;
 
 pub(super) enum Received {
     Text(Bytes),

@@ -9,9 +9,8 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, header};
 use bytes::Bytes;
 use edgeward_api::{Error, Reason, SITE_HEADER, StreamHello};
+use futures_channel::mpsc;
 use futures_util::StreamExt;
-use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
 
 use crate::frontend::allowance::Allowance;
 use crate::frontend::connection::Connection;
@@ -40,13 +39,13 @@ pub(super) async fn open(
     };
     let token = Some(&hello.token).filter(|token| !token.is_empty()).ok_or_else(bad_token)?;
     let authorization = HeaderValue::try_from(format!("Bearer {token}"));
-    let (calls, batches) = mpsc::channel(1);
+    let (calls, batches) = mpsc::channel(0);
     let mut request = Request::post(stream::PATH)
         .header(header::CONTENT_TYPE, "application/grpc")
         .header(header::AUTHORIZATION, authorization.map_err(|_| bad_token())?)
         .extension(connection)
         .extension(AlreadyMetered)
-        .body(Body::from_stream(ReceiverStream::new(batches).flat_map(frame)))
+        .body(Body::from_stream(batches.flat_map(frame)))
         .expect("its parts are valid");
     if !hello.site.is_empty() {
         let site = HeaderValue::try_from(&hello.site).map_err(|_| {

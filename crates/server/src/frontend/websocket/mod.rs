@@ -11,20 +11,24 @@ mod handshake;
 mod meter;
 mod socket;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::Bytes;
 use edgeward_api::{CallBatch, Error, Fate, Reason, StreamHello};
+use futures_channel::mpsc;
+use futures_util::StreamExt;
 use hyper_util::rt::TokioIo;
-use tokio::sync::mpsc;
 
 use self::grpc::{Calls, Replies};
 pub(super) use self::handshake::{PATH, Upgrade, answer};
 use self::socket::{Ending, Input, Reader, Writer};
 use super::allowance::Allowance;
 use super::connection::Connection;
-use super::stream::paced;
+use super::stream::wait_out_debt;
+use super::when_woken::WhenWoken;
 use crate::NodeHandle;
 use crate::unauthenticated::Permit;
 
@@ -82,11 +86,11 @@ async fn relay(
     connection: &Connection,
 ) -> Ending {
     let allowance = replies.allowance().cloned();
-    let (pings, pending_pings) = mpsc::channel(1);
-    let mut writing = std::pin::pin!(write_replies(replies, pending_pings, writer, connection));
+    let (pings, pending_pings) = mpsc::channel(0);
+    let mut writing = pin!(write_replies(replies, pending_pings, writer, connection));
     let read = tokio::select! {
         ending = &mut writing => return ending,
-        read = read_calls(reader, calls, pings, allowance.as_ref()) => read,
+        read = WhenWoken::new(Box::pin(read_calls(reader, calls, pings, allowance.as_ref()))) => read,
     };
     match read {
         // As over gRPC, the calls that came before a bad message get their replies first.
@@ -103,19 +107,23 @@ async fn relay(
 /// stops the client through TCP. Returns `Ok` once the stream takes no more.
 async fn read_calls(
     reader: &mut Reader,
-    calls: Calls,
-    pings: mpsc::Sender<Bytes>,
+    mut calls: Calls,
+    mut pings: mpsc::Sender<Bytes>,
     allowance: Option<&Allowance>,
 ) -> Result<(), Ending> {
     // The meter charges a player for bytes, and the stream for calls.
     let charge_frame =
         || _ = allowance.inspect(|it| it.charge_intake(1, 0, edgeward_link::now_us()));
-    while let Ok(slot) = calls.reserve().await {
-        match paced(allowance, reader.next()).await? {
-            Input::Message(message) => slot.send(reader.to_protobuf::<CallBatch>(message)?),
+    while poll_fn(|cx| calls.poll_ready(cx)).await.is_ok() {
+        wait_out_debt(allowance).await;
+        match reader.next().await? {
+            Input::Message(message) => {
+                _ = calls.start_send(reader.to_protobuf::<CallBatch>(message)?);
+            }
             Input::Ping(payload) => {
                 charge_frame();
-                pings.send(payload).await.map_err(|_| Ending::ClientLeft)?;
+                let room = poll_fn(|cx| pings.poll_ready(cx)).await;
+                room.and_then(|()| pings.start_send(payload)).map_err(|_| Ending::ClientLeft)?;
             }
             Input::Pong => charge_frame(),
         }
@@ -132,7 +140,7 @@ async fn write_replies(
 ) -> Ending {
     loop {
         let written = tokio::select! {
-            Some(payload) = pings.recv() => writer.pong(payload).await,
+            Some(payload) = pings.next() => writer.pong(payload).await,
             batch = replies.batches.next() => match batch {
                 Ok(Some(batch)) => writer.send(batch, &connection.backlog).await,
                 Ok(None) => Err(Ending::NodeStopping),

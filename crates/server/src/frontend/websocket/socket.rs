@@ -1,22 +1,22 @@
 //! The two halves of a WebSocket, and the encodings of its messages.
 //!
-//! The library only writes. Left to itself, it would queue a pong for every ping without bound, and
-//! after a bad frame it would close the socket before the replies and the error had been sent.
+//! A library would queue a pong for every ping without bound, close the socket after a bad frame
+//! before the replies and the error had been sent, and keep 8 KiB for each socket.
 
+use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::buf::Chain;
+use bytes::{Buf, Bytes};
 use edgeward_api::{Error, MAX_REQUEST_BYTES, Reason, ReplyBatch, StreamHello, json};
-use futures_util::SinkExt;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use prost::{Message as _, Name};
 use prost_reflect::DynamicMessage;
-use tokio::io::{self, AsyncReadExt, AsyncWriteExt, Empty, Join, ReadHalf, WriteHalf};
-use tokio_websockets::{CloseCode, Message, ServerBuilder, WebSocketStream};
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
-use super::frames::{Frames, Received};
+use super::frames::{BINARY, CLOSE, Frames, PONG, Received, TEXT};
 use crate::frontend::allowance::Allowance;
 use crate::frontend::backlog::Backlog;
 use crate::frontend::head::holding;
@@ -32,8 +32,14 @@ const LINGER: Duration = Duration::from_secs(5);
 const MAX_DISCARDED_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 /// A failure's close code is this plus its gRPC status code. RFC 6455 leaves 4000 on to applications.
 const FIRST_FAILURE_CODE: u16 = 4000;
+const NORMAL_CLOSURE: u16 = 1000;
+const GOING_AWAY: u16 = 1001;
+const MAX_HEADER_BYTES: usize = 10;
 
 type Io = TokioIo<Upgraded>;
+/// An opcode, and the payload.
+type Message = (u8, Bytes);
+type Frame = Chain<Cursor<[u8; MAX_HEADER_BYTES]>, Bytes>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Encoding {
@@ -68,19 +74,17 @@ pub(super) struct Reader {
 }
 
 pub(super) struct Writer {
-    frames: WebSocketStream<Join<Empty, WriteHalf<Io>>>,
+    output: WriteHalf<Io>,
+    /// A write that was dropped leaves the rest of its frame for the next.
+    unsent: Option<Frame>,
     encoding: Encoding,
     in_parts: bool,
 }
 
 pub(super) fn split(socket: Io, encoding: Encoding, intake: &Intake) -> (Reader, Writer) {
     let (input, output) = io::split(socket);
-    let builder = ServerBuilder::new();
     let reader = Reader { frames: Frames::new(input, intake.tokenless.clone()), encoding };
-    (
-        reader,
-        Writer { frames: builder.serve(io::join(io::empty(), output)), encoding, in_parts: false },
-    )
+    (reader, Writer { output, unsent: None, encoding, in_parts: false })
 }
 
 /// Tells the client why, and then discards its input until it hangs up. Closing a socket with
@@ -170,32 +174,31 @@ impl Writer {
     }
 
     pub(super) async fn pong(&mut self, payload: Bytes) -> Result<(), Ending> {
-        self.write(Message::pong(payload)).await
+        self.write((PONG, payload)).await
     }
 
     async fn send_parts(&mut self, mut batch: Bytes) -> Result<(), Ending> {
-        let message = |part: ReplyBatch| Message::binary(part.encode_to_vec());
+        let message = |part: ReplyBatch| (BINARY, part.encode_to_vec().into());
         while batch.len() > PART_BYTES {
             let part = ReplyBatch { part: batch.split_to(PART_BYTES), ..ReplyBatch::default() };
-            self.frames.feed(message(part)).await.map_err(|_| Ending::ClientLeft)?;
+            self.write(message(part)).await?;
         }
         self.write(message(ReplyBatch { last_part: batch, ..ReplyBatch::default() })).await
     }
 
     async fn close(&mut self, ending: Ending) -> Result<(), Ending> {
         let (code, reason) = match ending {
-            Ending::ClientLeft => (CloseCode::NORMAL_CLOSURE, ""),
-            Ending::NodeStopping => (CloseCode::GOING_AWAY, "the node is stopping"),
+            Ending::ClientLeft => (NORMAL_CLOSURE, ""),
+            Ending::NodeStopping => (GOING_AWAY, "the node is stopping"),
             Ending::Failed(error) => {
                 let (code, name) = (error.reason().code(), error.reason().as_str_name());
                 let last = ReplyBatch { error: Some(error), ..ReplyBatch::default() };
                 self.write(self.encode(last.encode_to_vec().into(), |_| true)?).await?;
-                let code = CloseCode::try_from(FIRST_FAILURE_CODE + code as u16);
-                (code.expect("gRPC has 17 codes"), name)
+                (FIRST_FAILURE_CODE + code as u16, name)
             }
         };
-        self.write(Message::close(Some(code), reason)).await?;
-        self.frames.get_mut().shutdown().await.map_err(|_| Ending::ClientLeft)
+        self.write((CLOSE, [&code.to_be_bytes(), reason.as_bytes()].concat().into())).await?;
+        self.output.shutdown().await.map_err(|_| Ending::ClientLeft)
     }
 
     /// JSON is written only if `take_room` allows its size.
@@ -205,15 +208,39 @@ impl Writer {
         take_room: impl FnOnce(usize) -> bool,
     ) -> Result<Message, Ending> {
         if self.encoding == Encoding::Protobuf {
-            return Ok(Message::binary(batch));
+            return Ok((BINARY, batch));
         }
         let batch = DynamicMessage::decode(json::descriptor::<ReplyBatch>(), batch);
         let batch = batch.expect("this process has just encoded it");
         let line = JsonLine::measure(json::form_of(&batch));
-        take_room(line.size()).then(|| Message::text(line.write())).ok_or(Ending::ClientLeft)
+        take_room(line.size()).then(|| (TEXT, line.write().into())).ok_or(Ending::ClientLeft)
     }
 
     async fn write(&mut self, message: Message) -> Result<(), Ending> {
-        self.frames.send(message).await.map_err(|_| Ending::ClientLeft)
+        let written = async {
+            if let Some(unsent) = &mut self.unsent {
+                self.output.write_all_buf(unsent).await?;
+            }
+            self.output.write_all_buf(self.unsent.insert(frame(message))).await?;
+            self.output.flush().await?;
+            self.unsent = None;
+            io::Result::Ok(())
+        };
+        written.await.map_err(|_| Ending::ClientLeft)
     }
+}
+
+/// A whole message in one frame, with no mask (RFC 6455, section 5.2).
+fn frame((opcode, payload): Message) -> Frame {
+    let mut header = [0; MAX_HEADER_BYTES];
+    header[2..].copy_from_slice(&(payload.len() as u64).to_be_bytes());
+    let (start, size) = match payload.len() {
+        size @ ..126 => (8, size as u8),
+        126..=0xffff => (6, 126),
+        _ => (0, 127),
+    };
+    header[start..start + 2].copy_from_slice(&[0x80 | opcode, size]);
+    let mut header = Cursor::new(header);
+    header.advance(start);
+    Buf::chain(header, payload)
 }

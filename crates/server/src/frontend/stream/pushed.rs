@@ -1,0 +1,162 @@
+//! One step of a watch that has credit: it is given a subscription's changes as they come, each in a
+//! reply of its own, until its time or its credit runs out.
+//!
+//! It is polled only while its stream has room, and holds nothing but a version. So a slow watcher
+//! queues nothing, and one that falls behind the subscription takes its next step to the leader.
+
+use std::cell::OnceCell;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::{Error, Reply, WatchResponse};
+use edgeward_flow::Stretch;
+use edgeward_link::now_us;
+use edgeward_node::Request;
+use futures_util::Stream;
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::{LargeReply, room_for_reply};
+use crate::frontend::caller::{Admitted, Caller};
+use crate::frontend::subscriptions::{Leaders, News, Subscription};
+use crate::handle::RESPONSE_GRACE;
+
+/// As long as a leader holds a step.
+const LONGEST: Duration = Duration::from_secs(5);
+/// A step ends once it has been given this much, since the client's other replies wait behind it.
+const MOST_BYTES: usize = 256 << 10;
+/// The numbers of `ReplyBatch.replies` and `Reply.watch`.
+const REPLIES_FIELD: u32 = 1;
+const WATCH_FIELD: u32 = 7;
+
+pub(super) struct Pushed {
+    caller: Arc<Caller>,
+    tag: u64,
+    admitted: Admitted,
+    request: Request,
+    subscription: Arc<Subscription>,
+    after: u64,
+    /// What it may still send. With no replies left it has ended.
+    replies: u32,
+    bytes: usize,
+    /// It rings when a progress mark is due, and then at the deadline.
+    alarm: Pin<Box<Sleep>>,
+    deadline: Instant,
+    wants_mark: bool,
+}
+
+/// A reply, encoded as a field of a `ReplyBatch`.
+pub(super) type Push = (Vec<u8>, Option<LargeReply>);
+
+impl Pushed {
+    pub(super) fn new(
+        caller: &Arc<Caller>,
+        (tag, credit): (u64, u32),
+        (admitted, request): (Admitted, Request),
+        (subscription, after): (Arc<Subscription>, u64),
+    ) -> Self {
+        let (now, timeout) = (Instant::now(), Duration::from_millis(request.timeout_ms.into()));
+        Self {
+            caller: caller.clone(),
+            tag,
+            admitted,
+            request,
+            subscription,
+            after,
+            replies: credit,
+            bytes: MOST_BYTES,
+            alarm: Box::pin(sleep_until(now + LONGEST.min(timeout * 3 / 4))),
+            deadline: now + timeout + RESPONSE_GRACE,
+            wants_mark: false,
+        }
+    }
+
+    fn poll_push(&mut self, cx: &mut Context<'_>) -> Poll<Result<Push, Error>> {
+        if !self.wants_mark && self.alarm.as_mut().poll(cx).is_ready() {
+            self.wants_mark = true;
+            self.alarm.as_mut().reset(self.deadline);
+        }
+        let (wanted, all) =
+            ((self.after, self.bytes, self.wants_mark), self.caller.subscriptions());
+        let step = (self.caller.client(), &self.request);
+        let Poll::Ready(news) = all.poll(&self.subscription, wanted, step, cx) else {
+            ready!(self.alarm.as_mut().poll(cx));
+            if !self.wants_mark {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            return Poll::Ready(Err(self.admitted.time_out()));
+        };
+        let catalog = self.caller.handle.catalog();
+        Poll::Ready(match news {
+            News::Changes(stretch, leaders) => {
+                self.caller.check_token(&catalog).and_then(|()| self.give(&stretch, leaders))
+            }
+            News::Over => {
+                let nothing = Stretch { changes: Vec::new(), bytes: 0, through: self.after };
+                self.caller.check_token(&catalog).and_then(|()| self.give(&nothing, (None, None)))
+            }
+            News::Failed(response) => {
+                let reply = self.caller.reply(&self.admitted, response, &OnceCell::new(), &catalog);
+                Err(WatchResponse::try_from(reply).expect_err("the step has failed"))
+            }
+        })
+    }
+
+    fn give(&mut self, stretch: &Stretch<Bytes>, leaders: Leaders) -> Result<Push, Error> {
+        let room = room_for_reply(&self.caller, stretch.bytes)?;
+        let allowance = self.caller.allowance();
+        let is_within_rate = allowance.is_none_or(|it| it.charge_push(stretch.bytes, now_us()));
+        (self.after, self.bytes) = (stretch.through, self.bytes.saturating_sub(stretch.bytes));
+        let goes_on =
+            is_within_rate && self.bytes > 0 && !self.wants_mark && !stretch.changes.is_empty();
+        self.replies = if goes_on { self.replies - 1 } else { 0 };
+        let [leader, successor] = [leaders.0, leaders.1].map(|it| it.map(|node| node.0.into()));
+        let reply = Reply { tag: self.tag, successor, more: self.replies > 0, ..Reply::default() };
+        let watch = WatchResponse { through: stretch.through, leader, changes: Vec::new() };
+        Ok((encode(&reply, &watch, &stretch.changes), room))
+    }
+}
+
+impl Stream for Pushed {
+    type Item = (u64, Result<Push, Error>);
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.replies == 0 {
+            return Poll::Ready(None);
+        }
+        let push = ready!(self.poll_push(cx));
+        if push.is_err() {
+            self.replies = 0;
+        }
+        Poll::Ready(Some((self.tag, push)))
+    }
+}
+
+impl Drop for Pushed {
+    fn drop(&mut self) {
+        self.caller.forget(&self.admitted);
+    }
+}
+
+/// Protobuf's fields may come in any order, so the changes are appended as they are.
+fn encode(reply: &Reply, watch: &WatchResponse, changes: &[Bytes]) -> Vec<u8> {
+    let watch_bytes = watch.encoded_len() + changes.iter().map(Bytes::len).sum::<usize>();
+    let reply_bytes =
+        reply.encoded_len() + 1 + encoded_len_varint(watch_bytes as u64) + watch_bytes;
+    let mut encoded = Vec::with_capacity(reply_bytes + 8);
+    let begin = |field, bytes: usize, encoded: &mut Vec<u8>| {
+        encode_key(field, WireType::LengthDelimited, encoded);
+        encode_varint(bytes as u64, encoded);
+    };
+    begin(REPLIES_FIELD, reply_bytes, &mut encoded);
+    reply.encode(&mut encoded).expect("a vector has room");
+    begin(WATCH_FIELD, watch_bytes, &mut encoded);
+    watch.encode(&mut encoded).expect("a vector has room");
+    changes.iter().for_each(|change| encoded.extend_from_slice(change));
+    encoded
+}

@@ -1,0 +1,332 @@
+//! A node's subscriptions: one watch of its own for each partition and prefix that its clients watch.
+//!
+//! A subscription takes ordinary steps, one at a time, and only when one of its watchers has had all
+//! that it holds. Each change is encoded once, as it arrives. The node and the leader see nothing of
+//! the watchers, however many they are. [`Recent`] says why they are given the right changes.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::WatchResponse;
+use edgeward_flow::{Recent, Stretch};
+use edgeward_link::now_us;
+use edgeward_node::{Answer, Client, Operation, PartitionId, Request, Response};
+use edgeward_store::Version;
+use edgeward_topology::NodeId;
+use prost::Message;
+use slab::Slab;
+use tokio::sync::mpsc;
+
+use super::answers;
+use crate::{NodeHandle, ReplySink, Trace};
+
+/// A leader holds a step for 5 s if it has this long.
+const STEP_TIMEOUT_MS: u32 = 6700;
+/// A subscription that has had no answer for this long may be cut off, and gives no progress mark.
+const CURRENT_US: u64 = 8_000_000;
+/// How long it waits for a watcher to come back with its next step.
+const IDLE_US: u64 = 2_000_000;
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// What a change takes besides its bytes.
+const OVERHEAD_BYTES: usize = 96;
+
+/// The partition, the prefix, and whether the watchers have no say in where it is led.
+type Key = (PartitionId, Bytes, bool);
+
+/// Their answers are taken in on the runtime of the first watcher.
+pub(super) struct Subscriptions {
+    handle: NodeHandle,
+    most_bytes: usize,
+    table: Mutex<Table>,
+}
+
+/// It is locked before a subscription is.
+#[derive(Default)]
+struct Table {
+    by_key: HashMap<Key, Arc<Subscription>>,
+    /// Those that have a step under way, by its tag.
+    stepping: Slab<Arc<Subscription>>,
+    /// What those of `by_key` keep.
+    bytes: usize,
+    sink: Option<ReplySink>,
+}
+
+pub(super) struct Subscription {
+    key: Key,
+    state: Mutex<State>,
+}
+
+struct State {
+    recent: Recent<Bytes>,
+    /// As of the last answer, of which there may be none.
+    answered_us: Option<u64>,
+    leaders: Leaders,
+    is_stepping: bool,
+    waiting: Vec<Waker>,
+    /// Why it has left the table. With no failure, its watchers only need to step again.
+    end: Option<Option<Box<Response>>>,
+}
+
+/// The partition's leader and its successor.
+pub(super) type Leaders = (Option<NodeId>, Option<NodeId>);
+
+/// What a subscription has for one watcher.
+pub(super) enum News {
+    /// Each change is a field of a `WatchResponse`. There are none in a progress mark.
+    Changes(Stretch<Bytes>, Leaders),
+    /// What the watcher's own step would have failed with.
+    Failed(Response),
+    /// It cannot serve this watcher any more.
+    Over,
+}
+
+impl Subscriptions {
+    pub(super) fn new(handle: NodeHandle, most_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { handle, most_bytes, table: Mutex::default() })
+    }
+
+    /// The one that can serve a step, and the step's version. With `None` the step must go to the node.
+    pub(super) fn join(&self, request: &Request) -> Option<(Arc<Subscription>, u64)> {
+        let Operation::Changes { after, prefix } = &request.operation else { return None };
+        let mut table = self.table();
+        if *after == Operation::FROM_NOW || table.bytes > self.most_bytes {
+            return None;
+        }
+        let key = (request.address.id(), prefix.clone(), request.origin == NodeId::NOBODY);
+        let new = |key: &Key| Subscription::new(key.clone(), after.0);
+        let subscription = table.by_key.entry(key).or_insert_with_key(new);
+        let is_covered = subscription.state().recent.covers(after.0);
+        is_covered.then(|| (subscription.clone(), after.0))
+    }
+
+    /// What follows `after`. With `wants_mark` it waits for no change, if the subscription is current.
+    /// A watcher that must wait lends its request for the subscription's next step.
+    pub(super) fn poll(
+        self: &Arc<Self>,
+        subscription: &Arc<Subscription>,
+        (after, most_bytes, wants_mark): (u64, usize, bool),
+        (client, request): (Client, &Request),
+        cx: &Context<'_>,
+    ) -> Poll<News> {
+        let mut state = subscription.state();
+        let Some(stretch) = state.recent.after(after, most_bytes) else {
+            return Poll::Ready(News::Over);
+        };
+        let is_current = || state.answered_us.is_some_and(|it| now_us() < it + CURRENT_US);
+        match &state.end {
+            _ if !stretch.changes.is_empty() => {}
+            Some(Some(failure)) => return Poll::Ready(News::Failed((**failure).clone())),
+            Some(None) => return Poll::Ready(News::Over),
+            None if wants_mark && is_current() => {}
+            None => {
+                state.waiting.push(cx.waker().clone());
+                if !std::mem::replace(&mut state.is_stepping, true) {
+                    // The first watcher's mark waits for the first answer.
+                    let timeout_ms =
+                        state.answered_us.map_or(request.timeout_ms, |_| STEP_TIMEOUT_MS);
+                    drop(state);
+                    let (after, prefix) = (Version(stretch.through), subscription.key.1.clone());
+                    let operation = Operation::Changes { after, prefix };
+                    self.step(
+                        subscription,
+                        client,
+                        Request { timeout_ms, operation, ..request.clone() },
+                    );
+                }
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(News::Changes(stretch, state.leaders))
+    }
+
+    fn step(self: &Arc<Self>, subscription: &Arc<Subscription>, client: Client, request: Request) {
+        let mut table = self.table();
+        let tag = table.stepping.insert(subscription.clone()) as u64;
+        let sink = table.sink.get_or_insert_with(|| {
+            let (sink, answers) = mpsc::unbounded_channel();
+            tokio::spawn(take_answers(Arc::downgrade(self), answers));
+            sink
+        });
+        self.handle.submit(client, vec![(tag, request)], sink);
+    }
+
+    fn on_answer(&self, tag: u64, response: Response) {
+        let Response { leader, successor, result } = response;
+        let told = match result {
+            Ok(Answer::Changes(told)) => {
+                Ok((Vec::from_iter(told.changes.into_iter().map(encode)), told.through))
+            }
+            result => Err(Box::new(Response { leader, successor, result })),
+        };
+        let (mut table, now_us) = (self.table(), now_us());
+        let subscription = table.stepping.remove(tag as usize);
+        let mut state = subscription.state();
+        let is_full = table.bytes > self.most_bytes;
+        table.bytes -= state.recent.bytes();
+        match told {
+            Ok((changes, through)) if !is_full => {
+                state.recent.extend(changes, through.0, now_us);
+                table.bytes += state.recent.bytes();
+                (state.answered_us, state.leaders) = (Some(now_us), (leader, successor));
+            }
+            told => {
+                table.by_key.remove(&subscription.key);
+                // Only those who have had all of it would have met this failure.
+                (state.recent, state.end) = (Recent::new(state.recent.through()), Some(told.err()));
+            }
+        }
+        state.is_stepping = false;
+        let waiting = std::mem::take(&mut state.waiting);
+        drop((state, table));
+        waiting.into_iter().for_each(Waker::wake);
+    }
+
+    /// Ends those for whose next step nobody has asked. No watcher waits on them.
+    fn sweep(&self) {
+        let (table, now_us) = (&mut *self.table(), now_us());
+        table.by_key.retain(|_, subscription| {
+            let mut state = subscription.state();
+            let is_idle = !state.is_stepping
+                && match state.answered_us {
+                    Some(answered_us) => answered_us + IDLE_US < now_us,
+                    None => Arc::strong_count(subscription) == 1,
+                };
+            if is_idle {
+                // A watcher whose client reads nothing must not keep the changes.
+                table.bytes -= std::mem::replace(&mut state.recent, Recent::new(u64::MAX)).bytes();
+            }
+            !is_idle
+        });
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().expect("no holder panics")
+    }
+}
+
+impl Subscription {
+    fn new(key: Key, after: u64) -> Arc<Self> {
+        let (recent, waiting) = (Recent::new(after), Vec::new());
+        let (answered_us, leaders, is_stepping, end) = Default::default();
+        let state = Mutex::new(State { recent, answered_us, leaders, is_stepping, waiting, end });
+        Arc::new(Self { key, state })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+fn encode(change: edgeward_store::Change) -> (u64, usize, Bytes) {
+    let version = change.version.0;
+    let alone = WatchResponse { changes: vec![answers::change(change)], ..Default::default() };
+    let encoded = alone.encode_to_vec();
+    (version, encoded.len() + OVERHEAD_BYTES, encoded.into())
+}
+
+async fn take_answers(
+    all: Weak<Subscriptions>,
+    mut answers: mpsc::UnboundedReceiver<Vec<(u64, Response, Trace)>>,
+) {
+    let mut sweeps = tokio::time::interval(SWEEP_PERIOD);
+    sweeps.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let answered = tokio::select! {
+            Some(answered) = answers.recv() => Some(answered),
+            _ = sweeps.tick() => None,
+        };
+        let Some(all) = all.upgrade() else { return };
+        match answered {
+            Some(answered) => answered.into_iter().for_each(|(tag, it, _)| all.on_answer(tag, it)),
+            None => all.sweep(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::{Address, Catalog, Failure};
+    use edgeward_store::{Change, Changes};
+    use edgeward_topology::{Topology, TopologyFile};
+
+    use super::*;
+    use crate::NodePort;
+
+    struct Bench(Arc<Subscriptions>, NodePort);
+
+    fn step(after: u64) -> Request {
+        let operation = Operation::Changes { after: Version(after), prefix: Bytes::new() };
+        let address = Address::new("local".into(), "raid".into());
+        Request { address, origin: NodeId(0), player: None, timeout_ms: 6000, operation }
+    }
+
+    impl Bench {
+        fn new(most_bytes: usize) -> Self {
+            let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| Default::default());
+            let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
+            let (handle, port) = NodeHandle::new(NodeId(0), catalog);
+            Self(Subscriptions::new(handle, most_bytes), port)
+        }
+
+        fn told(&self, subscription: &Arc<Subscription>, after: u64, wants_mark: bool) -> String {
+            let (cx, wanted) =
+                (Context::from_waker(Waker::noop()), (after, usize::MAX, wants_mark));
+            match self.0.poll(subscription, wanted, (Client::LOCAL, &step(after)), &cx) {
+                Poll::Ready(News::Changes(it, _)) => {
+                    format!("{} to {}", it.changes.len(), it.through)
+                }
+                Poll::Ready(News::Failed(_)) => "failed".into(),
+                Poll::Ready(News::Over) => "over".into(),
+                Poll::Pending => "nothing".into(),
+            }
+        }
+
+        /// Answers the only step that the node has been asked for, with the next version or a failure.
+        fn answer(&mut self, after: u64, fails: bool) {
+            let requests = self.1.submissions.try_recv().unwrap().requests;
+            assert!(
+                self.1.submissions.is_empty() && requests[0].1.operation == step(after).operation
+            );
+            let through = Version(after + 1);
+            let changes = vec![Change { version: through, edits: Vec::new() }];
+            let result = if fails {
+                Err(Failure::TimedOut)
+            } else {
+                Ok(Answer::Changes(Changes { changes, through }))
+            };
+            self.0.on_answer(requests[0].0, Response::of(result));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_crowd_shares_one_step_and_gets_no_mark_from_a_node_that_hears_nothing() {
+        let mut bench = Bench::new(1 << 20);
+        let crowd = Vec::from_iter((0..100).map(|_| bench.0.join(&step(7)).unwrap().0));
+        assert!(crowd.iter().all(|it| bench.told(it, 7, true) == "nothing"));
+        bench.answer(7, false);
+        assert!(crowd.iter().all(|it| bench.told(it, 7, false) == "1 to 8"));
+        assert_eq!(
+            [6, 7, 8, 9].map(|it| bench.0.join(&step(it)).is_some()),
+            [false, true, true, false]
+        );
+        assert_eq!([true, false].map(|it| bench.told(&crowd[0], 8, it)), ["0 to 8", "nothing"]);
+        bench.answer(8, true);
+        assert_eq!([7, 8].map(|it| bench.told(&crowd[0], it, true)), ["over", "failed"]);
+        assert!(bench.0.join(&step(6)).is_some() && bench.0.table().bytes == 0);
+    }
+
+    #[tokio::test]
+    async fn beyond_its_memory_it_sends_watchers_to_the_leader() {
+        let mut bench = Bench::new(1);
+        let subscription = bench.0.join(&step(7)).unwrap().0;
+        for after in [7, 8] {
+            assert_eq!(bench.told(&subscription, after, false), "nothing");
+            bench.answer(after, false);
+            assert_eq!(bench.0.join(&step(8)).is_some(), after == 8);
+        }
+        assert_eq!(bench.told(&subscription, 8, false), "over");
+    }
+}

@@ -1,0 +1,91 @@
+//! Watches that are pushed their changes: their credit, their tokens, their rates, and sets of them.
+
+use edgeward_api::call::Request;
+use edgeward_api::reply::Response;
+use edgeward_api::{Access, Reason, Reply, RevokeTokenRequest, WatchRequest};
+use serde_json::json;
+
+use crate::stream::{connect, open, read};
+use crate::support::{KEY, Server, sign, token};
+
+fn step(after: u64, credit: u32) -> Vec<Request> {
+    let (keyspace, partition, after) = ("local".into(), "p".into(), Some(after));
+    vec![Request::Watch(WatchRequest { keyspace, partition, after, credit, ..Default::default() })]
+}
+
+/// The first change's version, and whether more will come.
+fn pushed(reply: &Reply) -> Result<(u64, bool), Reason> {
+    match reply.response.as_ref().unwrap() {
+        Response::Watch(update) => Ok((update.changes[0].version, reply.more)),
+        Response::Error(error) if !reply.more => Err(error.reason()),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_step_is_pushed_changes_until_its_credit_or_its_token_ends() {
+    let server = Server::start().await;
+    let (admin, revoked) = (server.client().await, token(Access::Read, &[]));
+    let partition = admin.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    let mut brief = open(connect(&server).await, &server.token, step(0, 3)).await;
+    let mut cut_off = open(connect(&server).await, &revoked.secret, step(0, 100)).await;
+    for version in 1..=3 {
+        if version == 3 {
+            let revocation = RevokeTokenRequest { id: revoked.id.clone() };
+            admin.cluster(None).await.unwrap().revoke_token(revocation).await.unwrap();
+        }
+        partition.put("k", "v").await.unwrap();
+        assert_eq!(pushed(&read(&mut brief, 1).await.unwrap()[0]), Ok((version, version < 3)));
+        let expected = if version < 3 { Ok((version, true)) } else { Err(Reason::TokenRevoked) };
+        assert_eq!(pushed(&read(&mut cut_off, 1).await.unwrap()[0]), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_is_held_to_the_rate_and_spends_none_of_that_of_other_calls() {
+    let server = Server::start().await;
+    let rules = [
+        json!({ "access": "edit", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] }),
+    ];
+    let ada = sign(&KEY, "ada", &json!({ "rules": rules, "rate": 2 }));
+    let partition = server.client().await.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    partition.put("map", vec![0; 200_000]).await.unwrap();
+    for expected in [Ok((1, false)), Err(Reason::Overloaded)] {
+        let mut stream = open(connect(&server).await, &ada, step(0, 100)).await;
+        assert_eq!(pushed(&read(&mut stream, 1).await.unwrap()[0]), expected);
+    }
+    assert_eq!(server.send("PUT", "/v1/kv/local/p/gold", &ada, "1").await.status(), 200);
+}
+
+#[tokio::test]
+async fn mirrors_follow_a_changing_set_and_a_refusal_ends_only_one() {
+    let server = Server::start().await;
+    let rules = [
+        json!({ "access": "read", "keyspaces": ["local"], "partition_prefixes": ["cell/"], "key_prefixes": [""] }),
+    ];
+    let player = server.client_with(&sign(&KEY, "ada", &json!({ "rules": rules }))).await;
+    let (game, mut mirrors) = (server.client().await, player.mirror_many("local", "a"));
+    let put = async |cell: &'static str, key: &'static str| {
+        game.partition("local", cell).put(key, "").await.unwrap()
+    };
+    let mut next = async |cells: &[&'static str]| {
+        mirrors.set(cells.iter().copied());
+        let (name, copy) = mirrors.next().await;
+        format!(
+            "{} {:?}",
+            name.escape_ascii(),
+            copy.map(|it| it.items.len()).map_err(|it| it.reason())
+        )
+    };
+    put("cell/1", "a1").await;
+    assert_eq!(next(&["cell/1"]).await, "cell/1 Ok(1)");
+    assert_eq!(next(&["cell/1", "cell/2"]).await, "cell/2 Ok(0)");
+    assert_eq!(next(&["cell/1", "cell/2", "vault"]).await, "vault Err(Forbidden)");
+    for (cell, key) in [("cell/1", "a2"), ("cell/2", "b"), ("cell/2", "a")] {
+        put(cell, key).await;
+    }
+    assert_eq!(next(&["cell/2"]).await, "cell/2 Ok(1)");
+    assert_eq!(next(&["cell/1", "cell/2"]).await, "cell/1 Ok(2)");
+}
