@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
+use crate::erasures::Erasures;
 use crate::feed_terms::Point;
 use crate::limits::{MAX_CHANGES_BYTES, MAX_HISTORY_AGE_MS, MAX_HISTORY_BYTES};
 use crate::paged::{Content, Kind, Ledger, Paged, Pager, Sealer};
@@ -168,6 +169,8 @@ pub(crate) struct History<O = Version> {
     pub(crate) until_ms: u64,
     /// Whether the time of the present command tells how old changes are. Each command sets it, so it is not sealed.
     pub(crate) may_age: bool,
+    /// The head has them apart, and only from level 4 on.
+    pub(crate) erasures: Erasures,
     /// It holds every change after this version.
     oldest: O,
     size: u64,
@@ -195,7 +198,8 @@ impl History {
 
 impl<O: Order> History<O> {
     pub(crate) fn new(version: O) -> Self {
-        Self { until_ms: 0, may_age: false, oldest: version, size: 0, stretches: VecDeque::new() }
+        let (erasures, stretches) = Default::default();
+        Self { until_ms: 0, may_age: false, erasures, oldest: version, size: 0, stretches }
     }
 
     pub(crate) fn oldest(&self) -> O {
@@ -342,6 +346,13 @@ impl<O: Order> History<O> {
             Some(Stretch { last, last_at_ms, size, chunk: Paged::open(head, ledger)? })
         })?;
         let size = stretches.iter().map(|stretch| stretch.size).sum();
-        Some(Self { until_ms, may_age: false, oldest, size, stretches })
+        Some(Self {
+            until_ms,
+            may_age: false,
+            erasures: Erasures::default(),
+            oldest,
+            size,
+            stretches,
+        })
     }
 }

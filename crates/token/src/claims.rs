@@ -18,6 +18,7 @@ const MAX_SUBJECT_BYTES: usize = 128;
 pub struct Claims {
     id: String,
     subject: String,
+    issued_ms: u64,
     not_before_ms: u64,
     expires_at_ms: u64,
     grant: Grant,
@@ -31,6 +32,9 @@ struct Payload {
     exp: f64,
     #[serde(default)]
     nbf: f64,
+    /// It counts only if it is a number.
+    #[serde(default)]
+    iat: serde_json::Value,
     #[serde(deserialize_with = "json::unambiguous")]
     edgeward: serde_json::Value,
 }
@@ -69,7 +73,7 @@ impl Claims {
     }
 
     fn new(token: &str, payload: Payload) -> Result<Self, Error> {
-        let Payload { sub: subject, exp, nbf, edgeward } = payload;
+        let Payload { sub: subject, exp, nbf, iat, edgeward } = payload;
         if !(1..=MAX_SUBJECT_BYTES).contains(&subject.len()) || subject.contains(char::is_control) {
             return Err(bad(format!(
                 "its `sub` must be one line of 1 to {MAX_SUBJECT_BYTES} bytes"
@@ -88,7 +92,8 @@ impl Claims {
         // valid one, and would escape a revocation.
         let (signed, _) = token.rsplit_once('.').expect("the library found three parts");
         let id = format!("{expires_at_ms:x}-{:.16}", blake3::hash(signed.as_bytes()).to_hex());
-        Ok(Self { id, subject, not_before_ms, expires_at_ms, grant, scope })
+        let issued_ms = (iat.as_f64().unwrap_or(0.0) * 1e3) as u64;
+        Ok(Self { id, subject, issued_ms, not_before_ms, expires_at_ms, grant, scope })
     }
 
     /// What to revoke the token by: its expiry and a hash, both in hex. The expiry lets a
@@ -100,6 +105,11 @@ impl Claims {
     /// Who the token is for.
     pub fn subject(&self) -> &str {
         &self.subject
+    }
+
+    /// When it says that it was made, in milliseconds since 1970, or zero.
+    pub fn issued_ms(&self) -> u64 {
+        self.issued_ms
     }
 
     /// In milliseconds since 1970, or zero.

@@ -84,6 +84,7 @@ impl Signer {
         });
         let claims = serde_json::json!({
             "sub": subject,
+            "iat": UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 / 1e3,
             "exp": expiry.as_secs() + u64::from(expiry.subsec_nanos() > 0),
             // Without this, two tokens could be identical, and revoking one would end both.
             "jti": format!("{:016x}", rand::random::<u64>()),

@@ -63,7 +63,8 @@ fn cost_nanos(answer: &Answer) -> usize {
         Edit::PartitionDeleted { .. }
         | Edit::Traded { .. }
         | Edit::ExpiryBefore { .. }
-        | Edit::SumBefore(_) => cost(0),
+        | Edit::SumBefore(_)
+        | Edit::ErasedAt(_) => cost(0),
     };
     match answer {
         Answer::Found(Found { finding, .. }) => match finding {

@@ -177,8 +177,9 @@ fn answer(
                 return Ok(None);
             }
         }
-        let changes = state.changes(from, prefix, pages)?;
-        if let Ok(found) = &changes {
+        let mut changes = state.changes(from, prefix, pages)?;
+        if let Ok(found) = &mut changes {
+            state.mark_erased(found);
             watcher.searched = found.through;
         }
         // A long run of changes without a match is progress too: it is not searched again.

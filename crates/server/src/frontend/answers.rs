@@ -277,7 +277,10 @@ pub(super) fn change(change: store::Change) -> api::Change {
         let (kind, key, value, expired) = match edit {
             Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
             Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
-            Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {
+            Edit::Traded { .. }
+            | Edit::ExpiryBefore { .. }
+            | Edit::SumBefore(_)
+            | Edit::ErasedAt(_) => {
                 unreachable!("a backup is told of these apart")
             }
             Edit::PartitionDeleted { expired } => {

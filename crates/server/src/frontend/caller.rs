@@ -44,6 +44,8 @@ pub(super) struct Caller {
     pub(super) connection: Arc<Connection>,
     identity: Identity,
     origin: NodeId,
+    /// When it was opened. No token is newer than that, whatever it says.
+    began_ms: u64,
     /// Whether its reads have no say in where partitions are led.
     is_observer: bool,
     /// Where the time went of the first request that was served by itself.
@@ -69,6 +71,8 @@ pub(super) struct Admitted {
     issued: Option<Arc<OnceLock<Bytes>>>,
     /// The group whose feed it polls, or zero.
     group: GroupId,
+    /// For a watch, see [`Caller::since_ms`].
+    pub(super) since_ms: u64,
 }
 
 impl Caller {
@@ -83,6 +87,7 @@ impl Caller {
     ) -> Result<Self, Error> {
         let (catalog, origin) = (handle.catalog(), handle.me());
         let mut caller = Self {
+            began_ms: handle.unix_ms(),
             handle,
             denials,
             subscriptions,
@@ -139,6 +144,15 @@ impl Caller {
 
     pub(super) fn subscriptions(&self) -> &Arc<Subscriptions> {
         &self.subscriptions
+    }
+
+    /// A watch does not give it what was erased before this time, at which its token was made.
+    /// Admins could read that from a feed or a backup.
+    fn since_ms(&self, address: &Address) -> u64 {
+        let is_admin = self.check_keyspace(Access::Admin, Some(address.keyspace())).is_ok();
+        self.token()
+            .filter(|_| !is_admin)
+            .map_or(0, |it| it.claims().issued_ms().min(self.began_ms))
     }
 
     /// Connections take turns in the node's admission queue, and each is known by its address.
@@ -230,9 +244,10 @@ impl Caller {
         };
         let watches = if self.player().is_some() { Pool::PlayersWatches } else { Pool::Watches };
         let pool = if request.operation.is_long_poll() { watches } else { Pool::Calls };
+        let since_ms = if pool == Pool::Calls { 0 } else { self.since_ms(&request.address) };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group }, request))
+        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group, since_ms }, request))
     }
 
     /// Says who has sent a request.
@@ -373,7 +388,7 @@ impl Caller {
     pub(super) fn reply(
         &self,
         admitted: &Admitted,
-        response: Response,
+        mut response: Response,
         token: &OnceCell<Result<(), Error>>,
         catalog: &Catalog,
     ) -> reply::Response {
@@ -383,6 +398,12 @@ impl Caller {
             && let Err(error) = token.get_or_init(|| self.check_token(catalog))
         {
             return reply::Response::Error(answers::withheld(admitted.asked, error.clone()));
+        }
+        if let Ok(Answer::Changes(told)) = &mut response.result
+            && told.take_erased_ms().is_some_and(|it| it < admitted.since_ms)
+        {
+            let message = "the partition was deleted before this token was made: take a snapshot";
+            return reply::Response::Error(Error::new(Reason::ChangesGone, message));
         }
         let is_hidden = |name: &String| self.check_keyspace(Access::Read, Some(name)).is_err();
         if answers::other_keyspaces(&response).iter().any(is_hidden) {

@@ -132,7 +132,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
                     it.trades_sum = Some(trades_sum);
                     false
                 }
-                Edit::ExpiryBefore { .. } => false,
+                Edit::ExpiryBefore { .. } | Edit::ErasedAt(_) => false,
                 Edit::Put { .. } | Edit::Deleted { .. } | Edit::PartitionDeleted { .. } => true,
             });
             it.edits = answers::change(Change { version, edits }).edits;

@@ -271,7 +271,10 @@ fn apply(edit: &Edit, values: &mut BTreeMap<Key, Value>) -> Option<Option<Value>
         Edit::Put { key, value, .. } => return Some(values.insert(number(key), Value::of(value))),
         Edit::Deleted { key, .. } => return Some(values.remove(&number(key))),
         Edit::PartitionDeleted { .. } => values.clear(),
-        Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {}
+        Edit::Traded { .. }
+        | Edit::ExpiryBefore { .. }
+        | Edit::SumBefore(_)
+        | Edit::ErasedAt(_) => {}
     }
     None
 }

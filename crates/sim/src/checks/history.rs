@@ -311,7 +311,10 @@ fn change(change: &Change) -> history::Change {
         Edit::Put { key, value, .. } => Some((number(key), Some(Value::of(value)))),
         Edit::Deleted { key, .. } => Some((number(key), None)),
         Edit::PartitionDeleted { .. } => None,
-        Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => {
+        Edit::Traded { .. }
+        | Edit::ExpiryBefore { .. }
+        | Edit::SumBefore(_)
+        | Edit::ErasedAt(_) => {
             unreachable!("no watcher sees it")
         }
     };

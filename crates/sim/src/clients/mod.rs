@@ -184,9 +184,13 @@ impl Cluster {
         &mut self,
         node: NodeId,
         ticket: Ticket,
-        response: Response,
+        mut response: Response,
     ) -> Result<(), Violation> {
         say!(self, "answer {} from {node}: {:?}", ticket.0, response.result);
+        if let Ok(Answer::Changes(told)) = &mut response.result {
+            // These clients were there before any deletion.
+            told.take_erased_ms();
+        }
         self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
         if self.end_poll(ticket, Some(&response))? {
             return Ok(());

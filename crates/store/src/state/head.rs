@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Contents, Restores, Stage, State};
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
+use crate::erasures::Erasures;
 use crate::history::History;
 use crate::holds::Holds;
 use crate::journal::Journal;
@@ -83,9 +84,14 @@ impl Contents {
         self.read_budget.seal(head);
         self.keys.seal(self.level, sealer);
         self.results.seal(self.retention.kept_from_ms(), sealer);
-        sealer.head.push(self.history.is_some().into());
+        sealer
+            .head
+            .push(self.history.as_ref().map_or(0, |it| 1 + u8::from(!it.erasures.is_empty())));
         if let Some(history) = &mut self.history {
             history.seal(sealer);
+            if !history.erasures.is_empty() {
+                history.erasures.seal(&mut sealer.head);
+            }
         }
         // What a later level has added is left out, as long as all that follows is empty too.
         let flags =
@@ -134,7 +140,13 @@ impl Contents {
             results: Results::open(head, ledger)?,
             history: match head.byte()? {
                 0 => None,
-                _ => Some(Box::new(History::open(head, ledger)?)),
+                kind => {
+                    let mut history = Box::new(History::open(head, ledger)?);
+                    if kind == 2 {
+                        history.erasures = Erasures::open(head)?;
+                    }
+                    Some(history)
+                }
             },
             level: Level { above_first: head.byte().unwrap_or(0) },
             holds: match if head.is_empty() { &[] } else { head.string()? } {

@@ -242,7 +242,8 @@ impl Model {
                     Edit::PartitionDeleted { .. }
                     | Edit::Traded { .. }
                     | Edit::ExpiryBefore { .. }
-                    | Edit::SumBefore(_) => {
+                    | Edit::SumBefore(_)
+                    | Edit::ErasedAt(_) => {
                         unreachable!("no action does that")
                     }
                 }

@@ -199,7 +199,10 @@ fn check_changes(replica: &mut Replica, model: &Model, after: u64, prefix: &[u8]
         change.edits.retain(|edit| match edit {
             Edit::Put { key, .. } | Edit::Deleted { key, .. } => key.starts_with(prefix),
             Edit::PartitionDeleted { .. } => true,
-            Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::SumBefore(_) => false,
+            Edit::Traded { .. }
+            | Edit::ExpiryBefore { .. }
+            | Edit::SumBefore(_)
+            | Edit::ErasedAt(_) => false,
         });
     }
     expected.retain(|change| !change.edits.is_empty());

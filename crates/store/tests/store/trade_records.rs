@@ -203,7 +203,7 @@ fn only_a_backup_is_told_what_the_sum_was_before_each_trade() {
     });
     let told = |it: Changes| {
         let edits = it.changes.into_iter().flat_map(|it| it.edits);
-        Vec::from_iter(edits.filter(|it| matches!(it, Edit::SumBefore(_))))
+        Vec::from_iter(edits.filter(|it| matches!(it, Edit::SumBefore(_) | Edit::ErasedAt(_))))
     };
     let all = replica.state.changes_and_trades(Version(0), b"other", &mut replica.pages);
     assert_eq!(told(all.unwrap().unwrap()), sums);

@@ -28,7 +28,10 @@ pub(super) fn shown(record: TradeRecord, caller: &Caller) -> api::TradeRecord {
 /// Takes the earlier sums out of some changes.
 pub(super) fn take_sums(changes: &mut [Change]) -> Vec<api::export_changes_response::Sum> {
     let take = |change: &mut Change| {
-        let mark = change.edits.extract_if(.., |it| matches!(it, Edit::SumBefore(_))).next();
+        let mark = change
+            .edits
+            .extract_if(.., |it| matches!(it, Edit::SumBefore(_) | Edit::ErasedAt(_)))
+            .next();
         let Some(Edit::SumBefore(before)) = mark else { return None };
         Some(api::export_changes_response::Sum { version: change.version.0, before })
     };

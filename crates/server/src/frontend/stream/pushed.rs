@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
 use edgeward_api::{Error, Reply, WatchResponse};
 use edgeward_flow::Stretch;
 use edgeward_link::now_us;
@@ -22,7 +21,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::{LargeReply, room_for_reply};
 use crate::frontend::caller::{Admitted, Caller};
-use crate::frontend::subscriptions::{Leaders, News, Subscription};
+use crate::frontend::subscriptions::{Encoded, Leaders, News, Subscription};
 use crate::handle::RESPONSE_GRACE;
 
 /// As long as a leader holds a step.
@@ -80,8 +79,10 @@ impl Pushed {
             self.wants_mark = true;
             self.alarm.as_mut().reset(self.deadline);
         }
-        let (wanted, all) =
-            ((self.after, self.bytes, self.wants_mark), self.caller.subscriptions());
+        let (wanted, all) = (
+            (self.after, self.admitted.since_ms, self.bytes, self.wants_mark),
+            self.caller.subscriptions(),
+        );
         let step = (self.caller.client(), &self.request);
         let Poll::Ready(news) = all.poll(&self.subscription, wanted, step, cx) else {
             ready!(self.alarm.as_mut().poll(cx));
@@ -107,7 +108,7 @@ impl Pushed {
         })
     }
 
-    fn give(&mut self, stretch: &Stretch<Bytes>, leaders: Leaders) -> Result<Push, Error> {
+    fn give(&mut self, stretch: &Stretch<Encoded>, leaders: Leaders) -> Result<Push, Error> {
         let room = room_for_reply(&self.caller, stretch.bytes)?;
         let allowance = self.caller.allowance();
         let is_within_rate = allowance.is_none_or(|it| it.charge_push(stretch.bytes, now_us()));
@@ -144,8 +145,8 @@ impl Drop for Pushed {
 }
 
 /// Protobuf's fields may come in any order, so the changes are appended as they are.
-fn encode(reply: &Reply, watch: &WatchResponse, changes: &[Bytes]) -> Vec<u8> {
-    let watch_bytes = watch.encoded_len() + changes.iter().map(Bytes::len).sum::<usize>();
+fn encode(reply: &Reply, watch: &WatchResponse, changes: &[Encoded]) -> Vec<u8> {
+    let watch_bytes = watch.encoded_len() + changes.iter().map(|it| it.bytes.len()).sum::<usize>();
     let reply_bytes =
         reply.encoded_len() + 1 + encoded_len_varint(watch_bytes as u64) + watch_bytes;
     let mut encoded = Vec::with_capacity(reply_bytes + 8);
@@ -157,6 +158,6 @@ fn encode(reply: &Reply, watch: &WatchResponse, changes: &[Bytes]) -> Vec<u8> {
     reply.encode(&mut encoded).expect("a vector has room");
     begin(WATCH_FIELD, watch_bytes, &mut encoded);
     watch.encode(&mut encoded).expect("a vector has room");
-    changes.iter().for_each(|change| encoded.extend_from_slice(change));
+    changes.iter().for_each(|change| encoded.extend_from_slice(&change.bytes));
     encoded
 }
