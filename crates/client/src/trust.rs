@@ -27,7 +27,10 @@ impl Trust {
         let pem = edgeward_api::text::reader(ca_pem);
         roots.add_parsable_certificates(CertificateDer::pem_reader_iter(pem).map_while(Result::ok));
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The library would begin with P-384, which costs both ends several times as much.
+        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        let provider = Arc::new(provider);
         let by_host = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
             .build()
             .map_err(|_| Error::new(Reason::Malformed, "the CA file holds no PEM certificate"))?;
