@@ -37,17 +37,19 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Freed memory goes back to the system within seconds, even from threads that have gone to sleep.
 /// The record of each slab never does, so the sizes that a full cache is made of get larger slabs.
-/// A thread that sleeps never empties its own cache of freed memory, so those caches are kept small.
+/// A thread that sleeps never empties its own cache of freed memory, so it has few slots for the larger sizes.
+/// It has some, since a turn's buffers would otherwise all take the arena's lock.
 /// There are no huge pages, since the first touch of one can stop a node for milliseconds.
 /// There is one arena, for large buffers too, since `RLIMIT_DATA` counts what each arena holds in reserve.
 /// For that reason too the room that a large buffer has left is used again for small ones.
 #[cfg(feature = "jemalloc")]
 #[allow(unsafe_code, reason = "the allocator looks for its settings under this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_SETTINGS: &[u8; 223] =
+static ALLOCATOR_SETTINGS: &[u8; 273] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:3000,thp:never,narenas:1,\
       oversize_threshold:0,lg_extent_max_active_fit:20,\
-      tcache_max:2048,tcache_nslots_small_max:32,slab_sizes:256-256:4|512-512:8|1024-1024:8\0";
+      tcache_max:65536,tcache_nslots_small_max:128,tcache_nslots_small_min:4,tcache_nslots_large:2,\
+      slab_sizes:256-256:4|512-512:8|1024-1024:8\0";
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{}, {:?}", env!("RELEASE"), edgeward_node::Level::NEWEST));
