@@ -36,6 +36,8 @@ The models get their steady Accepts out of real batches, but cast their votes si
 
 An Accept is steady once its ballot is the floor and the member has answered in it. Introductions, resends and learners' Accepts travel alone.
 
+[A later profile](cheaper-writes.md) came to the same result for these.
+
 | not built | why |
 |---|---|
 | The batch's bytes as the log record | By the profile, encoding records is about 2%. With a record for each entry, what is refused never reaches the log, and the disk's format stays. |
