@@ -16,6 +16,7 @@ but a trade's parts apply at different times and by different clocks, and a trai
 
 The rule is in [`rewind/moment`](../crates/backup/src/rewind/moment.rs). With one clock, 500 random histories give exactly what had been decided by T.
 With clocks up to 40 steps apart, 1,000 give whole trades, and over 50 of those need a lowering.
+[Lines](lines.md) then let parts share a counter. Lowering kept those trades whole, but could undo a buyer's acknowledged write, so the trades ahead in a line are now added too.
 A wrong guess: that a trade's `partners` are only the parts that write. They are all of them, so a part that has no record is either missing or changed nothing.
 
 ## How it knows that nothing is missing

@@ -4,8 +4,9 @@
 //!
 //! Each limit begins at the partition's first record from after the moment. A trade's parts apply at different times, but a
 //! late one has held its keys since before any applied. So it is *grafted*: its edits are added, without the records between.
-//! Only if the leaders' clocks differ can one of those have changed its keys. The trade's other partitions are then
-//! *lowered* to before it, and take no grafts. Limits only fall, so that ends. No clock decides whether a trade is whole.
+//! In a line, trades *ahead* of it share those keys. They held theirs even sooner, and are grafted too. Anything else can have
+//! changed them only if the leaders' clocks differ. The trade's other partitions are then *lowered* to before it, and take
+//! no grafts. Limits only fall, so that ends. No clock decides whether a trade is whole.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -47,7 +48,7 @@ pub(super) struct Course {
     lost: u64,
     /// The versions that records have made, as ranges from the first to the last.
     versions: BTreeMap<u64, u64>,
-    /// The first late version to change each key, by its hash, or to change all.
+    /// The first late version that is no trade and changes each key, by its hash, and the first that changes all.
     first_touch: HashMap<u64, u64>,
     first_wipe: Option<u64>,
     /// Those that late records have.
@@ -153,27 +154,9 @@ impl Moment {
 
     /// Lowers and grafts. Returns the trades that may still not be whole among the partitions that are `wanted`.
     pub(super) fn settle(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Vec<String> {
-        let Self { courses, trades, .. } = self;
-        let mut has_lowered = true;
-        while std::mem::take(&mut has_lowered) {
-            for Trade { parts, .. } in trades.values() {
-                if !parts.iter().any(|it| courses[it.partition].stands_in_way_of(it)) {
-                    continue;
-                }
-                for Part { partition, version, .. } in parts {
-                    let course = &mut courses[*partition];
-                    if course.is_within(*version) && *version > course.base {
-                        course.limit = Some(((*version, 0), Edge::Follows));
-                        has_lowered = true;
-                    }
-                }
-            }
-        }
-        let mut doubts = Vec::new();
-        for (id, Trade { partitions, parts }) in &self.trades {
-            if !parts.iter().any(|it| self.courses[it.partition].is_within(it.version)) {
-                continue;
-            }
+        let (kept, mut doubts) = (self.lower(), Vec::new());
+        for ((id, Trade { partitions, parts }), _) in self.trades.iter().zip(kept).filter(|it| it.1)
+        {
             for number in partitions {
                 let course = &mut self.courses[*number];
                 let is_whole = match parts.iter().find(|it| it.partition == *number) {
@@ -194,6 +177,41 @@ impl Moment {
             }
         }
         doubts
+    }
+
+    /// Returns, for each trade in order, whether it is within some limit or ahead of one that is.
+    fn lower(&mut self) -> Vec<bool> {
+        let (courses, trades) = (&mut self.courses, Vec::from_iter(self.trades.values()));
+        let mut touches = Vec::new();
+        for (number, Trade { parts, .. }) in trades.iter().enumerate() {
+            for it in parts {
+                touches
+                    .extend(it.keys.iter().map(|key| ((it.partition, *key), it.version, number)));
+            }
+        }
+        touches.sort_unstable();
+        let pairs = touches.windows(2).filter(|it| it[0].0 == it[1].0);
+        let behind = BTreeSet::from_iter(pairs.map(|it| (it[0].2, it[1].2)));
+        let ahead = behind.iter().map(|(first, second)| (*second, *first)).collect();
+        loop {
+            let those = |has: fn(&Course, &Part) -> bool| {
+                let any = |it: &&Trade| it.parts.iter().any(|it| has(&courses[it.partition], it));
+                Vec::from_iter(trades.iter().map(any))
+            };
+            let kept = spread(those(|course, part| course.is_within(part.version)), &ahead);
+            let (blocked, mut has_lowered) =
+                (spread(those(Course::stands_in_way_of), &behind), false);
+            let parts = trades.iter().zip(blocked).filter(|it| it.1).flat_map(|(it, _)| &it.parts);
+            for Part { partition, version, .. } in parts {
+                let course = &mut courses[*partition];
+                if course.is_within(*version) && *version > course.base {
+                    (course.limit, has_lowered) = (Some(((*version, 0), Edge::Follows)), true);
+                }
+            }
+            if !has_lowered {
+                return kept;
+            }
+        }
     }
 
     /// Each trade that is undone, as a line for each partition that it had changed.
@@ -220,6 +238,16 @@ impl Moment {
             })
         })
     }
+}
+
+/// Marks all that the marked ones lead to.
+fn spread(mut marks: Vec<bool>, edges: &BTreeSet<(usize, usize)>) -> Vec<bool> {
+    let mut unvisited = Vec::from_iter((0..marks.len()).filter(|it| marks[*it]));
+    while let Some(from) = unvisited.pop() {
+        let next = edges.range((from, 0)..(from + 1, 0)).map(|(_, to)| *to);
+        unvisited.extend(next.filter(|to| !std::mem::replace(&mut marks[*to], true)));
+    }
+    marks
 }
 
 impl Course {
@@ -254,7 +282,7 @@ impl Course {
             return;
         }
         self.is_restored |= event == Event::Restored;
-        for edit in &record.edits {
+        for edit in record.edits.iter().filter(|_| record.partners.is_empty()) {
             let first = self.first_touch.entry(hash(&edit.key)).or_insert(version);
             *first = version.min(*first);
         }
@@ -290,12 +318,15 @@ impl Course {
         version < self.first_undone() || range.is_some_and(|(_, last)| *last >= version)
     }
 
-    /// Whether a change between the limit and this part may have touched its keys. It knows those of late changes only.
+    /// Whether a change between the limit and this part, other than a late trade, may have touched its keys. It knows those of late changes only.
     fn stands_in_way_of(&self, part: &Part) -> bool {
         !self.is_within(part.version)
             && (self.early >= Some(self.first_undone())
                 || self.first_wipe.is_some_and(|it| it < part.version)
-                || part.keys.iter().any(|key| self.first_touch[key] < part.version))
+                || part
+                    .keys
+                    .iter()
+                    .any(|key| self.first_touch.get(key).is_some_and(|it| *it < part.version)))
     }
 
     /// Whether a part that was under way at the moment would be among its records. No hold outlasts a wipe.

@@ -182,3 +182,16 @@ fn whatever_a_trail_lacks_it_is_right_or_it_has_doubts() {
     }
     assert!((100..1500).contains(&sure), "{sure}");
 }
+
+#[test]
+fn a_trade_in_a_line_brings_those_ahead_of_it_and_undoes_no_earlier_write() {
+    let (mut world, shop) = (World::default(), (0, 0));
+    // The second in the line is decided first, and its buyer writes again. The third is decided too late.
+    world.apply((2, (2, 0), Some(0)), 10, 2);
+    world.apply((4, (2, 1), None), 11, 1);
+    for (id, buyer, now) in [(1, 1, 21), (3, 3, 22)] {
+        world.apply((id, (buyer, 0), Some(0)), now, 2);
+    }
+    (1..=3).for_each(|id| world.apply((id, shop, Some(id.into())), 30, 2));
+    assert_eq!(world.rewind(&world.records, 20), Some([(1, 2), (2, 2), (4, 1)].into()));
+}
