@@ -2,14 +2,14 @@
 var gt=new TextEncoder,Ks=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),wt=56320,mt=/([\udc80-\udcff])/u;function E(s){
 if(typeof s=="string")return s;try{return Ks.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:wt+t)).join(
 "")}}function yt(s){if(typeof s!="string")return s;if(!mt.test(s))return gt.encode(s);let e=s.split(mt);return Uint8Array.
-from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-wt:[...gt.encode(t)]))}var B=new Uint8Array;var P={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},C={change:0,gap:1,restored:2,replaced:3,
-state:4,settings:5},Mt={unknown:0,retry:1,refused:2},ie={put:0,deleted:1,partition_deleted:2},D={unspecified:0,overloaded:1,
+from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-wt:[...gt.encode(t)]))}var $=new Uint8Array;var P={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},C={change:0,gap:1,restored:2,replaced:3,
+state:4,settings:5},Mt={unknown:0,retry:1,refused:2},ie={put:0,deleted:1,partition_deleted:2},B={unspecified:0,overloaded:1,
 not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,unreachable:6,too_many_connections:7,not_placed:8,bad_token:10,
 token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,no_such_partition:21,no_such_site:22,no_such_route:23,
 keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,unsafe_change:29,no_such_group:56,malformed:30,
 bad_name:31,empty_key:32,key_too_large:33,value_too_large:34,too_many_steps:35,transaction_too_large:36,request_too_large:37,
 partition_full:38,not_an_integer:39,overflow:40,results_full:41,bad_request_id:50,request_id_reused:51,request_id_from_future:52,
-request_id_expired:53,changes_gone:54,finished:55};var St=1;function Et(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function Be(s,e){for(let t of e.
+request_id_expired:53,changes_gone:54,finished:55};var St=1;function Et(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function $e(s,e){for(let t of e.
 calls??[])s.message(1,()=>re(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function kt(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.key),s.bytes(4,e.value),s.uint64(5,e.version),s.text(6,e.sourceKeyspace),s.bytes(7,e.
 sourceKey),s}function re(s,e){return s.uint(1,e.tag),s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>js(s,e.get)),"pu\
@@ -25,7 +25,7 @@ keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Ys(s,e){return s.text(
 1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.limit),
 s.bool(7,e.reverse),s.uint32(8,e.maxAgeMs),s.uint64(9,e.atLeast),s}function _t(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),
-s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>dn(s,t));for(let t of e.actions??[])s.message(5,()=>bt(
+s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>dn(s,t));for(let t of e.actions??[])s.message(5,()=>vt(
 s,t));return s}function Xs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s}function Zs(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.prefix),s.uint64(4,e.after),s.uint32(5,e.credit),s}function Js(s,e){
 return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s}function Qs(s,e){return s.text(1,e.keyspace),s.bytes(
@@ -35,82 +35,83 @@ text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.moveId),s}
 s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}function rn(s,e){return s.text(1,e.keyspace),s.
 bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.maxAgeMs),s.uint64(7,e.
 atLeast),s}function on(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
-lifetimeMs);for(let t of e.actions??[])s.message(6,()=>bt(s,t));return s}function an(s,e){s.bytes(1,e.requestId);for(let t of e.
+lifetimeMs);for(let t of e.actions??[])s.message(6,()=>vt(s,t));return s}function an(s,e){s.bytes(1,e.requestId);for(let t of e.
 parts??[])s.message(2,()=>_t(s,t));return s}function cn(s,e){return s.text(1,e.keyspace),s.text(2,e.group),s.uint(3,e.consumer),
 s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s}function dn(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),
 "exists"in e&&s.bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(
-6,e.integer),s}function bt(s,e){return"put"in e&&s.message(1,()=>un(s,e.put)),"delete"in e&&s.message(2,()=>hn(s,e.delete)),
+6,e.integer),s}function vt(s,e){return"put"in e&&s.message(1,()=>un(s,e.put)),"delete"in e&&s.message(2,()=>hn(s,e.delete)),
 "add"in e&&s.message(3,()=>fn(s,e.add)),"get"in e&&s.message(4,()=>ln(s,e.get)),"max"in e&&s.message(5,()=>pn(s,e.max)),
 "deleteRange"in e&&s.message(6,()=>gn(s,e.deleteRange)),s}function un(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.
 uint(3,e.ttlMs),s}function hn(s,e){return s.bytes(1,e.key),s}function fn(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),
 s}function ln(s,e){return s.bytes(1,e.key),s}function pn(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function gn(s,e){
-return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function vt(s){let e={replies:[],
-catalogVersion:0,avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,part:B,lastPart:B,
-error:void 0};for(let t;t=s.next();)t===1?e.replies.push(s.message(mn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.
-bool():t===4?e.pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?e.receiving=
-s.bool():t===9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():
-t===15&&(e.error=s.message(De));return e}function At(s){let e={keyspace:"",partition:"",key:"",value:B,version:0n,sourceKeyspace:"",
-sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=
-s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.text():t===7&&(e.sourceKey=s.text());return e}function mn(s){
-let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,
-feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(De):t===
-3?e.get=s.message(wn):t===4?e.write=s.message(Ue):t===5?e.scan=s.message(yn):t===6?e.outcome=s.message(xn):t===7?e.watch=
-s.message(Mn):t===8?e.location=s.message(Sn):t===12?e.count=s.message(En):t===9?e.issued=s.message(kn):t===13?e.feed=s.message(
-_n):t===15?e.trace.push(s.message(bn)):t===14?e.successor=s.uint():t===16&&(e.more=s.bool());return e}function De(s){let e={
-reason:0,fate:0,message:"",leader:void 0,requestId:"",retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===
-2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());
-return e}function wn(s){let e={version:0n,leader:void 0,item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=
-s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(oe):t===4&&(e.ageMs=s.uint());return e}function Ue(s){let e={version:0n,
-leader:void 0,applied:!1,failedCondition:void 0,results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=
-s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=s.uint():t===4&&e.results.push(s.message(vn));return e}function yn(s){
-let e={version:0n,leader:void 0,items:[],next:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===
-2?e.leader=s.uint():t===3?e.items.push(s.message(oe)):t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function xn(s){
-let e={version:0n,leader:void 0,written:void 0,rejected:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.
-leader=s.uint():t===3?e.written=s.message(Ue):t===4&&(e.rejected=s.message(De));return e}function Mn(s){let e={through:0n,
-leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(
-s.message(An));return e}function Sn(s){let e={version:0n,leader:0,site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],
-whole:!1,pinned:void 0,moves:[],resultBytes:0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():
-t===3?e.site=s.text():t===4?e.zone=s.text():t===5?e.bytes=s.uint():t===6?e.ballot=s.message(Tt):t===7?e.liveIntents.push(
-s.message(Tn)):t===8?e.electionZones.push(s.text()):t===9?e.whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(
-s.message(Rn)):t===12&&(e.resultBytes=s.uint());return e}function En(s){let e={version:0n,leader:void 0,count:0,ageMs:void 0};
-for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());
-return e}function kn(s){let e={partition:"",endsAtMs:0,write:void 0};for(let t;t=s.next();)t===1?e.partition=s.text():t===
-2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Ue));return e}function _n(s){let e={records:[],leader:void 0,receipt:B,waitingPartitions:void 0,
-keptBytes:0,lagMs:0,waitingEditions:[]};for(let t;t=s.next();)t===1?e.records.push(s.message(In)):t===2?e.leader=s.uint():
-t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7&&s.
-packed(()=>e.waitingEditions.push(s.uint()));return e}function bn(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===
-1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}function oe(s){let e={key:"",value:B,version:0n,expiresAtMs:void 0};
-for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());
-return e}function vn(s){let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)
-t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.got=s.message(Ln):t===4?e.max=s.message(Pn):t===5&&(e.deletedRange=
-s.message(Cn));return e}function An(s){let e={version:0n,edits:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===
-2&&e.edits.push(s.message(Rt));return e}function Tt(s){let e={generation:0,round:0,candidate:0,hop:0};for(let t;t=s.next();)
-t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.candidate=s.uint():t===4&&(e.hop=s.uint());return e}function Tn(s){
-let e={ballot:void 0,dataGroups:[],witnessGroups:[]};for(let t;t=s.next();)t===1?e.ballot=s.message(Tt):t===2?e.dataGroups.
-push(s.message(xt)):t===3&&e.witnessGroups.push(s.message(xt));return e}function Rn(s){let e={unixMs:0,from:0,to:0,cause:0};
-for(let t;t=s.next();)t===1?e.unixMs=s.uint():t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}
-function In(s){let e={event:0,partition:"",edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],
-edits:[],after:0n,start:"",end:void 0,items:[],wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,
-provisionalKeys:[],tradesSum:void 0};for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=
-s.uint():t===4?e.version=s.uint64():t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.
-tradeId=s.text():t===9?e.partners.push(s.message(qn)):t===10?e.edits.push(s.message(Rt)):t===11?e.after=s.uint64():t===12?
-e.start=s.text():t===13?e.end=s.text():t===14?e.items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():
-t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(
-s.message(Nn)):t===21&&(e.tradesSum=s.uint());return e}function Ln(s){let e={item:void 0};for(let t;t=s.next();)t===1&&(e.
-item=s.message(oe));return e}function Pn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():t===
-2&&(e.raised=s.bool());return e}function Cn(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():t===
-2&&(e.more=s.bool());return e}function Rt(s){let e={kind:0,key:"",value:B,expired:!1,expiresAtMs:void 0,oldValue:void 0,
-oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.
-expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7&&(e.oldValueOmitted=s.bool());return e}function xt(s){
-let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(s.uint()));return e}function qn(s){let e={keyspace:"",
-partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2&&(e.partition=s.text());return e}function Nn(s){let e={
-key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
+return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function bt(s){let e={replies:[],
+catalogVersion:0,avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,down:[],part:$,
+lastPart:$,error:void 0};for(let t;t=s.next();)t===1?e.replies.push(s.message(mn)):t===2?e.catalogVersion=s.uint():t===3?
+e.avoid=s.bool():t===4?e.pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?
+e.receiving=s.bool():t===9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():t===11?s.packed(()=>e.down.push(s.uint())):
+t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.error=s.message(Be));return e}function At(s){let e={keyspace:"",
+partition:"",key:"",value:$,version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===
+2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.
+text():t===7&&(e.sourceKey=s.text());return e}function mn(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,
+outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=
+s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(Be):t===3?e.get=s.message(wn):t===4?e.write=s.message(Ue):t===5?e.
+scan=s.message(yn):t===6?e.outcome=s.message(xn):t===7?e.watch=s.message(Mn):t===8?e.location=s.message(Sn):t===12?e.count=
+s.message(En):t===9?e.issued=s.message(kn):t===13?e.feed=s.message(_n):t===15?e.trace.push(s.message(vn)):t===14?e.successor=
+s.uint():t===16&&(e.more=s.bool());return e}function Be(s){let e={reason:0,fate:0,message:"",leader:void 0,requestId:"",
+retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=
+s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function wn(s){let e={version:0n,leader:void 0,
+item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(
+oe):t===4&&(e.ageMs=s.uint());return e}function Ue(s){let e={version:0n,leader:void 0,applied:!1,failedCondition:void 0,
+results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=
+s.uint():t===4&&e.results.push(s.message(bn));return e}function yn(s){let e={version:0n,leader:void 0,items:[],next:void 0,
+ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.items.push(s.message(oe)):
+t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function xn(s){let e={version:0n,leader:void 0,written:void 0,rejected:void 0};
+for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.written=s.message(Ue):t===4&&(e.rejected=
+s.message(Be));return e}function Mn(s){let e={through:0n,leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=
+s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(An));return e}function Sn(s){let e={version:0n,leader:0,
+site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,moves:[],resultBytes:0};for(let t;t=
+s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===4?e.zone=s.text():t===5?e.bytes=s.
+uint():t===6?e.ballot=s.message(Tt):t===7?e.liveIntents.push(s.message(Tn)):t===8?e.electionZones.push(s.text()):t===9?e.
+whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Rn)):t===12&&(e.resultBytes=s.uint());return e}function En(s){
+let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.
+uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function kn(s){let e={partition:"",endsAtMs:0,write:void 0};
+for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Ue));return e}function _n(s){
+let e={records:[],leader:void 0,receipt:$,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[]};for(let t;t=s.
+next();)t===1?e.records.push(s.message(In)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
+s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7&&s.packed(()=>e.waitingEditions.push(s.uint()));return e}
+function vn(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}
+function oe(s){let e={key:"",value:$,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=
+s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());return e}function bn(s){let e={existed:void 0,sum:void 0,
+got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.
+got=s.message(Ln):t===4?e.max=s.message(Pn):t===5&&(e.deletedRange=s.message(Cn));return e}function An(s){let e={version:0n,
+edits:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2&&e.edits.push(s.message(Rt));return e}function Tt(s){let e={
+generation:0,round:0,candidate:0,hop:0};for(let t;t=s.next();)t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.
+candidate=s.uint():t===4&&(e.hop=s.uint());return e}function Tn(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};
+for(let t;t=s.next();)t===1?e.ballot=s.message(Tt):t===2?e.dataGroups.push(s.message(xt)):t===3&&e.witnessGroups.push(s.
+message(xt));return e}function Rn(s){let e={unixMs:0,from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():
+t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}function In(s){let e={event:0,partition:"",
+edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],edits:[],after:0n,start:"",end:void 0,items:[],
+wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,provisionalKeys:[],tradesSum:void 0};for(let t;t=
+s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():t===5?e.
+timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message(
+qn)):t===10?e.edits.push(s.message(Rt)):t===11?e.after=s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():t===14?e.
+items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=
+s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(s.message(Nn)):t===21&&(e.tradesSum=s.uint());return e}function Ln(s){
+let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(oe));return e}function Pn(s){let e={value:0n,raised:!1};
+for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=s.bool());return e}function Cn(s){let e={count:0,more:!1};
+for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.bool());return e}function Rt(s){let e={kind:0,key:"",value:$,
+expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?
+e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():
+t===7&&(e.oldValueOmitted=s.bool());return e}function xt(s){let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.
+nodes.push(s.uint()));return e}function qn(s){let e={keyspace:"",partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.
+text():t===2&&(e.partition=s.text());return e}function Nn(s){let e={key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.
+text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
 message:n,requestId:i,birthZone:r,retryAfterMs:o,cause:a}){super(n,a===void 0?void 0:{cause:a}),this.reason=e,this.fate=
 t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),S=(s,e)=>({reason:s,
 fate:"refused",message:e}),q=s=>({...y("aborted","the call was aborted"),cause:s.reason});function X(s,e,t){if(!(s instanceof
 w))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||On(n))throw s;
 a+="; an earlier call with this request ID may have applied",c=e}let d={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
-cause:o};throw new w({...d,fate:"unknown"})}function On(s){let e=D[s];return e>=D.unsafe_change&&e<=D.request_id_reused}
+cause:o};throw new w({...d,fate:"unknown"})}function On(s){let e=B[s];return e>=B.unsafe_change&&e<=B.request_id_reused}
 var U=(s,e)=>s instanceof w&&s.reason===e;var ae=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
 return E(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
  hold an integer`);return BigInt(e)}},ce=["unknown","retry","link","admission","turn","lookup","creation","redirect","fo\
@@ -118,18 +119,18 @@ rward","handoff","election","sync","replication","reply"];var de=class{#e;#t=new
 get(t);if(r===void 0)return;let o=this.#s&&this.#s.at<=r?this.#s:void 0;o||(this.#i={}),this.#s={node:n,at:e},this.#n("r\
 etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,d)=>c+d,0);this.#n(i?"link":"unknown",e-r-a);for(let c of ce)
 this.#n(c,i?.[c]??0)}get trace(){return this.#s&&{node:this.#s.node,stages:this.#i}}#n(e,t){t>0&&(this.#i[e]=(this.#i[e]??
-0)+t)}};var $n=1e3,Bn=2e3,Dn=500,Un=4096,Hn=4,zn=250,He=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
+0)+t)}};var Dn=1e3,$n=2e3,Bn=500,Un=4096,Hn=4,zn=250,He=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
 n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var ze=s=>y("overloaded",`n${s} had no room\
  for the call in time`),Lt=s=>Math.floor(s/He),ue=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
 this.serial=t,this.kind=n.kind,this.route=n.route,this.#s=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
-this.kind!=="watch"?new de(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Dn,this.#e.timeoutMs/
+this.kind!=="watch"?new de(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Bn,this.#e.timeoutMs/
 10)}get mayHedgeStall(){return this.#i<=1&&this.#e.request.length<Un}get hasError(){return this.#r!==void 0}get retryNeed(){
 if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(Hn*2**this.#i,zn)}renew(e){
 return!this.#e.isPatient||e<this.cutoff?!1:(this.#s=e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#s+=e)}hasTimeLeft(e,t){
 return this.#i>0?!0:this.#s-e>=Math.min(t,this.#e.timeoutMs*3/4)}mayHedge(e){return(this.kind==="read"||this.kind==="wri\
-te")&&e<this.cutoff}overdueAt(e){let t=e+$n*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
+te")&&e<this.cutoff}overdueAt(e){let t=e+Dn*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
 request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=ze(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
-this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min(Bn,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
+this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min($n,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
 timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place===
 "sent"&&n===this.#o}onError(e){e.fate!=="unknown"&&this.#n--,this.#r=e}push(e){this.#e.onPush?.(e)}succeed(e){this.#a(),
 this.#e.resolve(e)}fail(e){this.abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placemen\
@@ -143,10 +144,10 @@ pause(Pt,n);else if(i===r)throw o}}}async function*jn(s,e,t,n){let i=[],[r,o]=[!
 !0,o()),d=s.step(e,t,{signal:n,timeoutMs:Fe,credit:Fn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
 q(n));i.length>0?yield i.shift():await new Promise(u=>o=u)}yield await d}async function Ke(s,e,t=n=>n()){let{prefix:n,signal:i,
 maxAgeMs:r,atLeast:o}=e,a=new Map,c=h=>t(()=>s.step(n,h,{signal:i})),d=h=>t(()=>s.page({...h,prefix:n},Gn,i));if(r!==void 0||
-o!==void 0){let{version:h,items:m,next:l,ageMs:p}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:h,items:new Map(
-m.map(g=>[g.key,g])),ageMs:p}}let u,f;do{let[h,m]=await Promise.all([c(),f===void 0?d({}):void 0]),l=m&&m.version>=h.through?
-m:await d({start:f});for(let p of l.items)a.set(p.key,p);for(u??=l.version;u<l.version;){let{through:p,changes:g}=await c(
-u);qt(a,g),p>u&&(u=p)}f=l.next}while(f!==void 0);return{version:u,items:a}}async function*Ct(s,e){let{prefix:t,signal:n}=e;
+o!==void 0){let{version:h,items:p,next:l,ageMs:g}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:h,items:new Map(
+p.map(m=>[m.key,m])),ageMs:g}}let u,f;do{let[h,p]=await Promise.all([c(),f===void 0?d({}):void 0]),l=p&&p.version>=h.through?
+p:await d({start:f});for(let g of l.items)a.set(g.key,g);for(u??=l.version;u<l.version;){let{through:g,changes:m}=await c(
+u);qt(a,m),g>u&&(u=g)}f=l.next}while(f!==void 0);return{version:u,items:a}}async function*Ct(s,e){let{prefix:t,signal:n}=e;
 for(let i=1;;i++)try{let r=await Ke(s,e,o=>je(s,n,o));e={prefix:t,signal:n},i=0,yield r;for await(let{through:o,changes:a}of Ge(
 s,{...e,after:r.version}))a.length!==0&&(r={version:o,items:qt(new Map(r.items),a)},yield r)}catch(r){if(!U(r,"changes_g\
 one")||i===Kn)throw r}}function qt(s,e){for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="\
@@ -183,10 +184,10 @@ uint();else if(this.#n===Z)this.#o(this.uint());else if(this.#n===Wn)this.#o(8);
 e,this.#t-e}};var Qn=(8<<20)-128,ei=65472,ti={"==":P.equal,"!=":P.not_equal,"<":P.less,"<=":P.less_or_equal,">":P.greater,">=":P.greater_or_equal};
 function x(s){let e=J(t=>re(t,s));if(e.length>Qn)throw new w(S("request_too_large",`${e.length} bytes are too many`));return e}
 var Ot=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Ye(n)}}),We=({keyspace:s,name:e},t,n,i)=>x(
-{scan:{keyspace:s,partition:e,limit:n,reverse:i,...Ze(t),...Ye(t)}}),$t=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
+{scan:{keyspace:s,partition:e,limit:n,reverse:i,...Ze(t),...Ye(t)}}),Dt=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
 ...Ze(t),...Ye(t)}});function Ye({maxAgeMs:s,atLeast:e}){if(s!==void 0&&!(s>=0))throw new RangeError("maxAgeMs is 0 or m\
-ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var Bt=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
-partition:e,requestId:t}}),Dt=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
+ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var $t=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
+partition:e,requestId:t}}),Bt=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
 Ut=s=>x({feed:s}),Ht=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:le(r)}}),
 zt=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Ft({keyspace:s,name:e},t,n,i){
 Qe(n.length+i.length);let[r,o]=[n.map(ss),i.map(Je)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
@@ -199,7 +200,7 @@ n)}}),Vt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,sit
 keyspace:s,partition:e}}),Xe=()=>1+Math.floor(Math.random()*2**52),Yt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,partition:e,
 site:t,moveId:Xe()}}),Xt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Xe()}}),Zt=({keyspace:s,name:e})=>x(
 {pin:{keyspace:s,partition:e,moveId:Xe()}}),Jt=(s,e,t)=>J(n=>Et(n,{token:s,site:e,inParts:t}));function Qt(s,{tag:e,timeoutMs:t,
-request:n,isTraced:i}){s.message(St,r=>re(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var es=s=>Be(s,{ping:!0}),ts=(s,e)=>Be(
+request:n,isTraced:i}){s.message(St,r=>re(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var es=s=>$e(s,{ping:!0}),ts=(s,e)=>$e(
 s,{demand:e}),Ze=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function ss(s){let{key:e}=s;if(s.test==="e\
 xists")return{key:e,exists:s.exists};let t=ti[s.is];if(t===void 0)throw new RangeError(`${s.is} is not a comparison`);switch(s.
 test){case"version":return{key:e,compare:t,version:s.operand};case"value":return{key:e,compare:t,value:s.operand};case"i\
@@ -210,12 +211,12 @@ _many_steps",`${s} steps are too many`))}function le(s){if(s!==void 0){if(typeof
  is not a time in milliseconds`);return Math.ceil(s)}}function si(s){if(s===void 0||typeof s=="number"&&s>=1)return s;throw new RangeError(
 `${s} is not a limit: it must be at least 1`)}var ni=2e3;async function*ns(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
  not a time");let o=new AbortController,a=r?AbortSignal.any([r,o.signal]):o.signal,c=Math.floor(Math.random()*Number.MAX_SAFE_INTEGER),
-d=new Map,u=[],f=()=>{},h=(l,p,g={})=>{let M={keyspace:e,group:t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:p};return s.
-call("watch",I(e,`~feed~${l}`),Ut(M),g)},m=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);je(s,a,()=>h(l,i&&Math.
-ceil(i),{signal:a,timeoutMs:Fe})).then(g=>u.push({...g,node:l}),g=>u.push({error:g})).then(()=>f())};try{for(let l;;){if(l!==
-s.topology){l=s.topology;for(let L of ii(s,n).filter(Gs=>!d.has(Gs)))d.set(L,void 0),m(L)}for(;u.length===0;)await new Promise(
-L=>f=L);let p=u.shift();if("error"in p)throw p.error;let{node:g,records:M,receipt:R}=p;d.set(g,void 0),M.length>0&&(yield{
-records:M,ack:()=>{d.set(g,R)}}),m(g)}}finally{o.abort();let l=p=>h(p,0,{timeoutMs:ni,isPatient:!1});await Promise.allSettled(
+d=new Map,u=[],f=()=>{},h=(l,g,m={})=>{let M={keyspace:e,group:t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:g};return s.
+call("watch",I(e,`~feed~${l}`),Ut(M),m)},p=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);je(s,a,()=>h(l,i&&Math.
+ceil(i),{signal:a,timeoutMs:Fe})).then(m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>f())};try{for(let l;;){if(l!==
+s.topology){l=s.topology;for(let L of ii(s,n).filter(Gs=>!d.has(Gs)))d.set(L,void 0),p(L)}for(;u.length===0;)await new Promise(
+L=>f=L);let g=u.shift();if("error"in g)throw g.error;let{node:m,records:M,receipt:R}=g;d.set(m,void 0),M.length>0&&(yield{
+records:M,ack:()=>{d.set(m,R)}}),p(m)}}finally{o.abort();let l=g=>h(g,0,{timeoutMs:ni,isPatient:!1});await Promise.allSettled(
 [...d.keys()].map(l))}}function ii(s,e=[]){let t=[...s.topology.nodes.values()],n=e.find(i=>!t.some(r=>r.zone===i));if(n!==
 void 0)throw new w(S("no_such_site",`there is no zone named "${n}"`));return t.filter(i=>e.length===0||e.includes(i.zone)).
 map(i=>i.id)}var pe=class{#e;#t=new Map;#s=new Map;#i=()=>{};#n=!1;constructor(e){this.#e=e}set(e){let t=new Set(this.#n?[]:Array.from(
@@ -258,32 +259,32 @@ failedCondition<e.when.length?"missing":"occupied")}function ws(s,e,t,n,i){let r
 [{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var xe=({signal:s,
 timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function nt(s){return e=>{throw e instanceof w?new G(s,e):e}}var di=1e3,Me=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=I(t,n)}toString(){
 return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",Ot(this,e,
-t),t)}scan(e={}){return this.#s($(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,atLeast:r}=e;for(;t>0;){let o=Math.min(t,
+t),t)}scan(e={}){return this.#s(D(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,atLeast:r}=e;for(;t>0;){let o=Math.min(t,
 di),{items:a,next:c,version:d,ageMs:u}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(u!==void 0&&(r=d),yield*a,
 c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=We(this,e,e.limit,e.reverse);return this.#n("rea\
-d",t,e)}async count(e={}){return(await this.#n("read",$t(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Ht(this,
+d",t,e)}async count(e={}){return(await this.#n("read",Dt(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Ht(this,
 i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>zt(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
 return(await this.transact([rs(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>Ft(this,n,t?.when??[],e))}async outcome(e,t){
-let n=Bt(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
+let n=$t(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
 return this.#r(e,t=>Kt(this,t))}async expireIn(e,t){return this.#r(t,n=>jt(this,n,e??void 0))}watch(e){return ui(this.updates(
-e))}updates(e={}){return Ge(this.#i,$(e))}snapshot(e={}){return Ke(this.#i,$(e))}mirror(e={}){return Ct(this.#i,$(e))}async create(e=this.#e.
+e))}updates(e={}){return Ge(this.#i,D(e))}snapshot(e={}){return Ke(this.#i,D(e))}mirror(e={}){return Ct(this.#i,D(e))}async create(e=this.#e.
 dispatcher.identity.site,t){return this.#n("placement",Vt(this,e),t)}async locate(e){return this.#n("read",Wt(this),e)}async moveTo(e,t){
 return this.#n("placement",Yt(this,e),t)}async pin(e,t){return this.#n("placement",Xt(this,e),t)}async unpin(e){return this.#n(
-"placement",Zt(this),e)}transfer(e,t,n={}){return us(this,e,t,$(n))}beginTransfer(e,t,n={}){return hs(this,e,t,n)}unfinishedTransfers(e={}){
+"placement",Zt(this),e)}transfer(e,t,n={}){return us(this,e,t,D(n))}beginTransfer(e,t,n={}){return hs(this,e,t,n)}unfinishedTransfers(e={}){
 return fs(this,e)}sweepTickets(e={}){return ls(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}trade(e,t){
 return this.#r(t,n=>fe(n,e))}newRequestId(){return this.#e.newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",We(
-this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Dt(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
+this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Bt(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
 return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,
-t(i),e,i);return n?r.catch(o=>X(o,n)):r}};function $(s){let e=p=>p instanceof Uint8Array?E(p):p,{prefix:t,start:n,end:i,
-as:r,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}=s,h={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:m,
-atLeast:l}=s;return{...h,maxAgeMs:m,atLeast:l,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}}async function*ui(s){
+t(i),e,i);return n?r.catch(o=>X(o,n)):r}};function D(s){let e=g=>g instanceof Uint8Array?E(g):g,{prefix:t,start:n,end:i,
+as:r,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}=s,h={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:p,
+atLeast:l}=s;return{...h,maxAgeMs:p,atLeast:l,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}}async function*ui(s){
 for await(let{changes:e}of s)yield*e}var Se=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
 zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.topology}get stats(){return{...this.#e.dispatcher.
-stats}}partition(e,t){return new Me(this.#e,e,E(t))}mirrorMany(e,t={}){let n=$(t);return new pe((i,r)=>this.partition(e,
-i).mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let p="wi\
-th a requestId, give the birthZone of its first attempt";throw new w(S("malformed",p))}let a=n.birthZone||this.zone,c=o||
-this.newRequestId(),d={keyspace:e,name:E(r)},u=Gt(d,c,a,i,t),f=I(e,c),{name:h,...m}=await this.#e.call("write",f,u,n,c).
-catch(p=>X(p,o,a));m.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,h),m.leader);let l=m.results;return{...m,results:l,
+stats}}partition(e,t){return new Me(this.#e,e,E(t))}mirrorMany(e,t={}){let n=D(t);return new pe((i,r)=>this.partition(e,
+i).mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let g="wi\
+th a requestId, give the birthZone of its first attempt";throw new w(S("malformed",g))}let a=n.birthZone||this.zone,c=o||
+this.newRequestId(),d={keyspace:e,name:E(r)},u=Gt(d,c,a,i,t),f=I(e,c),{name:h,...p}=await this.#e.call("write",f,u,n,c).
+catch(g=>X(g,o,a));p.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,h),p.leader);let l=p.results;return{...p,results:l,
 partition:this.partition(e,h)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=I(e[0]?.in.keyspace??"",
 e[0]?.in.name??""),o=this.#e.call("write",r,fe(i,e),t,i);return n?o.catch(a=>X(a,n)):o}feed(e,t,n={}){return ns(this.#e,
 e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.
@@ -297,21 +298,21 @@ n===xs),[r,o]=i?[t,n]:[e,xs];return it(r)?`[${r}]:${o}`:`${r}:${o}`}var it=s=>Ss
 try{return new URL(s)}catch{return}}var fi=200,li=2e3;async function j(s,e){let{urls:t,signal:n,timeoutMs:i,site:r=""}=e,o={authorization:`Bearer ${e.token}`};
 /^[ -~]+$/.test(r)&&(o["edgeward-site"]=r);let a=s.now();s.lookUp&&await s.lookUp(t,n);let c=new AbortController,d=y("un\
 reachable",`none of these answered: ${t.join(", ")}`),u,f=()=>c.abort(),h=s.setTimer(i,f);n?.addEventListener("abort",f),
-n?.aborted&&f();let m=new Map,l=async p=>{m.set(p,s.now()+li);try{let g=await s.get(`${p}/v1/get-topology`,o,c.signal);u??=
-{...pi(JSON.parse(g),e),url:p,tookMs:s.now()-a},f()}catch(g){if(c.signal.aborted)return;d=g instanceof w?g:{...y("unreac\
-hable",`${p}: ${g}`),cause:g},d.fate==="refused"&&f()}m.delete(p)};for(let p=0;!c.signal.aborted;p++){let g=t[p%t.length],
-M=K(s,fi,c.signal),R=s.now()<(m.get(g)??0)?M:l(g);await(p+1<t.length?Promise.race([R,M]):M)}if(h(),n?.removeEventListener(
+n?.aborted&&f();let p=new Map,l=async g=>{p.set(g,s.now()+li);try{let m=await s.get(`${g}/v1/get-topology`,o,c.signal);u??=
+{...pi(JSON.parse(m),e),url:g,tookMs:s.now()-a},f()}catch(m){if(c.signal.aborted)return;d=m instanceof w?m:{...y("unreac\
+hable",`${g}: ${m}`),cause:m},d.fate==="refused"&&f()}p.delete(g)};for(let g=0;!c.signal.aborted;g++){let m=t[g%t.length],
+M=K(s,fi,c.signal),R=s.now()<(p.get(m)??0)?M:l(m);await(g+1<t.length?Promise.race([R,M]):M)}if(h(),n?.removeEventListener(
 "abort",f),u)return u;throw new w(n?.aborted?q(n):d)}function pi(s,{urlOf:e}){if(s.error){let{reason:c="unspecified",fate:d,
 message:u=""}=s.error;throw new w({reason:c,message:u,fate:d==="refused"?d:"retry"})}let t=new Map;for(let c of s.zones)
-for(let d of c.sites)for(let{id:u=0,client_address:f,public_url:h}of d.nodes??[]){let m=e(f,h||void 0);t.set(u,{id:u,url:m,
+for(let d of c.sites)for(let{id:u=0,client_address:f,public_url:h}of d.nodes??[]){let p=e(f,h||void 0);t.set(u,{id:u,url:p,
 site:d.name,zone:c.name})}let n=s.zones.map(({name:c,sites:d,round_trips_ms:u=[]})=>({name:c,sites:d.map(f=>f.name),roundTripsMs:u})),
 {cluster:i="",catalog_version:r=0,node:o=0}=s,a=s.one_socket??!1;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t,
 oneSocket:a},node:t.get(o)}}var gi=1e3,mi=2,Es={seeds:[],follow:s=>s.topology};async function ks(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.
-nodes.values()],c=t.zones.find(g=>g.sites.includes(o)),d=a.filter(g=>g.zone===c?.name),u=d.find(g=>g===n)??d[0],f=n??u,h=e.
-urls.filter(g=>a.every(M=>M.url!==g));if(!c||!f||!h.includes(i))return Es;let l=[...new Set([f,...d.slice(0,mi)])].map(g=>g.
-url);try{return await j(s,{...e,urls:l,timeoutMs:gi+2*r}),Es}catch(g){if(!(g instanceof w)||e.signal?.aborted)throw g}let p={
-seeds:h,url:i,follow(g){h.includes(g.url)&&(p.url=g.url);let M=new Map(g.topology.nodes);for(let R of u?[u]:g.topology.nodes.
-values())M.set(R.id,{...R,url:p.url});return{...g.topology,nodes:M,oneSocket:!1}}};return p}var wi={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},Ee=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
+nodes.values()],c=t.zones.find(m=>m.sites.includes(o)),d=a.filter(m=>m.zone===c?.name),u=d.find(m=>m===n)??d[0],f=n??u,h=e.
+urls.filter(m=>a.every(M=>M.url!==m));if(!c||!f||!h.includes(i))return Es;let l=[...new Set([f,...d.slice(0,mi)])].map(m=>m.
+url);try{return await j(s,{...e,urls:l,timeoutMs:gi+2*r}),Es}catch(m){if(!(m instanceof w)||e.signal?.aborted)throw m}let g={
+seeds:h,url:i,follow(m){h.includes(m.url)&&(g.url=m.url);let M=new Map(m.topology.nodes);for(let R of u?[u]:m.topology.nodes.
+values())M.set(R.id,{...R,url:g.url});return{...m.topology,nodes:M,oneSocket:!1}}};return g}var wi={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},Ee=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
 wi[e]+1;return t&&this.#e--,t}};var yi={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
 xi=.75,_={None:0,Stalled:1,Silent:2,Dead:3},ke=class{#e;#t=_.None;#s;#i;#n;#r;#o=0;#a=0;#c=-1/0;#d;constructor(e,t){this.#s=
@@ -319,48 +320,49 @@ this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this
 return e<this.#c}isInSlowMessage(e){return e-(this.#d??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
 e+this.#l(n,"batch"))}onHeard(e,t,n){if(this.#d=t==="part"?this.#d??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
 e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#c=e+5e3),t!=="part"&&(this.#o=Math.
-max(e-this.#r,xi*this.#o),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#a=0,this.#t=_.None}takePing(e){return this.#n||
-e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},!0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=
-Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=_.None;return i>=2e3+r?o=_.Dead:i>=120+r?o=_.Silent:i>=4+this.#e/
-2&&(o=_.Stalled),o>this.#t?this.#t=o:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#l(e,t){if(t===
-"part")return 100;let{least:n,most:i}=yi[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Mi=16<<20;function vs(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Si=vs(D),Ei=vs(Mt),_e=class{#e;read(e){
+max(e-this.#r,xi*this.#o),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#a=0,this.#t=_.None}onSaidDown(){this.#n&&
+(this.#n.isSaidDown=!0)}takePing(e){return this.#n||e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},
+!0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=4+this.#e/
+2,a=this.#n.isSaidDown?Math.min(o,120):120,c=_.None;return i>=2e3+r?c=_.Dead:i>=a+r?c=_.Silent:i>=o&&(c=_.Stalled),c>this.#t?
+this.#t=c:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#l(e,t){if(t==="part")return 100;let{
+least:n,most:i}=yi[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Mi=16<<20;function bs(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Si=bs(B),Ei=bs(Mt),_e=class{#e;read(e){
 let t=_s(e);if(!t.part)return t;let n=(this.#e??=new N).raw(t.part.bytes);if(n.length>Mi)throw new RangeError("a batch i\
-s too large");return t.part.isLast?_s(n.take()):void 0}};function _s(s){let e=vt(new H(s)),{callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:u}=e,f={callLimit:t,destinationLimit:n,maxWaitMs:i,
-minTimeMs:r,avoid:o,slow:a},h={replies:e.replies.map(ki),advice:f,catalogVersion:c,pong:d,receiving:u};return e.part.length>
-0&&(h.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(h.part={bytes:e.lastPart,isLast:!0}),e.error&&(h.error=ot(e.error)),
-h}function ki(s){let e={tag:s.tag,response:_i(s)};s.successor!==void 0&&(e.successor=s.successor),s.more&&(e.more=!0),s.
-error&&(e.error=ot(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},ce[t.stage]??"unknown"];n[i]=(n[i]??0)+t.micros/
-1e3}return e}function _i(s){if(s.write)return rt(s.write);if(s.get){let{version:e,leader:t,item:n}=s.get;return{version:e,
-leader:t,item:n&&te(n),...bs(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{version:e,leader:t,
-items:n.map(te),next:i,...bs(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Ti)};if(s.feed)return{...s.
-feed,records:s.feed.records.map(Ri)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{leader:e,written:t&&
-rt(t),rejected:n&&ot(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;return{version:e,
-leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Ii(s.issued):s.count}var bi=2**32-1,bs=({ageMs:s})=>s===void 0?
-{}:{ageMs:s===bi?1/0:s},ot=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:Si.get(s)??"unspecified",fate:Ei.
-get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),vi=864e13;function te({key:s,value:e,version:t,expiresAtMs:n}){
-return new ae(s,e,t,n===void 0?void 0:new Date(Math.min(n,vi)))}function rt({version:s,leader:e,failedCondition:t,results:n}){
-return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Ai)}:{applied:!1,version:s,leader:e,failedCondition:t}}var Ai=s=>s.
-existed??s.sum??s.max??s.deletedRange??(s.got?.item&&te(s.got.item)),Ti=({version:s,edits:e})=>({version:s,edits:e.map(t=>As(
-t,s))});function As({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ie.put:return{kind:"put",key:e,item:te(
-{key:e,value:t,version:r,expiresAtMs:i})};case ie.deleted:return{kind:"deleted",key:e,expired:n};case ie.partition_deleted:
+s too large");return t.part.isLast?_s(n.take()):void 0}};function _s(s){let e=bt(new H(s)),{callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:u,down:f}=e,h={callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a},p={replies:e.replies.map(ki),advice:h,catalogVersion:c,pong:d,receiving:u,down:f};
+return e.part.length>0&&(p.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(p.part={bytes:e.lastPart,isLast:!0}),e.error&&
+(p.error=ot(e.error)),p}function ki(s){let e={tag:s.tag,response:_i(s)};s.successor!==void 0&&(e.successor=s.successor),
+s.more&&(e.more=!0),s.error&&(e.error=ot(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},ce[t.stage]??"unknown"];
+n[i]=(n[i]??0)+t.micros/1e3}return e}function _i(s){if(s.write)return rt(s.write);if(s.get){let{version:e,leader:t,item:n}=s.
+get;return{version:e,leader:t,item:n&&te(n),...vs(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{
+version:e,leader:t,items:n.map(te),next:i,...vs(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Ti)};if(s.
+feed)return{...s.feed,records:s.feed.records.map(Ri)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{
+leader:e,written:t&&rt(t),rejected:n&&ot(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;
+return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Ii(s.issued):s.count}var vi=2**32-1,vs=({ageMs:s})=>s===
+void 0?{}:{ageMs:s===vi?1/0:s},ot=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:Si.get(s)??"unspecifie\
+d",fate:Ei.get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),bi=864e13;function te({key:s,value:e,version:t,
+expiresAtMs:n}){return new ae(s,e,t,n===void 0?void 0:new Date(Math.min(n,bi)))}function rt({version:s,leader:e,failedCondition:t,
+results:n}){return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Ai)}:{applied:!1,version:s,leader:e,failedCondition:t}}
+var Ai=s=>s.existed??s.sum??s.max??s.deletedRange??(s.got?.item&&te(s.got.item)),Ti=({version:s,edits:e})=>({version:s,edits:e.
+map(t=>As(t,s))});function As({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ie.put:return{kind:"put",
+key:e,item:te({key:e,value:t,version:r,expiresAtMs:i})};case ie.deleted:return{kind:"deleted",key:e,expired:n};case ie.partition_deleted:
 return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Ri(s){
 let{partition:e,edition:t,version:n,pinned:i}=s,r=s.expiresAtMs===void 0?void 0:new Date(s.expiresAtMs),[o,a]=[{partition:e,
-edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case C.change:{let c=s.edits.map(h=>{let{oldValue:m,
-oldValueOmitted:l=!1}=h;return{...As(h,n),oldValue:m,oldValueOmitted:l}}),d=s.tradeId?{id:s.tradeId,partners:s.partners}:
+edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case C.change:{let c=s.edits.map(h=>{let{oldValue:p,
+oldValueOmitted:l=!1}=h;return{...As(h,n),oldValue:p,oldValueOmitted:l}}),d=s.tradeId?{id:s.tradeId,partners:s.partners}:
 void 0,[u,f]=[s.subject||void 0,s.requestId||void 0];return{...o,event:"change",time:a,subject:u,requestId:f,trade:d,edits:c,
 wasEmpty:s.wasEmpty}}case C.settings:return{...o,event:"settings",step:s.step,time:a,subject:s.subject||void 0};case C.gap:
 return{...o,event:"gap",after:s.after};case C.restored:return{...o,event:"restored",time:a};case C.replaced:return{...o,
 event:"replaced",time:a};case C.state:return{...o,event:"state",start:s.start,end:s.end,items:s.items.map(te)};default:throw new RangeError(
 `a record is of the unknown event ${s.event}`)}}function Ii({partition:s,endsAtMs:e,write:t}){let n=t&&rt(t);if(!n?.applied)
-throw new RangeError("a new partition comes without its first write");return{...n,name:s,endsAt:new Date(e)}}var be=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
-this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},V=class{#e;#t=new Map;#s=new be;#i=0;#n=0;constructor(e){this.#e=e}get size(){
+throw new RangeError("a new partition comes without its first write");return{...n,name:s,endsAt:new Date(e)}}var ve=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
+this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},V=class{#e;#t=new Map;#s=new ve;#i=0;#n=0;constructor(e){this.#e=e}get size(){
 return this.#i}push(e){let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){
 let e=this.#r();if(e===void 0)return;let t=this.#s.shift(),n=this.#t.get(t);n.delete(e),this.#i--;let[i]=n,r=this.#r(),o=i&&
 r&&r.waitingSince-i.waitingSince>250;return this.#n=o?(this.#n+1)%4:0,i===void 0?this.#t.delete(t):this.#n>0?this.#s.unshift(
 t):this.#s.push(t),e}#r(){for(let e;(e=this.#s.shift())!==void 0;){let[t]=this.#t.get(e);if(t!==void 0)return this.#s.unshift(
-e),t;this.#t.delete(e)}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new be)}leading(e){
-let t=[];for(let n of this.#t.values())for(let i of n){if(!e(i))break;t.push(i)}return t}},ve=class{#e=new Map;#t=new Map;#s;constructor(e){
+e),t;this.#t.delete(e)}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new ve)}leading(e){
+let t=[];for(let n of this.#t.values())for(let i of n){if(!e(i))break;t.push(i)}return t}},be=class{#e=new Map;#t=new Map;#s;constructor(e){
 this.#s=Math.floor(e)}set(e,t){this.clear(e);let n=Math.max(Math.ceil(t),this.#s);this.#e.set(e,n),this.#t.get(n)?.add(e)||
 this.#t.set(n,new Set([e]))}clear(e){let t=this.#e.get(e);if(t===void 0)return;this.#e.delete(e);let n=this.#t.get(t);n.
 delete(e),n.size===0&&this.#t.delete(t)}takeDue(e){let t=[],n=i=>this.#t.get(i)?.forEach(r=>t.push(r));if(e-this.#s<1e3)
@@ -389,37 +391,37 @@ minTimeMs===0||t.hasTimeLeft(e,this.#a.minTimeMs)}#f(e){return this.#n.leading(e
 beginAttempt(e,this.node,this.keepalive.roundTripMs);Qt(this.#M(n.request.length),n),this.#c++,this.#r.add(t),this.#i.countAwaited(
 t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.length,this.#p),this.#t.set(t,t.overdueAt(
 e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Li&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
-this.#s}#S(){this.#s.length>0&&this.#e.send(ts(this.#s,this.#d).take())}};var v=2,qi=3,Ni=3e3,Rs=20,Oi=500,$i=100,Is=3,Bi=500,Di=2e3,Ui=2,at={dials:0,at:-1/0,gapMs:0},ct=s=>s.stream?.standing??k.
-Unreachable,W=s=>ct(s)<=k.Slow,se=s=>s.socket!==void 0&&!s.stream,Re=class{#e;#t;#s=new Map;#i=[];#n=v;#r=[];#o=0;#a;#c;#d=new Map;constructor(e,t){
+this.#s}#S(){this.#s.length>0&&this.#e.send(ts(this.#s,this.#d).take())}};var b=2,qi=3,Ni=3e3,Rs=20,Oi=500,Di=100,Is=3,$i=500,Bi=2e3,Ui=2,at={dials:0,at:-1/0,gapMs:0},ct=s=>s.stream?.standing??k.
+Unreachable,W=s=>ct(s)<=k.Slow,se=s=>s.socket!==void 0&&!s.stream,Re=class{#e;#t;#s=new Map;#i=[];#n=b;#r=[];#o=0;#a;#c;#d=new Map;constructor(e,t){
 this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=Hi(t,n,c=>r(c)?-1:this.#e.random());
-this.#s=new Map,this.#d=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},u)=>({links:c.map(h=>{let m=r(h)?i.get(h.id):{node:h,
-tier:u,since:e,failures:0};return m.tier=u,this.#s.set(h.id,m),m}),roundTripMs:d})),this.#a=t.oneSocket?this.#a??at:void 0,
+this.#s=new Map,this.#d=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},u)=>({links:c.map(h=>{let p=r(h)?i.get(h.id):{node:h,
+tier:u,since:e,failures:0};return p.tier=u,this.#s.set(h.id,p),p}),roundTripMs:d})),this.#a=t.oneSocket?this.#a??at:void 0,
 this.#h(Math.min(this.#n,o.length)),this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#f(
-e,c))}closeAll(e){return this.#a&&=at,this.#h(v),this.#o=e,this.#c=void 0,[...this.#s.values()].flatMap(t=>this.#f(e,t))}close(e,t,n){
+e,c))}closeAll(e){return this.#a&&=at,this.#h(b),this.#o=e,this.#c=void 0,[...this.#s.values()].flatMap(t=>this.#f(e,t))}close(e,t,n){
 let i=this.#s.get(t),{failures:r}=i,[o]=this.#f(e,i),a=Math.min(Rs*2**r,Oi);i.since=e+(n.retryAfterMs??0)+T(this.#e,a),i.
 failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.get(e)?.stream}get streams(){return this.#r.map(e=>e.stream).
 filter(e=>e!==void 0)}get bestStanding(){return Math.min(k.Unreachable,...this.#r.map(ct))}get isSettled(){let e=this.#r;
-return e.some(W)&&!e.some(se)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<v&&W(t))return"\
-direct";let n=this.#d.get(e);return n?`zone ${n.zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.tier??1/0)<v,i=n(
+return e.some(W)&&!e.some(se)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<b&&W(t))return"\
+direct";let n=this.#d.get(e);return n?`zone ${n.zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.tier??1/0)<b,i=n(
 e)||n(t)?t:this.#c;return i===void 0?void 0:this.stream(i)}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#c=e)}isZoneStarved(e){
-let t=this.#r.filter(n=>n.tier<v);return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){
+let t=this.#r.filter(n=>n.tier<b);return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){
 let r=n===void 0?void 0:this.#s.get(n)?.node.site,o,a=1/0,c=u=>{if(!W(u)||i?.(u.stream)===!1)return!1;let f=(u.node.id===
-n?8:0)+(u.tier>=v?4:0)+(ct(u)===k.Slow?2:0)+(u.node.site===r?1:0);return f<a&&(o=u.stream,a=f),f===0},d=t===void 0?void 0:
-this.#s.get(t);if(d&&d.tier<v&&c(d))return o;for(let{links:u}of this.#i.slice(0,this.#n))if(u.some((f,h)=>c(u[(e+h)%u.length])))
+n?8:0)+(u.tier>=b?4:0)+(ct(u)===k.Slow?2:0)+(u.node.site===r?1:0);return f<a&&(o=u.stream,a=f),f===0},d=t===void 0?void 0:
+this.#s.get(t);if(d&&d.tier<b&&c(d))return o;for(let{links:u}of this.#i.slice(0,this.#n))if(u.some((f,h)=>c(u[(e+h)%u.length])))
 break;return o}maintain(e,t){for(let n of this.#r.filter(se))n.since=Math.min(e,n.since+t),!(e-n.since<Ni)&&this.close(e,
 n.node.id,y("unreachable",`${n.node.url} did not answer`));if(this.#a)return this.#u(e);this.#g(e);for(let n of this.#r)
-!n.socket&&e>=n.since&&this.#p(e,n);return[]}#u(e){let t=this.#r.find(W),n=t?t.tier<v?0:v:1/0,i=[];for(let r of this.#r){
+!n.socket&&e>=n.since&&this.#p(e,n);return[]}#u(e){let t=this.#r.find(W),n=t?t.tier<b?0:b:1/0,i=[];for(let r of this.#r){
 if(r.tier<n||r===t)continue;(se(r)||W(r)||r.stream?.isIdle)&&i.push(...this.#f(e,r)),r.failures=0}return n===0?this.#a=at:
-this.#l(e,this.#i.slice(0,n)),i}#l(e,t){let{dials:n,at:i,gapMs:r}=this.#a,o=t.some(d=>d.links.some(se))?Bi:0;if(e-i<Math.
+this.#l(e,this.#i.slice(0,n)),i}#l(e,t){let{dials:n,at:i,gapMs:r}=this.#a,o=t.some(d=>d.links.some(se))?$i:0;if(e-i<Math.
 max(r,o))return;let[a]=t.flatMap(({links:d})=>d.filter(se).length<Ui?d:[]).filter(d=>!d.socket&&e>=d.since).map(d=>({link:d,
 lot:d.tier+this.#e.random()})).sort((d,u)=>d.link.failures-u.link.failures||d.lot-u.lot);if(!a)return;let c=Math.min(Rs*
-2**n,Di);this.#a={dials:n+1,at:e,gapMs:T(this.#e,c)},this.#p(e,a.link)}#h(e){this.#n=this.#a?this.#i.length:e,this.#r=this.#i.
-slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(W));if(n<0){let i=$i+
+2**n,Bi);this.#a={dials:n+1,at:e,gapMs:T(this.#e,c)},this.#p(e,a.link)}#h(e){this.#n=this.#a?this.#i.length:e,this.#r=this.#i.
+slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(W));if(n<0){let i=Di+
 Is*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#h(this.#n+1),this.#o=
-e)}else if(this.#n>Math.max(v,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#f(e,i);this.#h(this.#n-
-1)}}#p(e,t){let{id:n,url:i}=t.node,r=h=>this.close(this.#e.now(),n,h),o=h=>r(y("unreachable",`${i}: ${h}`)),a=h=>(...m)=>{
-t.socket===f&&h(...m)},c=new _e,d=()=>t.stream&&this.#t.onHeard(t.stream),u=h=>{let m;try{m=c.read(h)}catch(l){return o(
-l)}if(!m)return d();if(m.error)return r(m.error);this.#t.onHeard(t.stream??=this.#m(t,f),m)},f;try{f=this.#e.open(`${i.replace(
+e)}else if(this.#n>Math.max(b,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#f(e,i);this.#h(this.#n-
+1)}}#p(e,t){let{id:n,url:i}=t.node,r=h=>this.close(this.#e.now(),n,h),o=h=>r(y("unreachable",`${i}: ${h}`)),a=h=>(...p)=>{
+t.socket===f&&h(...p)},c=new _e,d=()=>t.stream&&this.#t.onHeard(t.stream),u=h=>{let p;try{p=c.read(h)}catch(l){return o(
+l)}if(!p)return d();if(p.error)return r(p.error);this.#t.onHeard(t.stream??=this.#m(t,f),p)},f;try{f=this.#e.open(`${i.replace(
 /^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>f.send(this.#t.hello())),onBytes:a(d),onMessage:a(u),onClose:a(o)})}catch(h){
 return o(h)}t.socket=f,t.since=e}#m(e,t){let n=this.#e.now(),i=(n-e.since)/(2*Is),r=new ke(n,Math.max(this.#i[e.tier].roundTripMs,
 i));return e.failures=0,new Te(e.node.id,t,r,this.#t.timers)}#f(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
@@ -433,7 +435,7 @@ this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.
 t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
 let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Ls=100,zi=2e3,Fi=1<<18,Ps=S("closed","the client is closed"),Le=class{stats={calls:0,retries:0,hedges:0,overloads:0,
 silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#c=new Map;#d;#u=y("unreachable","no node is serving");#l={version:0,
-node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new ve(r),this.#r=new Ee(r),this.#s=
+node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new be(r),this.#r=new Ee(r),this.#s=
 new Re(e,{timers:this.#i,hello:()=>Jt(this.#d.token,this.#d.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#L(
 o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new Ie(e,(...o)=>this.#g(...o)),this.#s.maintain(r,0)}get identity(){return this.#d}get isSettled(){
 return this.#s.isSettled}get newestCatalog(){return this.#l}get nearestNode(){return this.#s.choose(this.stats.calls,void 0,
@@ -445,7 +447,7 @@ t,this.#s.setTopology(t,e,this.#d.site))}setIdentity(e,t){if(this.#n.isStopped)r
 n,t,e.site);this.#d=e,this.#k(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=y("not_servin\
 g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==k.Avoided||!t.isIdle||this.#s.close(this.#e.
 now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,Ps);this.#s.closeAll(this.#e.now())}#g(e,t,n){
-if(this.#r.onTick(e),n)for(let o of this.#i.takeDue(e))this.#v(e,o);let i=e<this.#h||this.#s.isZoneStarved(e);for(let o of this.#s.
+if(this.#r.onTick(e),n)for(let o of this.#i.takeDue(e))this.#b(e,o);let i=e<this.#h||this.#s.isZoneStarved(e);for(let o of this.#s.
 streams)this.#I(e,o,t,i);let r=this.#s.maintain(e,t);r.length>0&&this.#k(e,r)}#p(e){let t=this.#c.get(e.route.name);if(t===
 void 0)return;let n=t&65535;if(this.#s.wayTo(n)==="direct")return n;let i=this.#s.standIn(n,t>>>16);return i?.hasRoom&&!i.
 isStalled?i.node:n}#m(e){if(e.kind==="watch")return"watch";let t=this.#c.get(e.route.name);return t===void 0?"unknown":this.#s.
@@ -459,35 +461,35 @@ let i=this.#M(e,t,t.node,n);return i?(this.#y(t),t.waitingSince=e,i.offer(e,t),!
 this.#E(t):!n||this.#r.spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#f(e,t)):this.#i.set(
 t,Math.min(e+T(this.#e,Ls),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(ze(e.node))):e.place===
 "parked"&&this.#s.bestStanding===k.Avoided?this.#w(e).fail(y("not_serving","every node has asked to be avoided")):e.hasError?
-this.#w(e).fail(this.#u):(this.#y(e),this.#i.set(e,e.deadline))}#v(e,t){if(e<this.#h&&t.renew(e)&&t.place!=="resting")return this.#i.
+this.#w(e).fail(this.#u):(this.#y(e),this.#i.set(e,e.deadline))}#b(e,t){if(e<this.#h&&t.renew(e)&&t.place!=="resting")return this.#i.
 set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){
 let n=y("timed_out",`no answer came from n${t.node} in time`),i=t.place==="sent"?n:this.#u;this.#w(t).fail(i)}else if(t.
 place==="resting")this.#_(e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+T(this.#e,Ls);this.#i.set(t,t.mayHedge(n)?n:
 t.deadline)}}#A(e,t){let n=this.#e.now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#l.version&&(this.#l=
-{version:t.catalogVersion,node:e.node});for(let r of t.replies)this.#T(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),
-(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#h=n+zi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(
-n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,
-o,n.successor),n.response&&n.more)return i.push(n.response);if(n.response)return this.#r.onSuccess(r&&i.wasRetried),this.#w(
-i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"unknown",message:"no response"};a.reason==="no_such_ke\
-yspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#R(e,i,t,a)}#R(e,t,n,i){this.#y(t);let r=i.reason==="overloaded",
-o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_from_future"||r&&n.isInExcess;r&&(this.stats.
-overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??0)+T(this.#e,t.backoffMs);o||a>=t.cutoff?
-this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;for(let d of t.findExcess(e))this.#E(
-d);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===_.Stalled){let d=r?t.awaited.filter(u=>u.mayHedgeStall):[];for(let u of d)
-this.#S(e,u,"stallHedge")}else if(c!==void 0){if(this.#u=y("unreachable",`n${a} went silent`),c===_.Dead)return this.#s.
-close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#L(e,t){if(e&&(t.reason==="malformed"||t.reason==="reques\
-t_too_large")&&(t=y("unreachable",t.message)),this.#u=t,this.#k(this.#e.now(),e?[e]:[]),t.fate==="refused"&&this.#s.bestStanding>
-k.Slow)for(let n of this.#a)this.#w(n).fail(t)}#k(e,t){if(t.length!==0){for(let n of t.flatMap(i=>i.held))n.place="parke\
-d",this.#a.add(n);this.#b(e,t.flatMap(n=>n.awaited))}}#b(e,t){for(let n of t)this.#y(n);for(let n of t)this.#_(e,n);this.#x(
-e)}#y(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.stream(e.node)?.forget(e),e.place==="sent"&&(e.
-leaving=e.node),e.place="resting"}#w(e){return this.#y(e),this.#i.clear(e),this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.
-release(),e}};var Y=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),Gi=10,Pe=new Uint8Array(256*Gi),dt=Pe.length;function Cs(s){
+{version:t.catalogVersion,node:e.node});for(let r of t.down??[])this.#s.stream(r)?.keepalive.onSaidDown();for(let r of t.
+replies)this.#T(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#h=
+n+zi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
+n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,o,n.successor),n.response&&n.more)return i.push(n.response);if(n.
+response)return this.#r.onSuccess(r&&i.wasRetried),this.#w(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"\
+unknown",message:"no response"};a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#R(e,i,t,a)}#R(e,t,n,i){
+this.#y(t);let r=i.reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_f\
+rom_future"||r&&n.isInExcess;r&&(this.stats.overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??
+0)+T(this.#e,t.backoffMs);o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,
+node:a}=t;for(let d of t.findExcess(e))this.#E(d);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===_.Stalled){let d=r?
+t.awaited.filter(u=>u.mayHedgeStall):[];for(let u of d)this.#S(e,u,"stallHedge")}else if(c!==void 0){if(this.#u=y("unrea\
+chable",`n${a} went silent`),c===_.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#v(e,t.awaited)}}#L(e,t){
+if(e&&(t.reason==="malformed"||t.reason==="request_too_large")&&(t=y("unreachable",t.message)),this.#u=t,this.#k(this.#e.
+now(),e?[e]:[]),t.fate==="refused"&&this.#s.bestStanding>k.Slow)for(let n of this.#a)this.#w(n).fail(t)}#k(e,t){if(t.length!==
+0){for(let n of t.flatMap(i=>i.held))n.place="parked",this.#a.add(n);this.#v(e,t.flatMap(n=>n.awaited))}}#v(e,t){for(let n of t)
+this.#y(n);for(let n of t)this.#_(e,n);this.#x(e)}#y(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.
+stream(e.node)?.forget(e),e.place==="sent"&&(e.leaving=e.node),e.place="resting"}#w(e){return this.#y(e),this.#i.clear(e),
+this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var Y=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),Gi=10,Pe=new Uint8Array(256*Gi),dt=Pe.length;function Cs(s){
 dt===Pe.length&&(crypto.getRandomValues(Pe),dt=0);let e=()=>Pe[dt++],t=()=>Y[e()]+Y[e()],n=Math.floor(s).toString(16).padStart(
 12,"0"),i=Y[112|e()&15]+Y[e()],r=Y[128|e()&63]+Y[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var Ki=5e3,ji=2e5,Vi=250,Wi=500,qs=10,Ns=3,Ce=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;#a;static async open(e,t,n){
 let{addresses:i,signal:r,timeoutMs:o=Ki}=t,a=t.token.trim(),c={urls:Ms(i),token:a,timeoutMs:o,signal:r,urlOf:n},d=await j(
-e,c),u=t.site??d.node?.site??"";u&&!d.topology.zones.some(p=>p.sites.includes(u))&&(d=await j(e,{...c,site:u}));let f=await ks(
-e,c,d,u),h=f.follow(d),m=new s(e,c,f,h,{...t,token:a,site:u}),l=e.now()+Vi;for(;!m.dispatcher.isSettled&&e.now()<l;)await K(
-e,1);return m}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ji,now:c=Date.now}){this.dispatcher=new Le(e,i,{token:r,site:o},
+e,c),u=t.site??d.node?.site??"";u&&!d.topology.zones.some(g=>g.sites.includes(u))&&(d=await j(e,{...c,site:u}));let f=await ks(
+e,c,d,u),h=f.follow(d),p=new s(e,c,f,h,{...t,token:a,site:u}),l=e.now()+Vi;for(;!p.dispatcher.isSettled&&e.now()<l;)await K(
+e,1);return p}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ji,now:c=Date.now}){this.dispatcher=new Le(e,i,{token:r,site:o},
 a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},this.#s=n,this.#i=c,this.#o=i,this.#u()}get topology(){
 return this.#o}newRequestId(){return Cs(this.#i())}setSite(e){let{identity:t}=this.dispatcher;if(e!==t.site){if(!this.#o.
 zones.some(n=>n.sites.includes(e))){this.#a=e;let n=`this client has not heard of a site named "${e}": if it is new, try\
@@ -502,32 +504,32 @@ t=new Set;for(let n=0;!e.aborted;){await K(this.#e,Wi,e);let{newestCatalog:i,nea
 r===void 0?n+1:0,n%Ns===Ns-1&&this.dispatcher.redialAvoided();let c=n%qs===qs-1,d=this.#a;if(this.#a=void 0,i.version<=this.#o.
 catalogVersion&&!c&&!d)continue;let u=[i.node,r??-1].map(l=>this.#o.nodes.get(l)),f=new Set([...this.#o.nodes.values()].
 map(l=>l.url));f.forEach(l=>t.add(l)),this.#s.seeds.forEach(l=>t.delete(l));let h=this.#t.urls.filter(l=>f.has(l)||!t.has(
-l)),m=[...u.flatMap(l=>l?.url??[]),...h.length?h:f];try{let l={...this.#t,urls:m,token:o.token,site:d},p=await j(this.#e,
-l),g=p.topology.catalogVersion-this.#o.catalogVersion,M=p.url!==this.#s.url&&this.#s.seeds.includes(p.url);if(e.aborted||
-g<=0&&!M)continue;let R=g>0?p:{...p,topology:this.#o},L=this.#s.follow(R);this.dispatcher.setTopology(L),this.#o=L}catch(l){
+l)),p=[...u.flatMap(l=>l?.url??[]),...h.length?h:f];try{let l={...this.#t,urls:p,token:o.token,site:d},g=await j(this.#e,
+l),m=g.topology.catalogVersion-this.#o.catalogVersion,M=g.url!==this.#s.url&&this.#s.seeds.includes(g.url);if(e.aborted||
+m<=0&&!M)continue;let R=m>0?g:{...g,topology:this.#o},L=this.#s.follow(R);this.dispatcher.setTopology(L),this.#o=L}catch(l){
 if(!(l instanceof w))throw l}}}};var Yi={...ys,hearsBytes:!1,async get(s,e,t){return(await fetch(s,{headers:e,signal:t,cache:"no-store"})).text()},open(s,e,{
 onOpen:t,onMessage:n,onClose:i}){let r=new WebSocket(s,e),o=". Is the node up, and this page's origin in its --allow-ori\
 gin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",t()},r.onmessage=({data:a})=>n(new Uint8Array(a)),r.onclose=({
 code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function Os(s){let e=(t,n)=>n??`https://${t}`;return new Se(
-await Ce.open(Yi,s,e))}var b=s=>document.getElementById(s),Xi=s=>new Promise(e=>setTimeout(e,s)),$s=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),ht=s=>JSON.
-parse(s.text),ft=s=>{b("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>ft(s));addEventListener(
-"error",({error:s})=>ft(s));async function Bs(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
-s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ne,token:Zi,addresses:Ji}=await Bs(
-"/game/join"),$e=await Os({addresses:Ji,token:Zi,site:"paris"}),Ds=$e.partition("local","game/world"),Us=s=>$e.partition(
+await Ce.open(Yi,s,e))}var v=s=>document.getElementById(s),Xi=s=>new Promise(e=>setTimeout(e,s)),Ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),ht=s=>JSON.
+parse(s.text),ft=s=>{v("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>ft(s));addEventListener(
+"error",({error:s})=>ft(s));async function $s(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
+s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ne,token:Zi,addresses:Ji}=await $s(
+"/game/join"),De=await Os({addresses:Ji,token:Zi,site:"paris"}),Bs=De.partition("local","game/world"),Us=s=>De.partition(
 "local",`game/player/${s}`),lt=Us(ne),Hs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},qe={...A},
-ut=new Map,Oe=[],Ne,zs=(s,e)=>lt.put(`input/${s}`,e);function Qi(){let s=Math.min(1,.9/$s(A,qe));A.x+=(qe.x-A.x)*s,A.y+=
-(qe.y-A.y)*s,pt(ne,"player me",A).textContent=ne,$e.setSite(Hs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function er(){
-let s=performance.now();({leader:Ne}=await lt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=$e.topology.nodes.
-get(Ne??-1);b("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,b("leader").textContent=`n${Ne} in ${e?.site}`,
-b("trouble").textContent="";for(let t of Hs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ut.
-values())$s(A,ht(t))<2&&await zs(t.key,ne)}async function tr(){for await(let{items:s}of Ds.mirror({prefix:"lantern/"})){
+ut=new Map,Oe=[],Ne,zs=(s,e)=>lt.put(`input/${s}`,e);function Qi(){let s=Math.min(1,.9/Ds(A,qe));A.x+=(qe.x-A.x)*s,A.y+=
+(qe.y-A.y)*s,pt(ne,"player me",A).textContent=ne,De.setSite(Hs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function er(){
+let s=performance.now();({leader:Ne}=await lt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=De.topology.nodes.
+get(Ne??-1);v("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,v("leader").textContent=`n${Ne} in ${e?.site}`,
+v("trouble").textContent="";for(let t of Hs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ut.
+values())Ds(A,ht(t))<2&&await zs(t.key,ne)}async function tr(){for await(let{items:s}of Bs.mirror({prefix:"lantern/"})){
 for(let e of ut.keys())s.has(e)||Fs(e);for(let[e,t]of s)pt(e,"lantern",ht(t));ut=s}}async function sr(){for await(let{items:s}of lt.
-mirror({prefix:"lantern/"}))Oe=[...s.keys()],b("lanterns").textContent=String(Oe.length)}async function nr(){let s=new Set(
-[ne]);for await(let{items:e}of Ds.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
+mirror({prefix:"lantern/"}))Oe=[...s.keys()],v("lanterns").textContent=String(Oe.length)}async function nr(){let s=new Set(
+[ne]);for await(let{items:e}of Bs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
 ir(n).finally(()=>s.delete(n)))}}async function ir(s){for await(let{items:e}of Us(s).mirror({prefix:"input/position"})){
 let t=e.get("input/position");if(!t)return Fs(s);let n=pt(s,"player",ht(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
-Oe[0]&&zs(Oe[0],s)}}}function pt(s,e,{x:t,y:n}){let i=b(s)??b("map").appendChild(document.createElement("div"));return Object.
+Oe[0]&&zs(Oe[0],s)}}}function pt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
 assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function Fs(s){document.getElementById(s)?.
-remove()}b("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=b("map").getBoundingClientRect();
-qe={x:(s-t)/i*100,y:(e-n)/r*100}};b("kill").onclick=()=>Bs(`/demo/kill/node/${Ne}`);b("again").setAttribute("href",location.
+remove()}v("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=v("map").getBoundingClientRect();
+qe={x:(s-t)/i*100,y:(e-n)/r*100}};v("kill").onclick=()=>$s(`/demo/kill/node/${Ne}`);v("again").setAttribute("href",location.
 href);setInterval(Qi,30);for(let s of[tr,sr,nr])s();for(;;)await Promise.all([er().catch(ft),Xi(100)]);
