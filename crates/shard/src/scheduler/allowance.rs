@@ -95,9 +95,10 @@ impl Allowance {
         self.pressure.routine_limit.news_spacing()
     }
 
-    /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections.
+    /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections,
+    /// but only to those: on a busy node the refills' own messages make one storm after another.
     pub(crate) fn may_refill(&self) -> bool {
-        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage
+        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage_new
     }
 
     /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
@@ -194,5 +195,20 @@ impl Allowance {
 
     fn lateness(&self) -> Duration {
         self.pressure.lateness.unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refills_wait_only_for_the_storm_with_which_an_outage_begins() {
+        let may_refill = |storm, is_outage_new| {
+            let pressure = Pressure { storm, is_outage: true, is_outage_new, ..<_>::default() };
+            Allowance { pressure, holds_moves: false }.may_refill()
+        };
+        assert!(!may_refill(Storm::Breaking, true));
+        assert!(may_refill(Storm::Fading, true) && may_refill(Storm::Breaking, false));
     }
 }
