@@ -3,10 +3,10 @@
 //! **Nothing is done at once for a partition that nobody uses.** Each is only given a timer, and until that fires it
 //! stays at rest in its cohort. A request does not wait for the timer: it begins the election itself.
 
-use edgeward_cluster::{Instant, TICK, View, timeouts};
-use edgeward_partition::{Partition, is_endangered};
+use edgeward_cluster::{Instant, TICK, View, alarm_doubted_until, timeouts};
+use edgeward_partition::{Lead, Partition, is_endangered};
 
-use crate::partitions::{Index, Partitions, set_timer};
+use crate::partitions::{Cohort, Index, Partitions, set_timer};
 
 /// A visit takes about as long as setting this many timers.
 const TIMERS_PER_VISIT: usize = 16;
@@ -17,12 +17,18 @@ pub(super) struct Orphans {
     without_timer: Vec<Index>,
     count: u32,
     found_at: Instant,
+    /// When the alarms for their leaders have lasted.
+    begins_at: Instant,
 }
 
 impl Orphans {
-    pub(super) fn add(&mut self, cohort: &[Index], now: Instant) {
-        self.without_timer.extend(cohort);
-        (self.count, self.found_at) = (self.without_timer.len() as u32, now);
+    pub(super) fn add(&mut self, cohort: &Cohort, view: View) {
+        self.without_timer.extend(cohort.partitions());
+        (self.count, self.found_at) = (self.without_timer.len() as u32, view.now());
+        if let (_, Lead::By(leader, _), _) = cohort.likeness().parts() {
+            self.begins_at =
+                alarm_doubted_until(leader, view).unwrap_or_default().max(self.begins_at);
+        }
     }
 
     /// Sets one visit's worth of timers, once all have been added. Returns whether there were any to set.
@@ -36,7 +42,9 @@ impl Orphans {
         let left = self.without_timer.len();
         for index in self.without_timer.drain(left.saturating_sub(TIMERS_PER_VISIT)..) {
             let place = partitions.table()[index].survey().place_in_wave();
-            set_timer(partitions, index, self.found_at + wave.mul_f32(place), view);
+            let may_wait = place > 0.0 && !lack_a_disk;
+            let start = if may_wait { self.begins_at.max(self.found_at) } else { self.found_at };
+            set_timer(partitions, index, start + wave.mul_f32(place), view);
         }
         left > 0
     }

@@ -88,6 +88,31 @@ fn only_a_partition_in_use_is_copied_back_to_a_zone_that_returns() -> Result<(),
     Ok(())
 }
 
+#[test]
+fn a_zone_that_only_pauses_has_no_idle_partition_copied() -> Result<(), Violation> {
+    for paused in [0, 1] {
+        let (mut cluster, zones) = cluster(8)?;
+        let copied = |cluster: &Cluster| {
+            Vec::from_iter((0..8).filter(|it| cluster.holders(*it) != zones[0] | zones[1]))
+        };
+        let asked = NodeId(if paused == 0 { 3 } else { 0 });
+        cluster.inflict(Harm::Pause.on(zones[paused]));
+        // The second is still idle when the alarm is raised, and its request must not wait for that to last.
+        for partition in [5, 6] {
+            cluster.try_put(asked, partition)?.expect("two zones are left");
+        }
+        assert_eq!(copied(&cluster), [5, 6], "zone {paused}");
+        cluster.heal();
+        for _ in 0..100 {
+            cluster.wait(20)?;
+            let copied = copied(&cluster);
+            assert!(copied.iter().all(|it| [5, 6].contains(it)), "zone {paused}: {copied:?}");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// Each member finds the zone's nodes to be down in some order, and meanwhile has some idea of who will take over.
 #[test]
 fn a_request_finds_the_successor_whichever_node_of_a_dark_zone_is_missed_first()
