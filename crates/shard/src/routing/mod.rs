@@ -655,7 +655,7 @@ fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     let is_member = hint.configuration.holds_data(view.me());
     let is_doubtful = |node: NodeId| {
         let is_with_it = failed.is_some_and(|it| view.zone_of(it) == view.zone_of(node));
-        is_with_it && !view.is_near(node) && !view.was_just_heard(node)
+        (is_with_it && !is_member) && !view.is_near(node) && !view.was_just_heard(node)
             || view.zone_of(node).is_none_or(|zone| view.is_dark(zone))
                 && !(is_member && Some(node) == hint.leader && failed.is_none())
     };
