@@ -12,7 +12,7 @@ import { Partition, copied } from "./partition.js";
 import type { Session } from "./session.js";
 import type { Topology } from "./topology.js";
 import type { Action, Condition, ResultsOf } from "./transaction.js";
-import type { Applied, WriteOptions, Written } from "./types.js";
+import type { Applied, Freshness, WriteOptions, Written } from "./types.js";
 import type { SnapshotOptions } from "./watch.js";
 import * as requests from "./wire/requests.js";
 
@@ -74,7 +74,7 @@ export class Client {
   }
 
   /** Mirrors the keys with a prefix in the partitions that {@link Mirrors.set} names. */
-  mirrorMany(keyspace: string, options: Omit<SnapshotOptions, "signal"> = {}): Mirrors {
+  mirrorMany(keyspace: string, options: Omit<SnapshotOptions, "signal"> & Freshness = {}): Mirrors {
     const shared = copied(options);
     return new Mirrors((name, signal) =>
       this.partition(keyspace, name).mirror({ ...shared, signal }),
