@@ -24,9 +24,15 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     // The cheapest suite, on processors with AES instructions.
     let cheapest = CipherSuite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
-    // A node that starts shakes hands with every peer before it can vote. X25519 is as strong as that
-    // suite, and takes a fraction of the time of P-384.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    Arc::new(provider)
+}
+
+/// X25519 is as strong as that suite, and takes a fraction of the time of P-384. A server that has both
+/// asks for P-384 whatever their order, which costs a round trip too.
+pub(crate) fn x25519_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
     Arc::new(provider)
 }
 

@@ -5,15 +5,16 @@ use std::sync::{Arc, Mutex};
 
 use edgeward_node::WIRE_VERSION;
 use edgeward_topology::NodeId;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
-use crate::certificates::{blame, certificates, has_name, provider};
+use crate::certificates::{blame, certificates, has_name, provider, x25519_provider};
 use crate::public_certificate::{PublicCertificate, Resolver};
 use crate::secrets::{node_name, read};
 use crate::successors::Successors;
@@ -40,6 +41,8 @@ pub(crate) struct Identity {
     pub(crate) dialling_peers: Arc<ClientConfig>,
     pub(crate) accepting_peers: Arc<ServerConfig>,
     accepting_clients: Arc<ServerConfig>,
+    /// For those that lack X25519.
+    accepting_others: Arc<ServerConfig>,
     resolver: Arc<Resolver>,
     own: Term,
     authority: Term,
@@ -169,7 +172,8 @@ impl Identity {
         let mut offered = hello.alpn().into_iter().flatten();
         match offered.any(|name| self.accepting_peers.alpn_protocols.iter().any(|it| it == name)) {
             true => self.accepting_peers.clone(),
-            false => self.accepting_clients.clone(),
+            false if hello.named_groups().is_some_and(|it| it.contains(&NamedGroup::X25519)) => self.accepting_clients.clone(),
+            false => self.accepting_others.clone(),
         }
     }
 
@@ -205,31 +209,22 @@ impl Identity {
                 .with_protocol_versions(&only_new)?
                 .with_root_certificates(roots)
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
-            let mut accepting = ServerConfig::builder_with_provider(provider.clone())
+            let mut accepting = ServerConfig::builder_with_provider(x25519_provider())
                 .with_protocol_versions(&only_new)?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
             let own = CertifiedKey::from_der(chain, key, &provider)?;
             let resolver = Arc::new(Resolver::new(own, public));
-            let mut clients = ServerConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()?
-                .with_no_client_auth()
-                .with_cert_resolver(resolver.clone());
             // The hello travels in the clear, so its version is agreed again under TLS.
             dialling.alpn_protocols = vec![format!("edgeward-peer/{WIRE_VERSION}").into()];
             accepting.alpn_protocols.clone_from(&dialling.alpn_protocols);
             // Resuming would save no round trip, and would skip the check of the certificate.
             accepting.send_tls13_tickets = 0;
-            clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-            clients.ignore_client_order = true;
-            // A client keeps its own session, so any number resume. The keys end with this identity.
-            clients.ticketer = rustls::crypto::ring::Ticketer::new()?;
-            clients.send_tls13_tickets = 1;
-            clients.max_fragment_size = Some(CLIENT_RECORD_BYTES);
             Ok(Self {
                 dialling_peers: dialling.into(),
                 accepting_peers: accepting.into(),
-                accepting_clients: clients.into(),
+                accepting_clients: for_clients(x25519_provider(), &resolver)?,
+                accepting_others: for_clients(provider, &resolver)?,
                 resolver,
                 own: term,
                 authority,
@@ -238,6 +233,23 @@ impl Identity {
         };
         configure().map_err(blame(&path))
     }
+}
+
+fn for_clients(
+    provider: Arc<CryptoProvider>,
+    resolver: &Arc<Resolver>,
+) -> Result<Arc<ServerConfig>, rustls::Error> {
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(resolver.clone());
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    config.ignore_client_order = true;
+    // A client keeps its own session, so any number resume. The keys end with the node's identity.
+    config.ticketer = rustls::crypto::ring::Ticketer::new()?;
+    config.send_tls13_tickets = 1;
+    config.max_fragment_size = Some(CLIENT_RECORD_BYTES);
+    Ok(config.into())
 }
 
 /// What a dialler expects on the certificate of `node`.

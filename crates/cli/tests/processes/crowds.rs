@@ -25,6 +25,17 @@ fn a_session_resumes_after_hundreds_of_others() {
     assert!(output.contains("Reused, TLSv1.3"), "{output}");
 }
 
+#[test]
+fn a_client_gets_the_cheap_key_exchange_if_it_has_that() {
+    let cluster = TestCluster::running(1, &[]);
+    let address = &cluster.topology().node(NodeId(0)).unwrap().client_address;
+    for (groups, agreed) in [("X25519:P-384", "X25519"), ("P-384", "secp384r1")] {
+        let script = format!("echo | openssl s_client -groups {groups} -connect {address} | grep 'Temp Key'");
+        let output = String::from_utf8(shell(&cluster, &script).stdout).unwrap();
+        assert!(output.contains(agreed), "{output}");
+    }
+}
+
 async fn first_change(partition: &Partition, after: u64) -> Result<Change, Error> {
     let mut watch = partition.watch("").after(after);
     loop {
