@@ -172,7 +172,9 @@ impl Identity {
         let mut offered = hello.alpn().into_iter().flatten();
         match offered.any(|name| self.accepting_peers.alpn_protocols.iter().any(|it| it == name)) {
             true => self.accepting_peers.clone(),
-            false if hello.named_groups().is_some_and(|it| it.contains(&NamedGroup::X25519)) => self.accepting_clients.clone(),
+            false if hello.named_groups().is_some_and(|it| it.contains(&NamedGroup::X25519)) => {
+                self.accepting_clients.clone()
+            }
             false => self.accepting_others.clone(),
         }
     }

@@ -30,7 +30,9 @@ fn a_client_gets_the_cheap_key_exchange_if_it_has_that() {
     let cluster = TestCluster::running(1, &[]);
     let address = &cluster.topology().node(NodeId(0)).unwrap().client_address;
     for (groups, agreed) in [("X25519:P-384", "X25519"), ("P-384", "secp384r1")] {
-        let script = format!("echo | openssl s_client -groups {groups} -connect {address} | grep 'Temp Key'");
+        let script = format!(
+            "echo | openssl s_client -groups {groups} -connect {address} | grep 'Temp Key'"
+        );
         let output = String::from_utf8(shell(&cluster, &script).stdout).unwrap();
         assert!(output.contains(agreed), "{output}");
     }
