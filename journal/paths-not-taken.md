@@ -17,3 +17,4 @@ These designs were built, and are not in the product. Their commits are in main'
 | `0aa2eaa5` | Watching spare nodes closely only while their zone has trouble | It has not met the whole suite |
 | `8df02395`, and `e641e0a2` with switches | [A window that grows slowly](slow-spells.md) | A stock of blank segments took its place |
 | `c566cda5`, `210b5ada`, `78227a56` | Probes for [idle partitions](idle-partitions.md#what-failed) | They are for measuring |
+| `730dfc6e` | Probes and switches for [a full node's turns](a-stadium.md) | They are for measuring |
