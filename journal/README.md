@@ -60,6 +60,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Resting links](resting-links.md): what grew with the cluster, founding without asking everybody, and an idle node's heartbeats.
 - [Lone messages](lone-messages.md): why 960 nodes on one machine could not create their partitions, and what a frame with no company costs.
 - [A directory that grows with the cluster](directory-size.md): and news that travels only so far.
+- [Spare nodes, hubs and stand-ins](spare-nodes.md): what a node that holds nothing costs, and what a dead one does to the copysets.
+- [The fewest words after a power cut](fewest-words.md): which disks to vouch for, a quicker `status`, and why a dark zone holds up a roll.
 - [Teams, or scattered groups](teams.md): dense batches against quick repair, and gathering what moves scatter.
 - [Crossing the long link](crossing-the-long-link.md): three copies of a write between zones, or one.
 
