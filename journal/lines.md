@@ -32,6 +32,24 @@ A cascade in the state, where one commit applies all that were waiting for it, w
 
 A partition that keeps eight decisions refuses to hold its own keys. Else one buyer's crowded purse would stop a shop that does decide.
 
+## What went wrong
+
+- Seeds found that a decider which had held its own keys past its partition's end still decided. It now gives the attempt up.
+- A second model found half a trade, by reading. A decider's leader takes its own old hold for any other, and asks itself. If the decision came just before that question, it committed the only holder that it knew of, itself, and cleared the decision.
+  The shop then heard that there was none. Neither the model nor 550 seeds had that race, which needs a hold of two seconds.
+
+## What it gains
+
+Three nodes on eight cores, with checks compiled in, in a closed loop for 4 s. One run each.
+
+| buyers | sales a second at `shop`, before | in a line | at `a-shop`, which decides |
+|--:|--:|--:|--:|
+| 10 | 95 | 525 | 649 |
+| 150 | 54 to 73 | 3,455 | 5,443 |
+| 500 | 74, and 39% failed | 5,140 | 9,002 |
+
+The first column is of an earlier run, on `871cc16f`.
+
 ## What it costs
 
 - A trade in a line takes one more commit at its decider, and a refusal and a release at the shop.

@@ -157,6 +157,10 @@ impl Settlements {
         traffic: &mut Traffic,
         view: View,
     ) {
+        // The inquiry has ended the decider's own hold, if the decision had not. That knows nothing of the line.
+        if leftover.holders.contains(&leftover.decider) {
+            return;
+        }
         let may_poll = !leftover.peers.is_empty() && view.catalog().level >= Level::THIRD;
         let standing = match said {
             Ok(Some(ActionResult::Committed)) => Standing::Committed,

@@ -15,6 +15,9 @@ impl Cluster {
         let count = self.dice.pick(&[2, 2, 2, 3, 4]);
         let parties = self.draw_parties(count);
         let first = parties[0];
+        if parties.len() > 1 && self.dice.percent(4) {
+            self.crowd_a_shop(first, &parties[1..]);
+        }
         match self.dice.index(100) {
             0..4 if self.expires(first) => {
                 let ttl_ms = self.dice.percent(80).then(|| self.dice.scale(10..=1500));
@@ -33,7 +36,6 @@ impl Cluster {
                 let trade = self.trade_from(self.clients.workload.homes[first], parts);
                 self.send_call(first, trade);
             }
-            65..69 if parties.len() > 1 => self.crowd_a_shop(first, &parties[1..]),
             _ => {
                 let viewed = if self.dice.percent(40) { &parties[..1] } else { &parties };
                 let view = self.view_from(self.clients.workload.homes[first], viewed);

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use super::{Contents, State};
-use crate::body::{TestView, WriteView, own_part};
+use crate::body::{ActionView, TestView, WriteView, own_part};
 use crate::counters::{Bounds, Counter};
 use crate::holds::{Claim, counters_of};
 use crate::keys::weight;
@@ -87,10 +87,10 @@ impl Contents {
             is_sure &= holds.is_some();
         }
         let plan = Plan::make(&actions, Version(0), clock, usize::MAX, &mut self.keys, pager)?;
-        let (true, Ok(Plan { mut results, growth, .. })) = (is_sure, plan) else {
+        let (true, Ok(Plan { mut results, .. })) = (is_sure, plan) else {
             return Ok(Err(Rejection::Crowded));
         };
-        let Some(growth) = self.growth_in_line(growth, &counters, pager)? else {
+        let Some(growth) = self.growth_in_line((actions, &counters), clock, pager)? else {
             return Ok(Err(Rejection::Crowded));
         };
         let part = Bytes::copy_from_slice(part);
@@ -100,11 +100,11 @@ impl Contents {
         Ok(Ok(Written { version: Version(0), failed_condition: None, results }))
     }
 
-    /// The room to reserve for a part that would now grow so much, if it has that and can overflow no counter.
+    /// The room to reserve for a part, whatever its counters are by its turn. `None` if it lacks that, or may overflow one.
     pub(super) fn growth_in_line(
         &mut self,
-        growth: i64,
-        counters: &[Counter],
+        (mut actions, counters): (Vec<ActionView>, &[Counter]),
+        clock: Clock,
         pager: &mut Pager,
     ) -> Result<Option<u64>, Damage> {
         for Counter { key, steps } in counters {
@@ -112,9 +112,14 @@ impl Contents {
                 return Ok(None);
             }
         }
-        // An add that would shorten a value now may lengthen it in its turn.
-        let digits = counters.iter().map(|it| weight(&it.key, 2 * MAX_INTEGER_BYTES));
-        Ok(Some(growth.max(0) as u64 + digits.sum::<u64>()).filter(|it| *it <= self.keys.room()))
+        actions.retain(|it| match it {
+            ActionView::Add { key, .. } => counters.iter().all(|it| it.key != *key),
+            other => !matches!(other, ActionView::Get { .. }),
+        });
+        let rest = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
+        let digits: u64 = counters.iter().map(|it| weight(&it.key, MAX_INTEGER_BYTES)).sum();
+        let growth = rest.ok().map(|it| it.growth.max(0) as u64 + digits);
+        Ok(growth.filter(|it| *it <= self.keys.room()))
     }
 
     /// Of a key that is an integer, once all who are in line have ended.

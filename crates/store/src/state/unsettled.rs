@@ -94,12 +94,10 @@ impl Contents {
         let (_, mut actions) = WriteView::steps(part);
         actions.retain(|it| !matches!(it, ActionView::Get { .. }));
         let clock = Clock { now_ms: self.now_ms, level: self.level, ..Clock::default() };
-        let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
-        match plan {
-            Ok(it) if hold.is_in_line() => {
-                self.growth_in_line(it.growth, &counters_of(part), pager)
-            }
-            plan => Ok(plan.ok().map(|it| it.growth.max(0) as u64)),
+        if hold.is_in_line() {
+            return self.growth_in_line((actions, &counters_of(part)), clock, pager);
         }
+        let plan = Plan::make(&actions, Version(0), clock, 0, &mut self.keys, pager)?;
+        Ok(plan.ok().map(|it| it.growth.max(0) as u64))
     }
 }

@@ -1,5 +1,7 @@
 //! A crowd buys from one stock.
 
+use edgeward_store::{Body, Decision, Manner, Prepared, TradeRequest, TradeStep, Verdict};
+
 use super::*;
 
 const BUYERS: usize = 60;
@@ -74,5 +76,47 @@ fn a_line_is_whole_whenever_its_shops_zone_or_its_coordinator_loses_power() -> R
         assert_eq!(total, 100 + BUYERS as i64, "after {after_ms} ms");
         market.cluster.finish()?;
     }
+    Ok(())
+}
+
+/// Ada's leader finds her own hold old while the decision is on its way to her slow disks. No coordinator is left.
+#[test]
+fn a_decider_that_asks_about_its_own_hold_does_not_end_its_decision() -> Result<(), Violation> {
+    let mut paid = Vec::new();
+    for after_ms in (1000..2200).step_by(100) {
+        let mut market = Market::open()?;
+        let (ada, bob) = (market.ada.clone(), market.bob.clone());
+        let Operation::Trade(trade) = market.payment(1) else { unreachable!() };
+        let (id, attempt) = (trade.id, RequestId(trade.id.0 ^ 1 << 40));
+        let step = |id, part: usize, step| Operation::Write {
+            id,
+            body: Body::of_trade(Some(&trade.parts[part].body), step),
+        };
+        let prepare = |part, manner| {
+            let request = Some(TradeRequest { id, sender: None, fingerprint: 1, manner });
+            step(
+                attempt,
+                part,
+                TradeStep::Prepare { decider: (&ada).into(), others: Vec::new(), request },
+            )
+        };
+        market
+            .cluster
+            .ask_as(None, NodeId(0), &ada, prepare(0, Manner::Deciding))?
+            .expect("it is calm");
+        market.cluster.wait(after_ms)?;
+        market
+            .cluster
+            .ask_as(None, NodeId(3), &bob, prepare(1, Manner::InLine))?
+            .expect("it is calm");
+        let (holders, verdict) = (vec![(&bob).into()], Verdict::Prepared(Prepared::default()));
+        let decide = TradeStep::Decide(Decision { attempt, fingerprint: 1, holders, verdict });
+        market.cluster.inflict_for(Harm::DiskTime(150).on(market.cluster.zone(ZoneId(0))), 500);
+        market.cluster.begin_asking(None, NodeId(0), &ada, step(id, 0, decide));
+        market.cluster.wait(8000)?;
+        paid.push(market.paid()?);
+    }
+    paid.dedup();
+    assert_eq!(paid, [1, 0]);
     Ok(())
 }
