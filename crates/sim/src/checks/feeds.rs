@@ -246,7 +246,9 @@ impl Past {
         if let Some(it) = self.versions.get_mut(&after.version).filter(|_| !after.is_sealed)
             && it.settings.last() != Some(&settings)
         {
-            it.owes_settings = is_owed && !it.settings.is_empty();
+            // A match's end is its last record, whatever pin comes late.
+            it.owes_settings =
+                is_owed && !it.settings.is_empty() && !self.shadow.state().is_finished();
             it.settings.push(settings);
         }
     }
