@@ -92,7 +92,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
 - [A checkpoint that waited for evictions](stalled-checkpoints.md): a seed that left pages behind, and a log that was not cut.
 - [Background writes](background-writes.md): saving continuously and pacing the engine, so that the log's syncs do not wait.
-- [The disk's slow spells](slow-spells.md): who writes in each second at peak, one pace for background writes, and a stock of blank segments.
+- [The disk's slow spells](slow-spells.md): who writes in each second at peak, one pace for background writes, and a stock of blank segments that was dropped.
+- [A slow disk is no queue](a-slow-disk-is-no-queue.md): how the window turned syncs of 60 ms into a tail of 400.
 - [Deltas, or a log of pages](deltas-or-a-page-log.md): two ways to save a small write to a cold leaf, and the patches that were built.
 
 ## Speed and cost
@@ -123,7 +124,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.
 - [The beat](the-beat.md): turns a fixed time apart, so that savings are not spent on more turns.
-- [Quiet spare nodes](quiet-spares.md): calls for distant leaders go through the site's own, and what a slow watch would add.
+- [Quiet spare nodes](quiet-spares.md): calls for distant leaders go through the site's own, and spare nodes are watched slowly.
 - [Steady replication in batches](batches.md): one message and one vote for many partitions, and what was left unbuilt.
 - [Cheaper writes](cheaper-writes.md): a flat profile, what each small step gained, and why the batch is still not the log's record.
 - [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
-use edgeward_flow::{ClientQueue, Window, cost};
+use edgeward_flow::{ClientQueue, Delays, Window, cost};
 use edgeward_partition::RequestKey;
 use edgeward_schema::{Client, Request};
 
@@ -27,6 +27,8 @@ pub(crate) struct Queue {
     /// Of the requests that have left the queue since the last tick.
     longest_wait: Duration,
     window: Window,
+    /// What that would be if a slow disk counted too, as it must for work that only adds to the disk's.
+    background_window: Window,
     ration: Ration,
 }
 
@@ -37,6 +39,10 @@ impl Queue {
 
     pub(crate) fn window(&self) -> Window {
         self.window
+    }
+
+    pub(crate) fn background_window(&self) -> Window {
+        self.background_window
     }
 
     pub(super) fn ration(&mut self) -> &mut Ration {
@@ -80,12 +86,14 @@ impl Queue {
         self.cost_this_turn = 0;
     }
 
-    /// Adjusts the window, and gives the requests to refuse. `delay` is the longest that has been
-    /// measured outside this queue since the last tick.
-    pub(crate) fn on_tick(&mut self, delay: Duration, now: Instant) -> Vec<RequestKey> {
+    /// Adjusts the windows, and gives the requests to refuse. `delays` have been measured outside this
+    /// queue since the last tick.
+    pub(crate) fn on_tick(&mut self, mut delays: Delays, now: Instant) -> Vec<RequestKey> {
         let expired = self.waiting.expire(|(since, ..)| now - *since > MAX_WAIT);
         let waited = std::mem::take(&mut self.longest_wait);
-        self.window.update(if expired.is_empty() { delay.max(waited) } else { MAX_WAIT }, now.0);
+        delays.thread = delays.thread.max(if expired.is_empty() { waited } else { MAX_WAIT });
+        self.window.update(delays.of_load(), now.0);
+        self.background_window.update(delays.longest(), now.0);
         expired.into_iter().map(|(.., key)| key).collect()
     }
 }

@@ -109,3 +109,15 @@ fn the_window_closes_in_while_a_sync_takes_long_and_opens_again_after_it() {
     script.run(ms(2000));
     assert_eq!(script.shard.window(script.cluster.view()).0, full);
 }
+
+#[test]
+fn the_window_stays_open_while_each_sync_takes_100_ms() {
+    let mut script = Script::with_hint();
+    for boot in 2..10 {
+        script.shard.disk_mut().append(&LogRecord::Boot(boot));
+        let batch = script.shard.poll_batch(script.cluster.view().now()).unwrap();
+        script.run(ms(100));
+        assert!(script.shard.window(script.cluster.view()).0 > 3900);
+        script.shard.on_synced(batch.last(), script.cluster.view().now());
+    }
+}
