@@ -103,10 +103,6 @@ impl Directory {
 }
 
 impl Files for Process {
-    fn room_to_spare(&self) -> u64 {
-        0
-    }
-
     fn list(&self) -> Result<Vec<(String, u64)>, Error> {
         Ok(self.access()?.contents.directory.list())
     }

@@ -11,4 +11,3 @@ mod room;
 mod runs;
 mod seals;
 mod simulated;
-mod stock;

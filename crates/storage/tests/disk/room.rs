@@ -25,7 +25,7 @@ fn save(disk: &mut Disk, keys: impl Iterator<Item = u32>, value: Option<&[u8]>) 
     disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
 }
 
-pub(crate) fn until(what: &str, condition: impl Fn() -> bool) {
+fn until(what: &str, condition: impl Fn() -> bool) {
     let started = Instant::now();
     while !condition() {
         assert!(started.elapsed() < Duration::from_secs(120), "gave up waiting for: {what}");
