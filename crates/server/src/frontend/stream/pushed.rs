@@ -7,7 +7,7 @@
 use std::cell::OnceCell;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use edgeward_api::{Error, Reply, WatchResponse};
@@ -58,6 +58,14 @@ impl Pushed {
         (admitted, request): (Admitted, Request),
         (subscription, after): (Arc<Subscription>, u64),
     ) -> Self {
+        // A first step must reach the node before the writes that follow it, or their changes are not kept.
+        let (wanted, step) = ((after, admitted.since_ms, 0, false), (caller.client(), &request));
+        _ = caller.subscriptions().poll(
+            &subscription,
+            wanted,
+            step,
+            &Context::from_waker(Waker::noop()),
+        );
         let (now, timeout) = (Instant::now(), Duration::from_millis(request.timeout_ms.into()));
         Self {
             caller: caller.clone(),
