@@ -28,8 +28,20 @@ An acknowledgement is logged after 10 s or 64 KiB, which is why a new leader rep
 | a feed on both keyspaces | 464; 480 | 16.8; 17.0 | 72, 151; 73, 151 | 0; 0 |
 | the scenario `feed`, which loses a node | 473 | 15.9 | 75, 209 | 0 |
 
-That is 5 and 8.5% more. A write costs less at the full `peak`, so the share may be larger there, and has yet to be measured.
-With no feed, a write tests an empty map and an absent pointer a few times.
+That is 5 and 8.5% more.
+With no feed, a write tests an empty map and an absent pointer a few times. That has not been measured against a build without feeds.
+
+### In the full city
+
+`dddfc496` on 32 cores. The wait is the CPU time that the host withheld during a round, which also had a run of `feed` or a lost zone.
+
+| seed | wait, s | CPU for a write without and with, µs | write p50, ms | write p99, ms | lag p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 2 | 28 | 290, 361 | 11.9, 12.2 | 22.9, 23.9 | 171 |
+| 3 | 3 | 298, 302 | 9.3, 10.3 | 24.1, 25.2 | 169 |
+| 4 | 56 | 314, 343 | 9.3, 10.1 | 14.0, 14.8 | 168 |
+
+That is 24, 2 and 9% more, from runs of 10 s. Three such pairs cannot settle a target of 10%. `feed` missed nothing, at a lag p99 of 178 ms and 316 µs.
 
 ## A partition's own expiry and pin
 
@@ -70,4 +82,7 @@ A group that slept through two restores got all eight names of the last edition 
 
 A partition that is born after the backup has no known state, so each record says whether its write found no keys.
 The price is that a recovery reads the keyspace's whole trail since the backup.
-A test with eight writers loses under 2 s of writes with its zone. That has not been measured at peak, or with a bucket.
+`scripts/lose-zone` froze a zone of `peak` twice, with the trail on the nodes' disk. Its 30 counters lost at most 0.21 and 0.23 s of writes, and served after 38.9 and 37.6 s, against a target of 30.
+Surveying and rolling took about 18 s, writing 2,780 partitions off and beginning their load 15, and the rest of the load 5. Asking for trade partners took 7 more.
+The second survey no longer waits for what was silent in the first, and 1,000 write-offs are under way at once in place of 64. Neither was measured alone.
+Next to try: read the backup once in place of three times, and ask no partition whose members are all in the silent zone. A bucket has not been measured.
