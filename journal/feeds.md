@@ -86,3 +86,9 @@ The price is that a recovery reads the keyspace's whole trail since the backup.
 Surveying and rolling took about 18 s, writing 2,780 partitions off and beginning their load 15, and the rest of the load 5. Asking for trade partners took 7 more.
 The second survey no longer waits for what was silent in the first, and 1,000 write-offs are under way at once in place of 64. Neither was measured alone.
 Next to try: read the backup once in place of three times, and ask no partition whose members are all in the silent zone. A bucket has not been measured.
+
+## Terms that were lost in an election
+
+At first a leader proposed the feed's terms, and then the write, in two entries. Seed 1000014 showed that an election can keep the second and put something else in place of the first.
+The partition then changed with no journal, and its groups began one version later, with no gap to tell them. The terms now travel in the entry that needs them.
+A pin's note still follows them in an entry of its own. If only that survives, the pin shows in the partition's next record.

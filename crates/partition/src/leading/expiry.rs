@@ -209,8 +209,8 @@ impl Expiry {
     /// Like a client's write, it is right in any state, and no command of the leader's waits for it.
     fn add_step(&mut self, step: &Command, core: &mut Core, env: &mut Env) {
         self.extra_steps += 1;
-        super::feed::prepare_own(step, core, env);
-        core.replica_mut().propose(step.encode().into());
+        let entry = super::feed::encode_own(step, core, env);
+        core.replica_mut().propose(entry.into());
         env.push(Effect::Flush);
     }
 

@@ -1,7 +1,7 @@
 //! A leader's part in its keyspace's [feed](edgeward_store::feed). It keeps nothing itself.
 //!
-//! **The rule: a command that may change a partition follows one with the feed's terms, unless the state is known
-//! to have them.** Terms never give way to earlier ones, so that holds whatever lies between the two in the log.
+//! **The rule: a command that may change a partition has the feed's terms in its own entry, unless the state is known
+//! to have them.** An election may keep one entry and lose the one before. Terms never give way to earlier ones.
 
 use bytes::Bytes;
 use edgeward_schema::Answer;
@@ -91,26 +91,25 @@ impl<'a> Feeder<'a> {
     }
 }
 
-/// A write to this partition is about to be proposed.
+/// What must come before a write to this partition, if anything.
 #[inline]
-pub(super) fn prepare(edition: &str, name: &[u8], core: &mut Core, env: &mut Env) {
-    if let Some((feed, _)) = env.view().catalog().feed(edition)
-        && core.content().cached().and_then(State::feed_revision) < Some(feed.revision)
-        && !is_registry(name)
-    {
-        propose(Update { terms: feed.terms(), ..Update::default() }, core, env);
-    }
+pub(super) fn terms_for(edition: &str, name: &[u8], core: &Core, env: &Env) -> Option<Vec<u8>> {
+    let (feed, _) = env.view().catalog().feed(edition)?;
+    let is_behind = core.content().cached().and_then(State::feed_revision) < Some(feed.revision);
+    (is_behind && !is_registry(name)).then(|| Command::encode_terms(feed.terms()))
 }
 
-/// The same for a command of the leader's own. Any that has a clock may expire something.
-pub(super) fn prepare_own(command: &Command, core: &mut Core, env: &mut Env) {
+/// The entry for a command of the leader's own. Any that has a clock may expire something.
+pub(super) fn encode_own(command: &Command, core: &Core, env: &Env) -> Bytes {
     let has_clock = matches!(
         command,
         Command::Write { .. } | Command::Tick(_) | Command::Lapse(_) | Command::Retire(_)
     );
-    if has_clock && !env.view().catalog().feeds.is_empty() {
-        let address = core.descriptor().address();
-        prepare(address.keyspace(), address.name(), core, env);
+    let address =
+        (has_clock && !env.view().catalog().feeds.is_empty()).then(|| core.descriptor().address());
+    match address.and_then(|it| terms_for(it.keyspace(), it.name(), core, env)) {
+        Some(terms) => [&terms[..], &command.encode()].concat().into(),
+        None => command.encode(),
     }
 }
 
@@ -118,9 +117,9 @@ pub(super) fn prepare_own(command: &Command, core: &mut Core, env: &mut Env) {
 pub(super) fn prepare_pin(core: &mut Core, env: &mut Env) {
     let (view, address) = (env.view(), core.descriptor().address());
     if view.catalog().feed(address.keyspace()).is_some() {
-        prepare(address.keyspace(), address.name(), core, env);
         let tick = Command::Tick(Clock { now_ms: view.agreed_ms(), ..Clock::default() });
-        core.replica_mut().propose(tick.encode().into());
+        let entry = encode_own(&tick, core, env);
+        core.replica_mut().propose(entry.into());
     }
 }
 

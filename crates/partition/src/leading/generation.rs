@@ -274,8 +274,8 @@ impl Generation {
     /// Proposes a command of the leader's own.
     pub(super) fn propose(&mut self, command: &Command, core: &mut Core, env: &mut Env) {
         assert!(self.is_confirmed(), "later leaders would take a slot for a confirmation");
-        super::feed::prepare_own(command, core, env);
-        self.own_command = core.replica_mut().propose(command.encode().into());
+        let entry = super::feed::encode_own(command, core, env);
+        self.own_command = core.replica_mut().propose(entry.into());
         env.push(Effect::Flush);
     }
 

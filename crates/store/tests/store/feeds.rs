@@ -198,3 +198,18 @@ fn guessed_deadlines_are_told_as_such_in_changes_and_in_pages() {
     assert_eq!((event, settings.provisional_ttl_ms), (Event::Settings, None));
     assert_eq!(settings.expires_at_ms, Some(replica.clock().now_ms + 500));
 }
+
+/// An election may keep an entry and lose the one before it.
+#[test]
+fn a_write_that_has_the_terms_in_its_own_entry_is_fed_with_no_other() {
+    let mut replica = Replica::at(Level::FOURTH);
+    let (id, clock) = (replica.next_id(), replica.clock());
+    let body = Body::encode(&actions_only([put("first", "1")])).expect("it is small");
+    let write = Command::Write { id, body: body.clone(), clock };
+    let entry =
+        Bytes::from([&Command::encode_terms(terms(5, &[FAST]))[..], &write.encode()].concat());
+    assert!(Command::is_write(&entry) && Command::is_this_write(&entry, id, &body));
+    assert_eq!((Command::level(&entry), Command::decode(&entry)), (Level::FOURTH, Some(write)));
+    assert!(matches!(replica.state.apply(&entry, &mut replica.pages), Ok(Some(Ok(_)))));
+    assert!(matches!(replica.consume(FAST)[..], [(1, Event::Change { .. })]));
+}
