@@ -137,6 +137,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [JSON and tokens](json-and-tokens.md): an HTTP API drawn from the `.proto`, and tokens that any node can check.
 - [Player tokens](player-tokens.md): JWTs that no node can sign, and what leaks across a scope besides keys.
 - [Connections that have not authenticated](unauthenticated-connections.md): a pool that closes its oldest, so that idle sockets lock nobody out.
+- [Crowds](crowds.md): a lobby before the handshake, one socket for a player, and steps of a watch that are pushed their changes.
 - [Leaving a silent node](leaving-a-silent-node.md): how a client tells a dead node from a slow call.
 - [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once. The next entry overturns it.
 - [Transfers are trades](transfers-by-trade.md): one way for an item to cross, and what becomes of parcels whose ends are gone or copied.
