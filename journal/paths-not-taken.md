@@ -14,7 +14,8 @@ These designs were built, and are not in the product. Their commits are in main'
 | `78460845` | [Three mistakes in restores](editions.md) | They are there to be caught |
 | `08e51c4e`, `d036625d` | Switches for [parting](parting.md) and for [waves](waves.md) | They are for measuring |
 | `4cff5549` | A thread that submits what the node reaps, and switches for appends | A ring blocks its caller on ext4 with a journal |
-| `0aa2eaa5` | Watching spare nodes closely only while their zone has trouble | It has not met the whole suite |
 | `8df02395`, and `e641e0a2` with switches | [A window that grows slowly](slow-spells.md) | A stock of blank segments took its place |
 | `c566cda5`, `210b5ada`, `78227a56` | Probes for [idle partitions](idle-partitions.md#what-failed) | They are for measuring |
 | `730dfc6e` | Probes and switches for [a full node's turns](a-stadium.md) | They are for measuring |
+| `86351d80`, `30644f6d` | [An encoder with fewer copies, and rarer collection of garbage](cheaper-writes.md) | The first gained nothing, and the second fails a test of the storage |
+| `3caf48c4`, `2320fec8` | [Shorter quanta in an outage](after-the-first-second.md), and probes | They gained nothing in the city |
