@@ -22,3 +22,4 @@ Three nodes with syncs of 30 to 90 ms for one second showed the same: a p99 of 6
 Only the node's own disk is asked. If one follower's alone is slow, the other makes the quorum, and calls are so quick that a small window is enough.
 Long turns also make syncs seem long, so twice the thread's delay still counts. Background work goes by the whole delay, as before, since it would add to the disk's load.
 From 250 ms the disk has stalled, and the window shuts as it did.
+So it does in the first two seconds of an outage, when it is the elections that make syncs long. Without that, the slowest local call in the story of a dark neighbour took 320 ms and not 291, and that story failed.

@@ -101,6 +101,11 @@ impl Allowance {
         self.pressure.storm < Storm::Breaking || !self.pressure.is_outage_new
     }
 
+    /// Whether long syncs are the disk's own doing. As an outage begins they are its elections', which calls would slow.
+    pub(crate) fn may_blame_disk(&self) -> bool {
+        !self.pressure.is_outage_new
+    }
+
     /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
     pub(crate) fn spreads_elections(&self) -> bool {
         self.pressure.lateness.is_none() && !self.is_scarce()
