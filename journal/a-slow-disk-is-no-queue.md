@@ -23,3 +23,21 @@ Only the node's own disk is asked. If one follower's alone is slow, the other ma
 Long turns also make syncs seem long, so twice the thread's delay still counts. Background work goes by the whole delay, as before, since it would add to the disk's load.
 From 250 ms the disk has stalled, and the window shuts as it did.
 So it does in the first two seconds of an outage, when it is the elections that make syncs long. Without that, the slowest local call in the story of a dark neighbour took 320 ms and not 291, and that story failed.
+
+## Results
+
+Three nodes took 9,000 writes and as many reads a second, 4,000 of each for one partition. In three of twelve seconds every sync took 30 to 90 ms. The runs alternated, with the disks in memory.
+`x/slow-disk.sh` in `a7198e60` runs it. The later build also has the other changes of that hour.
+
+| p99, ms | before | after |
+|---|---|---|
+| writes | 496, 557, 549 | 139, 135, 138 |
+| of that, the wait to be sent | 406, 514, 478 | 0, 0, 0 |
+| reads | 457, 518, 516 | 15, 13, 24 |
+
+What is left is the two syncs that an unlucky write waits for. In [nine whole runs of the city](runs/peak-at-ead9f600.md), most on a busy host, the wait to be sent was at most 1.6 ms of the p99.
+We did not measure `capacity` with it. A stall of over 250 ms still shuts the window, which then takes some 300 ms to reopen.
+
+## The wrong guess
+
+That these runs were the host's fault. We had caught its disk standing still for seconds, and took that for the explanation. But three p99s of 414 to 428 ms were too much alike to be noise, and reads need no disk.

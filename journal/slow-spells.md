@@ -81,3 +81,35 @@ Not built:
 
 - That the bursts were the engine's flushes, or nodes in step. Flushes are a tenth of the bytes, and no more in a burst.
 - That a shorter log would be cheaper than blanking a longer one. We had left out the collections.
+
+## The stock was dropped
+
+Four whole runs with it each met two spells, the first about 8 s into the load, just after the stock had been filled at 450 to 550 MB a second. Two runs of `f20d0e95` between them met none.
+So we switched it off in one build (`23ea9761`), for runs of 30 s in the order on, off, off, on, on, off. Other switches turned within each run.
+
+| seed | seconds with appends over 1.3 ms: with the stock | without | write p99, ms: with | without |
+|---|--:|--:|--:|--:|
+| 1 | 25 | 12 | 19.5 | 17.7 |
+| 3 | 9 | 6 | 16.3 | 426, which was [the window](a-slow-disk-is-no-queue.md) |
+| 2 | 10 | 0 | 16.3 | 12.7 |
+
+**Inside a spell the p99 was 16 to 20 ms either way,** so holding the blanks back gains nothing. That the stock brings spells on is likely and not proved: they also come without it. The pace stays.
+
+## Other ways to append, and to nap
+
+These turned every second within those runs. Cells are medians of five slots, from the three runs with the fewest spells.
+
+| | mean append, µs | write p50, ms |
+|---|---|---|
+| two writes with `RWF_DSYNC`, and a beat of 650 µs: kept | 988, 994, 968 | 8.83, 9.09, 8.70 |
+| two writes, and then `fdatasync` | 811, 824, 827 | 9.02, 9.09, 8.83 |
+| a nap that waits for the append, up to 1,100 µs | 868, 955, 895 | 9.22, 9.15, 9.28 |
+| that, and ends with it from 400 µs | 941, 1,014, 995 | 9.22, 9.02, 9.22 |
+| a beat of 450 µs | 1,021, 1,054, 1,080 | 8.90, 9.02, 9.09 |
+| a beat of 900 µs | 848, 863, 952 | 9.22, 9.47, 9.22 |
+
+A quicker append is mostly lost in the wait for the next beat. By arithmetic a nap that waits for it should have gained 0.35 ms, and it gained nothing. It does save a quarter of the turns, but the slots were too short to give the nodes' CPU.
+
+**Both copies in one request** (`b3c519ad`) took an append from 1,285 to 855 µs, and the p50 from 10.3 to 10.0 ms, in one noisy run. But two adjacent bad blocks would then cost the disk, which today they do not.
+Pairs of 8 KiB would survive that. In a model of 18 logs (`x/appends.c` in `a7198e60`) they gained 20 to 100 µs, and wrote half as much again. We built neither.
+That model also showed a lone write with `RWF_DSYNC` waiting 4 to 5 ms at p99 on busy cores, where the pair took 1.1 to 1.4. We take it to be the kernel's worker waiting for its core.

@@ -43,4 +43,5 @@ What checks and measurements found, each on the commit that it names.
 - [A second reader of restores](breaking-restores.md): a cut of editions that never served together, repeats that did harm, and verdicts on the changed tests.
 - [A second reader of superseded runs, ties and adoptions](breaking-restarts-and-disks.md): a thawed run that never exited, and verdicts on the changed tests.
 - [`peak` with the beat](peak-with-the-beat.md): three whole runs on a busy host, with less CPU and two p99s over 400 ms.
+- [`peak` and `rush-hour` at `ead9f600`](peak-at-ead9f600.md): nine whole runs, of which one met 15 ms, and a lost zone.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.

@@ -18,6 +18,6 @@ These are all our whole runs of `6d1c7b51`, which has [the beat](../the-beat.md)
 No run had a violation, a failed request or an election. **Every target of latency and CPU is missed,** but for one p99.9.
 
 The host was busy: in the runs of [the beat's options](../the-beat.md#the-options) the cores waited for 1 to 3 s. No older build ran beside these, so we cannot tell the host's part from a regression.
-The two p99s over 400 ms are not traced. One run of `559070fa` in [an earlier record](the-record-of-fa0d5637.md) had nearly the same figures: 424 ms for writes, and 324 for reads.
+We later traced a run like the two over 400 ms to [the window](../a-slow-disk-is-no-queue.md). One run of `559070fa` in [an earlier record](the-record-of-fa0d5637.md) had nearly the same figures: 424 ms for writes, and 324 for reads.
 
 We did not run the guided build, `rush-hour` or any loss on this commit.
