@@ -30,7 +30,7 @@ struct Helpers {
 /// For a node whose connections have a thread of their own. `None` if that leaves no core for a helper.
 pub(super) fn helpers(setting: Threads) -> Option<Arc<dyn Crew>> {
     let least_calls = match setting {
-        Threads::ByLoad => (size() > 1).then_some(LEAST_CALLS)?,
+        Threads::ByLoad => (size() > 1).then_some(super::probe::knob!("WL", LEAST_CALLS as u64) as usize).filter(|it| *it > 0)?,
         // Only tests choose these.
         Threads::Apart | Threads::Restless => 1,
     };
@@ -44,9 +44,12 @@ impl Crew for Helpers {
 
     fn run(&self, jobs: Vec<Job>) {
         // Each thread takes the next job from one line. If they were dealt out, a late helper's would wait for it.
+        use super::probe::W; use std::sync::atomic::Ordering::Relaxed; use edgeward_link::now_us;
+        let (me, t0) = (std::thread::current().id(), now_us());
+        let go = |it: Job| { let t = now_us(); it(); let d = now_us() - t; W[3].fetch_add(d, Relaxed); if std::thread::current().id() == me { W[2].fetch_add(d, Relaxed); } };
         let (count, line) = (jobs.len(), Mutex::new(jobs.into_iter()));
         let next = || line.lock().expect("no job runs under the lock").next();
-        let work = || std::iter::from_fn(next).for_each(|job| job());
+        let work = || std::iter::from_fn(next).for_each(go);
         POOL.with(|pool| match pool {
             Some(pool) => pool.in_place_scope(|scope| {
                 (1..pool.current_num_threads().min(count)).for_each(|_| scope.spawn(|_| work()));
@@ -54,11 +57,12 @@ impl Crew for Helpers {
             }),
             None => work(),
         });
+        W[0].fetch_add(1, Relaxed); W[1].fetch_add(now_us() - t0, Relaxed);
     }
 }
 
 /// How many threads share a wave, the node's included. One core is left to the connections.
 fn size() -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    MOST_THREADS.min(cores - 1)
+    super::probe::env("WT", MOST_THREADS.min(cores - 1) as u64) as usize
 }
