@@ -47,7 +47,7 @@ type step struct {
 	// A number in a start, and a range in an expect.
 	Timeout                        json.RawMessage `json:"timeout_ms"`
 	Attempts                       [2]int
-	At, Nodes                      []uint32
+	At, Nodes, Down                []uint32
 	Leader, Successor              *uint32
 	Error, Refuse                  *scriptedError
 	Silent, Avoid, Slow, Receiving *bool
@@ -312,6 +312,8 @@ type scriptedNode struct {
 	destinationLimit               uint32
 	maxWaitMs, minTimeMs           uint32
 	refusal                        *pb.Error
+	// Only for the next batch.
+	down []uint32
 }
 
 type scriptedStream struct {
@@ -376,7 +378,7 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 		n.stream.hasOpened = true
 		n.stream.out <- &pb.ReplyBatch{
 			Replies: replies, Pong: pong, Avoid: n.avoid, Slow: n.slow, CallLimit: n.callLimit, MaxWaitMs: n.maxWaitMs,
-			Receiving: n.receiving, MinTimeMs: n.minTimeMs, DestinationLimit: n.destinationLimit,
+			Receiving: n.receiving, MinTimeMs: n.minTimeMs, DestinationLimit: n.destinationLimit, Down: n.down,
 		}
 	}
 }
@@ -395,5 +397,7 @@ func (n *scriptedNode) set(s step) {
 			n.refusal = nil
 		}
 	}
+	n.down = s.Down
 	n.say(wasSilent)
+	n.down = nil
 }

@@ -159,6 +159,12 @@ func (d *dispatcher) handleBatch(s *stream, batch *pb.ReplyBatch) {
 	now, before := time.Now(), s.link.standing()
 	s.link.stream, s.link.failed = s, false
 	s.noteAdvice(batch)
+	for _, node := range batch.Down {
+		if l := d.routes.home[node]; l != nil && l.stream != nil {
+			l.stream.keepalive.noteSaidDown(now)
+			l.stream.setTimer(now)
+		}
+	}
 	for _, reply := range batch.Replies {
 		d.noteReply(now, s, reply)
 	}

@@ -74,7 +74,9 @@ type keepalive struct {
 	// When the oldest ping without a pong was sent, if any.
 	pinged time.Time
 	// When the pong was expected, if nothing at all has been heard since the last ping.
-	expected     time.Time
+	expected time.Time
+	// Whether a neighbour has found the node down since that ping.
+	isSaidDown   bool
 	unheardBytes int
 	starvedUntil time.Time
 	// When the message that is still arriving was first heard, if any.
@@ -113,7 +115,14 @@ func (p *keepalive) noteHeard(now time.Time, heard heard, stake stake) {
 	} else {
 		p.due = now.Add(p.quiet(stake, heard))
 	}
-	p.expected, p.unheardBytes, p.suspicion = time.Time{}, 0, sound
+	p.expected, p.isSaidDown, p.unheardBytes, p.suspicion = time.Time{}, false, 0, sound
+}
+
+// noteSaidDown shortens the wait for a pong that is owed.
+func (p *keepalive) noteSaidDown(now time.Time) {
+	if p.isSaidDown = !p.expected.IsZero(); p.isSaidDown && now.Before(p.due) {
+		p.due = now
+	}
 }
 
 // check says whether to send a ping. It also gives the suspicion if that has grown, or else sound.
@@ -145,7 +154,11 @@ func (p *keepalive) ownPause(now time.Time) time.Duration { return max(now.Sub(p
 
 // grace is how late a pong must be for a degree of suspicion.
 func (p *keepalive) grace(degree suspicion, isLenient bool) time.Duration {
-	grace := [...]time.Duration{stalled: stallSlack + p.roundTrip/2, silent: silence, dead: death}[degree]
+	stall := stallSlack + p.roundTrip/2
+	grace := [...]time.Duration{stalled: stall, silent: silence, dead: death}[degree]
+	if p.isSaidDown && degree == silent {
+		grace = min(grace, stall)
+	}
 	if isLenient && degree >= silent {
 		return grace + extra
 	}

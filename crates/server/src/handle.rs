@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::Trace;
 use crate::activity::Activity;
+use crate::alarms::Alarms;
 use crate::intermission::Intermission;
 use crate::metrics::{EventCounts, Metrics};
 use crate::terms::Terms;
@@ -106,6 +107,7 @@ pub(crate) struct Shared {
     caught_up_at: AtomicU64,
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
+    alarms: Alarms,
     pub(crate) intermission: Intermission,
     window: AtomicU32,
     is_recovering: AtomicBool,
@@ -144,6 +146,7 @@ impl NodeHandle {
             caught_up_at: AtomicU64::new(NO_VERSION),
             metrics: Metrics::default(),
             activity: Activity::default(),
+            alarms: Alarms::default(),
             intermission: Intermission::default(),
             window: AtomicU32::new(Window::default().size()),
             is_recovering: AtomicBool::new(false),
@@ -294,6 +297,11 @@ impl NodeHandle {
         self.shared.is_recovering.load(Relaxed)
     }
 
+    /// The nodes of its zone that the node has just found down.
+    pub(crate) fn down_neighbours(&self, now_us: u64) -> Vec<u32> {
+        self.shared.alarms.down(now_us)
+    }
+
     /// How starved the node's thread is. After a pause a connection may run before the node does.
     pub(crate) fn lateness(&self) -> Lateness {
         let (mut lateness, due_us) = *self.shared.lateness.lock().expect("no holder panics");
@@ -392,6 +400,12 @@ impl NodePort {
     /// Counts an event for the handle's holders.
     pub fn publish_event(&self, event: &edgeward_node::Event) {
         self.shared.metrics.count(event);
+        if let edgeward_node::Event::PeerChanged { peer, up } = *event {
+            let zone = |node| self.shared.catalog.borrow().topology.node(node).map(|it| it.zone);
+            if zone(peer) == zone(self.shared.me) {
+                self.shared.alarms.on_changed(peer, up, edgeward_link::now_us());
+            }
+        }
         if let edgeward_node::Event::Arrived { address, from, reason } = event {
             let (from, to, reason) = (*from, self.shared.me, *reason);
             let record = MoveRecord { unix_ms: self.shared.unix_ms(), from, to, reason };

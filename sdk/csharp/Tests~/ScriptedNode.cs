@@ -131,7 +131,9 @@ namespace Edgeward.Tests
             if (!step["destination_limit"].IsNull) _destinationLimit = step["destination_limit"].Integer;
             if (!step["room"].IsNull) _callLimit = _received + step["room"].Integer;
             if (!step["refuse"].IsNull) _refusal = step["refuse"];
-            Say(new ProtoWriter().Boolean(4, wasSilent));
+            ProtoWriter batch = new ProtoWriter().Boolean(4, wasSilent);
+            foreach (Json node in step["down"].Items) batch.Integer(11, node.Integer);
+            Say(batch);
         }
 
         public void Reply(Attempt attempt, long? leader, Json error, long? successor = null)

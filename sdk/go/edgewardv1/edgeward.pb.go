@@ -4291,6 +4291,9 @@ type ReplyBatch struct {
 	// and those are under half of all. A destination is a keyspace and the way to a leader: see
 	// docs/reference/sdk-behaviour.md.
 	DestinationLimit uint32 `protobuf:"varint,10,opt,name=destination_limit,json=destinationLimit,proto3" json:"destination_limit,omitempty"`
+	// The nodes of its zone that this one has just found down. A client whose own ping to one of them
+	// is overdue should leave it at once.
+	Down []uint32 `protobuf:"varint,11,rep,name=down,proto3" json:"down,omitempty"`
 	// Only on a WebSocket with `StreamHello.in_parts`, each alone in its message: the pieces of one
 	// encoded `ReplyBatch`, in order. No other batch comes between them.
 	Part     []byte `protobuf:"bytes,13,opt,name=part,proto3" json:"part,omitempty"`
@@ -4399,6 +4402,13 @@ func (x *ReplyBatch) GetDestinationLimit() uint32 {
 		return x.DestinationLimit
 	}
 	return 0
+}
+
+func (x *ReplyBatch) GetDown() []uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return nil
 }
 
 func (x *ReplyBatch) GetPart() []byte {
@@ -5971,7 +5981,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05trade\x18\x15 \x01(\v2\x19.edgeward.v1.TradeRequestH\x00R\x05trade\x12.\n" +
 	"\x04feed\x18\x16 \x01(\v2\x18.edgeward.v1.FeedRequestH\x00R\x04feed\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
-	"\arequest\"\xa6\x03\n" +
+	"\arequest\"\xbe\x03\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
@@ -5985,7 +5995,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\treceiving\x18\b \x01(\bR\treceiving\x12\x1e\n" +
 	"\vmin_time_ms\x18\t \x01(\rR\tminTimeMs\x12+\n" +
 	"\x11destination_limit\x18\n" +
-	" \x01(\rR\x10destinationLimit\x12\x12\n" +
+	" \x01(\rR\x10destinationLimit\x12\x16\n" +
+	"\x04down\x18\v \x03(\rB\x02\x10\x00R\x04down\x12\x12\n" +
 	"\x04part\x18\r \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18\x0e \x01(\fR\blastPart\x12(\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x85\x05\n" +

@@ -18,7 +18,13 @@ interface Steps {
   wait: { ms: number };
   expect: { ms: number; call: string; attempts: Bounds; at?: number[]; timeout_ms?: Bounds };
   reply: { call: string; attempt?: number; leader?: number; error?: Failure };
-  set: { nodes: number[]; silent?: boolean; room?: number; refuse?: Partial<Failure> };
+  set: {
+    nodes: number[];
+    silent?: boolean;
+    room?: number;
+    refuse?: Partial<Failure>;
+    down?: number[];
+  };
   close: { nodes: number[]; error?: Failure };
   outcome: { call: string; state: string; error?: Failure; placement?: boolean };
   streams: { nodes: number[] };
@@ -45,14 +51,14 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
   reply(world, { call, attempt, leader, error }) {
     world.reply(call, error ? { error } : { write: { leader } }, attempt);
   },
-  set(world, { nodes, silent, room, refuse, ...advice }) {
+  set(world, { nodes, silent, room, refuse, down = [], ...advice }) {
     for (const node of nodes.map((id) => world.node(id))) {
       const pong = node.silent;
       node.silent = silent ?? node.silent;
       Object.assign(node.advice, advice);
       if (room !== undefined) node.advice.call_limit = (node.connection?.received ?? 0) + room;
       if (refuse) node.refusal = refuse.reason ? refuse : undefined;
-      node.say({ pong });
+      node.say({ pong, down });
     }
   },
   close(world, { nodes, error }) {

@@ -108,6 +108,8 @@ struct Settings {
     max_wait_ms: Option<u32>,
     min_time_ms: Option<u32>,
     receiving: Option<bool>,
+    #[serde(default)]
+    down: Vec<u32>,
     refuse: Option<Failure>,
 }
 
@@ -236,7 +238,7 @@ fn set(world: &mut World, settings: &Settings) {
         if let Some(refusal) = &settings.refuse {
             node.refuses_with = refusal.error();
         }
-        world.say(*id, ReplyBatch { pong, ..Default::default() });
+        world.say(*id, ReplyBatch { pong, down: settings.down.clone(), ..Default::default() });
     }
 }
 

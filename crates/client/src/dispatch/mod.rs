@@ -153,6 +153,9 @@ impl Dispatcher {
             if batch.catalog_version > self.newest_catalog_version.0 {
                 self.newest_catalog_version = (batch.catalog_version, node);
             }
+            for down in batch.down {
+                self.links.stream(down).into_iter().for_each(Stream::on_said_down);
+            }
             batch.replies.into_iter().for_each(|reply| self.on_reply(now, node, reply));
         }
         let Some(stream) = self.links.stream(node) else { return };

@@ -161,6 +161,7 @@ namespace Edgeward.Dispatch
             while (replies.MoveNext())
             {
                 if (replies.Field == ReplyBatchMessage.RepliesField) OnReply(now, stream, new Reply(replies.Message()));
+                else if (replies.Field == ReplyBatchMessage.DownField) _links.StreamTo(replies.Int32)?.Keepalive.OnSaidDown();
             }
             if (batch.Receiving) _linkSlowUntil = now + SlowLinkMs;
             OnHeard(now, stream, before, batch.Pong ? Heard.Pong : Heard.Batch);

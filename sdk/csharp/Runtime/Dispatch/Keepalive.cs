@@ -64,6 +64,9 @@ namespace Edgeward.Dispatch
 
         /// <summary>When the ping was sent after which nothing at all was heard.</summary>
         private double? _unheardSince;
+
+        /// <summary>Whether a neighbour has found the node down since then.</summary>
+        private bool _isSaidDown;
         private double _excusedMs;
         private long _unheardBytes;
         private double _starvedUntil = double.NegativeInfinity;
@@ -113,9 +116,13 @@ namespace Edgeward.Dispatch
             }
             _pingDueAt = now + QuietMs(stake, heard);
             _unheardSince = null;
+            _isSaidDown = false;
             _unheardBytes = 0;
             Suspicion = Suspicion.None;
         }
+
+        /// <summary>Shortens the wait for a pong that is owed.</summary>
+        public void OnSaidDown() => _isSaidDown = _unheardSince.HasValue;
 
         /// <summary>Says whether to send a ping now, and takes it as sent.</summary>
         public bool TakePing(double now)
@@ -134,10 +141,12 @@ namespace Edgeward.Dispatch
             _excusedMs += Math.Min(ownPauseMs, now - _unheardSince.Value);
             double overdueMs = OverdueMs(now);
             double extraMs = isLenient ? ExtraMs : 0;
+            double stallMs = StallSlackMs + RoundTripMs / 2;
+            double silenceMs = _isSaidDown ? Math.Min(stallMs, SilenceMs) : SilenceMs;
             Suspicion suspicion =
                 overdueMs >= DeathMs + extraMs ? Suspicion.Dead :
-                overdueMs >= SilenceMs + extraMs ? Suspicion.Silent :
-                overdueMs >= StallSlackMs + RoundTripMs / 2 ? Suspicion.Stalled :
+                overdueMs >= silenceMs + extraMs ? Suspicion.Silent :
+                overdueMs >= stallMs ? Suspicion.Stalled :
                 Suspicion.None;
             if (suspicion <= Suspicion) return false;
             Suspicion = suspicion;

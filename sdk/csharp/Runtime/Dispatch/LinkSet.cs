@@ -87,6 +87,9 @@ namespace Edgeward.Dispatch
             return Reset(_links.Values);
         }
 
+        /// <summary>Null unless the node's stream is open.</summary>
+        public NodeStream StreamTo(int node) => _links.TryGetValue(node, out Link link) ? link.Stream : null;
+
         public void NoteLeader(int node)
         {
             if (_links.TryGetValue(node, out Link link) && link.Tier == 0) _siteLeader = node;

@@ -217,6 +217,7 @@ namespace Edgeward.Wire
     internal struct ReplyBatchMessage
     {
         public const int RepliesField = 1;
+        public const int DownField = 11;
         public T[] ReadReplies<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(1, read);
         public long CatalogVersion => _catalogVersion.Integer;
         public bool Avoid => _avoid.Boolean;
@@ -227,6 +228,7 @@ namespace Edgeward.Wire
         public bool Receiving => _receiving.Boolean;
         public int MinTimeMs => _minTimeMs.Int32;
         public int DestinationLimit => _destinationLimit.Int32;
+        public T[] ReadDown<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(11, read);
         public Bytes Part => _part.Blob();
         public Bytes LastPart => _lastPart.Blob();
         public ErrorMessage? Error => _error.Field == 15 ? new ErrorMessage(_error.Message()) : (ErrorMessage?)null;

@@ -289,6 +289,7 @@ export class Dispatcher {
       if (batch.catalogVersion > this.#newestCatalog.version) {
         this.#newestCatalog = { version: batch.catalogVersion, node: stream.node };
       }
+      for (const node of batch.down ?? []) this.#links.stream(node)?.keepalive.onSaidDown();
       for (const reply of batch.replies) this.#onReply(now, stream, reply);
     }
     stream.onHeard(now, batch ? (batch.pong ? "pong" : "batch") : "part");

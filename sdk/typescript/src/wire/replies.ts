@@ -34,6 +34,8 @@ export interface ReplyBatch {
   pong: boolean;
   /** A batch is on its way to the node, slowly. */
   receiving?: boolean;
+  /** The nodes that it has just found down. */
+  down?: number[];
   /** The message is not a batch, but a piece of one. */
   part?: { bytes: Uint8Array; isLast: boolean };
   /** Why the stream is ending. */
@@ -80,7 +82,7 @@ export class BatchReader {
 export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
   const it = wire.readReplyBatch(new Reader(bytes));
   const { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow } = it;
-  const { catalogVersion, pong, receiving } = it;
+  const { catalogVersion, pong, receiving, down } = it;
   const advice = { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow };
   const batch: ReplyBatch = {
     replies: it.replies.map(reply),
@@ -88,6 +90,7 @@ export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
     catalogVersion,
     pong,
     receiving,
+    down,
   };
   if (it.part.length > 0) batch.part = { bytes: it.part, isLast: false };
   if (it.lastPart.length > 0) batch.part = { bytes: it.lastPart, isLast: true };
