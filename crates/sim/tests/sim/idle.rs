@@ -88,6 +88,26 @@ fn only_a_partition_in_use_is_copied_back_to_a_zone_that_returns() -> Result<(),
     Ok(())
 }
 
+#[test]
+fn a_zone_that_only_pauses_has_no_idle_partition_copied() -> Result<(), Violation> {
+    for paused in [0, 1] {
+        let (mut cluster, zones) = cluster(8)?;
+        let copied = |cluster: &Cluster| {
+            Vec::from_iter((0..8).filter(|it| cluster.holders(*it) != zones[0] | zones[1]))
+        };
+        cluster.inflict_for(Harm::Pause.on(zones[paused]), 450);
+        cluster.wait(300)?;
+        let began_ms = cluster.now_ms();
+        let asked = NodeId(if paused == 0 { 3 } else { 0 });
+        cluster.try_put(asked, 5)?.expect("two zones are left");
+        assert!(cluster.now_ms() - began_ms < 150, "a request waited for the alarm to last");
+        cluster.wait(1500)?;
+        assert_eq!(copied(&cluster), [5], "zone {paused}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// Each member finds the zone's nodes to be down in some order, and meanwhile has some idea of who will take over.
 #[test]
 fn a_request_finds_the_successor_whichever_node_of_a_dark_zone_is_missed_first()
