@@ -68,10 +68,10 @@ pub use peers::{
     is_heard, is_quiet, was_seen_to_restart,
 };
 pub use placement::{
-    Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
-    first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost, is_repair_urgent,
-    lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host, successors,
-    too_few_nodes, unavailable, with_enough_voters, without_unreported_disks,
+    Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, alarm_doubted_until,
+    first_floor, first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost,
+    is_repair_urgent, lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host,
+    successors, too_few_nodes, unavailable, with_enough_voters, without_unreported_disks,
 };
 pub use report::{
     AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,

@@ -1,7 +1,7 @@
 //! What a shard sees of a partition when it counts it, and whether one partition can stand for many.
 
 use edgeward_cluster::{View, is_about_to_go};
-use edgeward_paxos::{Configuration, Member};
+use edgeward_paxos::{Configuration, Leader, Member};
 use edgeward_schema::issued::is_registry;
 use edgeward_topology::NodeId;
 
@@ -44,6 +44,14 @@ pub enum Lead {
     Unknown,
 }
 
+/// All of a partition that decides which nodes it cannot spare. Thousands that are being refilled agree in it.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Reliance {
+    live: [Option<Configuration>; 2],
+    /// If it is led here: the members, a bit for each that lacks data, and whether that is only just after a move.
+    led: Option<(Configuration, u64, bool)>,
+}
+
 impl<'a> Likeness<'a> {
     /// The reverse of [`Self::parts`].
     pub fn new(configuration: &'a Configuration, lead: Lead, keyspace: &'a str) -> Self {
@@ -83,9 +91,7 @@ impl<'a> Survey<'a> {
             }
             Role::Leading(leading) => {
                 let descriptor = core.descriptor();
-                let members = configuration.data_members().iter().enumerate();
-                let unfilled = members.filter(|(_, it)| !is_filled(**it, core, view));
-                let unfilled = unfilled.map(|(at, _)| 1 << at).sum();
+                let unfilled = self.unfilled(configuration, view);
                 let is_at_rest =
                     !is_registry(descriptor.name) && leading.is_at_rest(unfilled == 0, core, view);
                 (is_at_rest.then_some(Lead::Here { unfilled })?, descriptor.keyspace)
@@ -102,9 +108,33 @@ impl<'a> Survey<'a> {
         }
     }
 
+    /// Whether it is led here, has committed all its slots, and has snapshots to send.
+    pub fn is_only_filling(self) -> bool {
+        let (core, log) = (self.core, self.core.log());
+        (core.snapshots().is_sending() && log.get(log.commit().next()).is_none())
+            && core.replica().leader().is_some_and(Leader::is_current)
+    }
+
+    /// Whether `member` is owed a snapshot that waits for its turn here. Nothing that it has missed then matters.
+    pub fn has_in_line(self, member: Member) -> bool {
+        self.core.snapshots().is_in_line(member)
+    }
+
     /// From 0 to 1: how far through a wave of elections that nobody waits for its own comes.
     pub fn place_in_wave(self) -> f32 {
         place_in_wave(self.core)
+    }
+
+    /// Those that agree in this have the same [`Self::find_needed`] and [`Self::find_sources`]. `None` if it has more than
+    /// two live intents.
+    pub fn reliance(self, view: View) -> Option<Reliance> {
+        let mut all = self.core.intents().live();
+        let live = [all.next().cloned(), all.next().cloned()];
+        let led = self.role.leading().map(|leading| {
+            let members = self.core.leader().configuration();
+            (members.clone(), self.unfilled(members, view), leading.is_settling(self.core, view))
+        });
+        all.next().is_none().then_some(Reliance { live, led })
     }
 
     /// Gives `add` the nodes that it cannot spare, as far as this member knows.
@@ -142,6 +172,12 @@ impl<'a> Survey<'a> {
                 });
             }
         }
+    }
+
+    /// A bit for each data member that lacks what was committed. Only a leader knows.
+    fn unfilled(self, of: &Configuration, view: View) -> u64 {
+        let members = of.data_members().iter().enumerate();
+        members.filter(|(_, it)| !is_filled(**it, self.core, view)).map(|(at, _)| 1 << at).sum()
     }
 
     fn is_lagging(self, member: Member, view: View) -> bool {

@@ -53,6 +53,9 @@ mod tests {
         }
         assert_eq!(alarms.down(40), [1, 2, 3]);
         alarms.on_changed(NodeId(2), true, 50);
-        assert_eq!([60, LASTS_US, 2 * LASTS_US].map(|it| alarms.down(it)), [&[1, 3][..], &[3], &[]]);
+        assert_eq!(
+            [60, LASTS_US, 2 * LASTS_US].map(|it| alarms.down(it)),
+            [&[1, 3][..], &[3], &[]]
+        );
     }
 }

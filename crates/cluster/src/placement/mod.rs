@@ -23,8 +23,8 @@ pub(crate) use copysets::partners;
 pub use demand::Demand;
 pub use first_floors::{first_floor, founding_floors};
 pub use groups::{
-    Placer, SETTLE, first_successor, has_just_returned, is_disk_lost, is_lost, is_repair_urgent,
-    may_be_false_alarm, regroup, successors, too_few_nodes, unavailable,
+    Placer, SETTLE, alarm_doubted_until, first_successor, has_just_returned, is_disk_lost, is_lost,
+    is_repair_urgent, may_be_false_alarm, regroup, successors, too_few_nodes, unavailable,
 };
 pub use hosts::shares_host;
 pub use new_disks::without_unreported_disks;

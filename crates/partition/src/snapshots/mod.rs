@@ -61,6 +61,11 @@ impl Snapshots {
         self.0.as_ref().is_some_and(|active| active.sender.is_filling(member, replica))
     }
 
+    /// Whether the snapshot for `member` has yet to have its first turn.
+    pub(crate) fn is_in_line(&self, member: Member) -> bool {
+        self.0.as_ref().is_some_and(|active| active.sender.is_in_line(member))
+    }
+
     /// Whether `member` is a candidate that waits for a snapshot from this node.
     pub(crate) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
         self.0.as_ref().is_some_and(|active| active.sender.is_fetched_by(member, promised))

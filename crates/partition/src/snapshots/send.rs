@@ -161,6 +161,10 @@ impl Sender {
         self.outgoing.iter().any(|it| it.to == member && !it.has_arrived(replica))
     }
 
+    pub(super) fn is_in_line(&self, member: Member) -> bool {
+        self.outgoing.iter().any(|it| it.to == member && it.offer.is_none() && it.wants_turn())
+    }
+
     pub(super) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
         self.outgoing.iter().any(|it| it.to == member && it.is_fetch(promised))
     }

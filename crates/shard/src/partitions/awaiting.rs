@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use edgeward_cluster::View;
-use edgeward_paxos::{Member, Reach, Replica};
+use edgeward_partition::Partition;
+use edgeward_paxos::{Member, Reach};
 use edgeward_topology::NodeId;
 
 use super::index::Index;
@@ -47,23 +48,24 @@ impl Awaiting {
     }
 
     /// Keeps a partition that has left the list aside, if it could send nothing to those that it waits for.
-    /// Says whether it did.
+    /// Says whether it did. A snapshot that waits for its turn lists the partition again when it leaves.
     pub(super) fn set_aside(
         &mut self,
         index: Index,
-        replica: &Replica,
+        partition: &Partition,
         lost: &[NodeId],
         view: View,
     ) -> bool {
+        let (replica, survey) = (partition.replica(), partition.survey());
         let Some(leader) = replica.leader().filter(|it| it.awaits_only_laggards()) else {
             return false;
         };
         let awaited = || leader.awaited(replica.acceptor());
-        let is_dormant =
-            awaited().next().is_some() && awaited().all(|it| is_silent(it, lost, view));
-        if is_dormant {
+        let others = || awaited().filter(|it| !survey.has_in_line(*it));
+        let is_dormant = awaited().next().is_some() && others().all(|it| is_silent(it, lost, view));
+        if is_dormant && others().next().is_some() {
             self.dormant.insert(index);
-            self.silent.extend(awaited());
+            self.silent.extend(others());
         }
         is_dormant
     }

@@ -73,7 +73,7 @@ impl Stream {
         {
             return;
         }
-        let spare = 1.0 - (now - sent_at).saturating_sub(round_trip).div_duration_f32(TARGET);
+        let spare = 1.0 - (now - sent_at).saturating_sub(round_trip).div_duration_f32(ms(crate::probe::sw("target", TARGET.as_millis() as u32).into()));
         // A window that is not used has not been tried.
         if spare < 0.0 || 2 * (self.sent - self.stored) >= self.window {
             let change = spare.max(-1.0) / 2.0 * (mark.bytes - self.stored) as f32;

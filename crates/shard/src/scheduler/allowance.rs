@@ -96,7 +96,7 @@ impl Allowance {
 
     /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections.
     pub(crate) fn may_refill(&self) -> bool {
-        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage
+        self.pressure.storm < Storm::Breaking || !(if crate::probe::sw("hold", 0) == 1 { self.pressure.is_outage } else { self.pressure.is_outage_new })
     }
 
     /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
@@ -163,6 +163,9 @@ impl Allowance {
         match left {
             Left::Work(Rank::Endangered) if is_on_time && !frees_room => {
                 (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end())
+            }
+            Left::Work(Rank::Routine) | Left::Due if is_on_time && !frees_room && crate::probe::sw("div", 8) > 1 => {
+                (elsewhere / crate::probe::sw("div", 8)).clamp(LEAST_FOR_REFILL, self.longest_quantum(class, left))
             }
             _ => elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left)),
         }

@@ -46,7 +46,7 @@ impl Outages {
         self.has_changed_within(LOAD_SHIFTS_FOR, now)
     }
 
-    fn has_changed_within(&self, span: Duration, now: Instant) -> bool {
+    pub(super) fn has_changed_within(&self, span: Duration, now: Instant) -> bool {
         self.changed_at.is_some_and(|at| now - at < span)
     }
 }

@@ -42,6 +42,8 @@ pub(super) struct Pressure {
     pub(super) storm: Storm,
     /// Whether another zone is dark, or has lately come back.
     pub(super) is_outage: bool,
+    /// Whether that has only just happened.
+    pub(super) is_outage_new: bool,
     /// When a zone last went dark or came back.
     pub(super) outage_at: Instant,
     /// It falls as the clients' delay rises.
@@ -130,6 +132,7 @@ impl Gauge {
             was_scarce: view.now() < self.scarce_until,
             storm: self.storm(view.now()),
             is_outage: self.outages.is_under_way(view),
+            is_outage_new: self.outages.has_changed_within(LONGEST_HOLD, view.now()),
             outage_at: self.outages.changed_at().unwrap_or_default(),
             routine_limit: self.routine_limit,
         }
