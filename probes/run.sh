@@ -1,6 +1,6 @@
 #!/bin/bash
 # run.sh SIZE:SCENARIO:WHERE:SWITCHES:SEED:DURATION [flags]
-IFS=: read -r size scenario where switches seed duration <<< "$1"; label=$1; shift
+IFS=: read -r size scenario where switches seed duration views <<< "$1"; label=$1; shift
 work=$(mktemp -d /dev/shm/city.XXXX); data=$work/data; [ "$where" = disk ] && data=$PWD/target/city-data
 flags=(); step=2
 case $size in
@@ -28,6 +28,6 @@ kill $sampler
 python3 $(dirname $0)/show.py $work $step $where || tail -5 $work/log
 grep -E '^trace.*p99' $work/log | tail -2 | cut -c7-; grep -E '^(UNANS|FAILED|VIOL)' $work/log | head -${FAILS:-0} | cut -c1-250
 [ ! -f $work/perf ] || perf script -i $work/perf -F comm,tid,time,ip,sym 2>/dev/null | python3 $(dirname $0)/flat.py
-[ ! -f $work/probe/loss ] || for view in $VIEWS; do python3 $(dirname $0)/nodes.py $work/probe ${view//,/ }; done
+[ ! -f $work/probe/loss ] || for view in ${VIEWS:-${views//\// }}; do python3 $(dirname $0)/nodes.py $work/probe ${view//,/ }; done
 [ -z "$KEEP" ] || { rm -rf $KEEP; mkdir -p $KEEP; cp -r $work/probe $work/log $work/out $work/samples $KEEP; }
 rm -rf $work $data; echo "$label $((SECONDS - began))s"

@@ -12,5 +12,5 @@ if sys.argv[3] == "disk":
     d = [json.loads(l) for l in open(sys.argv[1] + "/samples")][first:first + len(s) + 1:step]
     for key in d[0]:
         row = [max(0, b.get(key, 0) - a.get(key, 0)) / step for a, b in zip(d, d[1:])]
-        if max(row) >= 2: print(key, *(f"{it:.0f}" for it in row))
+        if max(row) >= 2 and key in ("w", "trim", "@log-stock", "@saver"): print(key, *(f"{it:.0f}" for it in row))
 print(*(f"{v}={num(f[k]):.4g}" for k, v in names.items() if k in f), str(r["failing_partitions"])[:200])

@@ -111,7 +111,7 @@ impl<'a> Survey<'a> {
     /// Whether it is led here, has committed all its slots, and has snapshots to send.
     pub fn is_only_filling(self) -> bool {
         let (core, log) = (self.core, self.core.log());
-        (core.snapshots().is_sending() && log.get(log.commit().next()).is_none())
+        log.get(log.commit().next()).is_none()
             && core.replica().leader().is_some_and(Leader::is_current)
     }
 
