@@ -11,6 +11,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets, linear_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::wait::Wait;
+
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// How often things have happened on one node since its process started.
@@ -225,6 +227,7 @@ impl Metrics {
         self.register_numbers(&mut registry);
         if let Some(status) = status {
             register_status(&mut registry, status);
+            register_wait(&mut registry, status);
             register_outliers(&mut registry, &status.outliers);
         }
         let mut text = String::new();
@@ -343,6 +346,11 @@ fn register_outliers(registry: &mut Registry, outliers: &Outliers) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+}
+
+fn register_wait(registry: &mut Registry, status: &Status) {
+    let gauge = ConstGauge::new(Wait::of(status).count_down(status) as i64);
+    registry.register("awaited_peers_down", "Peers that are down, and that its start needs", gauge);
 }
 
 fn register_status(registry: &mut Registry, status: &Status) {
