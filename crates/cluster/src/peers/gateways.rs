@@ -13,7 +13,7 @@ use edgeward_topology::{NodeId, Topology, Zone, ZoneId};
 
 use super::detector::Detector;
 use super::peer::Peer;
-use super::third_zones::{NEAR_ZONES, third_zones};
+use super::third_zones::{NEAR_ZONES, are_close, third_zones};
 use super::watch::{hubs, place_among};
 use crate::time::Instant;
 
@@ -72,9 +72,7 @@ impl Gateways {
             };
             let gateway = choose_gateway(&theirs, place, pace, peers, now);
             // The exit is the sentry of a zone with which this one shares groups.
-            let is_close = rank < NEAR_ZONES
-                || zone.neighbours.iter().take(NEAR_ZONES).any(|it| *it == home.id);
-            if !is_mesh && is_close && own_exit == Some(me) {
+            if !is_mesh && are_close(topology, home.id, zone.id) && own_exit == Some(me) {
                 let guarded = choose_gateway(&theirs, shared_place, Pace::Fast, peers, now);
                 guarded.into_iter().for_each(|node| peers.guard(node, now));
             }

@@ -33,7 +33,9 @@ pub use incarnations::Incarnations;
 pub(crate) use link::Probe;
 pub use own_pauses::OwnPauses;
 pub use path::Route;
-pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet, was_seen_to_restart};
+pub use peer::{
+    Liveness, Peer, detection_time, is_heard, is_quiet, owes_answer, was_seen_to_restart,
+};
 pub(crate) use table::Signal;
 pub use watch::Duty;
 pub(crate) use watch::{hubs, observed_by, sentries};

@@ -10,7 +10,7 @@ use super::incarnations::Exchange;
 use super::link::Probe;
 use super::peer::{Liveness, Peer, Place, is_quiet, rest};
 use super::response_time::Margin;
-use super::third_zones::detour_round_trip;
+use super::third_zones::{are_close, detour_round_trip};
 use super::watch::{DOZE, Duty};
 use crate::time::{Instant, TICK, ms};
 use crate::timeouts::HEARTBEAT;
@@ -91,6 +91,7 @@ impl Table {
                 detour: detour_round_trip(topology, home, zone),
                 is_near: zone == home,
                 may_rest,
+                is_distant: !are_close(topology, home, zone),
                 ..Place::default()
             };
             (Peer::new(Member::founding(me), place), Exchange::default())

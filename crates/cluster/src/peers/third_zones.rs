@@ -10,6 +10,13 @@ use edgeward_topology::{Topology, ZoneId};
 /// a bad link to one of these leaves two to go round by.
 pub(super) const NEAR_ZONES: usize = 3;
 
+/// Whether the zones are one, or either is among the other's nearest. Only those usually share groups.
+pub(super) fn are_close(topology: &Topology, a: ZoneId, b: ZoneId) -> bool {
+    let is_near =
+        |from, to| topology.zone(from).neighbours.iter().take(NEAR_ZONES).any(|it| *it == to);
+    a == b || is_near(a, b) || is_near(b, a)
+}
+
 /// The round trip between two zones, or inside one, by way of the nearest third party.
 pub(super) fn detour_round_trip(topology: &Topology, home: ZoneId, to: ZoneId) -> Duration {
     let by_a_neighbour = topology.round_trip(home, home) + topology.round_trip(home, to);
