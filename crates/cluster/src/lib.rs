@@ -64,8 +64,8 @@ pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
 pub use peers::{
-    Detector, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route, detection_time,
-    is_heard, is_quiet, was_seen_to_restart,
+    Detector, Duty, Incarnations, Liveness, OwnPauses, Peer, PeerChange, Relay, Route,
+    detection_time, is_heard, is_quiet, was_seen_to_restart,
 };
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,

@@ -21,6 +21,7 @@ mod slowness;
 mod stalls;
 mod table;
 mod third_zones;
+mod watch;
 
 pub use detector::{Detector, PeerChange};
 pub(crate) use detector::{
@@ -34,3 +35,5 @@ pub use own_pauses::OwnPauses;
 pub use path::Route;
 pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet, was_seen_to_restart};
 pub(crate) use table::Signal;
+pub use watch::Duty;
+pub(crate) use watch::{observed_by, sentries};

@@ -149,12 +149,12 @@ impl OwnPauses {
         self.overdue.unwrap_or_default()
     }
 
-    /// Returns how long ago the last turn began.
-    pub(super) fn on_turn(&mut self, now: Instant) -> Duration {
+    /// Returns how long ago the last turn began. A doze until `tick_at` counts as an idle node's sleep.
+    pub(super) fn on_turn(&mut self, now: Instant, tick_at: Instant) -> Duration {
         if self.may_judge(self.turn_at) {
             (self.unjudged, self.overdue) = ((0, self.turn_at), None);
         }
-        let gap = now - std::mem::replace(&mut self.turn_at, now);
+        let gap = (now - std::mem::replace(&mut self.turn_at, now)).min(now - tick_at + HEARTBEAT);
         self.congested_until.take_if(|until| *until <= now);
         self.habits.on_turn(gap, now);
         if gap > PAUSE {

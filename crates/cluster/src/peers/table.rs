@@ -8,9 +8,10 @@ use edgeward_topology::{NodeId, Topology, ZoneId};
 
 use super::incarnations::Exchange;
 use super::link::Probe;
-use super::peer::{Liveness, Peer, Place, rest};
+use super::peer::{Liveness, Peer, Place, is_quiet, rest};
 use super::response_time::Margin;
 use super::third_zones::detour_round_trip;
+use super::watch::{DOZE, Duty};
 use crate::time::{Instant, TICK, ms};
 use crate::timeouts::HEARTBEAT;
 
@@ -197,7 +198,9 @@ impl Table {
                     || is_beat
                         && peer.pace() == Pace::Fast
                         && peer.link().is_heartbeat_due(Pace::Fast, now + TICK)
-                    || peer.link().is_heartbeat_due(peer.pace(), now),
+                    || peer.link().is_heartbeat_due(peer.pace(), now)
+                    // One that left after a doze would count as late.
+                    || is_quiet(peer) && peer.link().is_heartbeat_due(peer.pace(), now + DOZE),
                 peer.is_in_touch(),
             );
             self.signals.extend(is_due.then_some(Signal::Heartbeat(node)));
@@ -206,10 +209,16 @@ impl Table {
         self.in_touch = in_touch;
     }
 
-    /// Whether the fast heartbeats have just left together, and nobody is suspect.
-    pub(super) fn is_at_rest(&self, now: Instant) -> bool {
+    /// A tick can wait while nobody is suspect, if the fast heartbeats have just left together or there are none.
+    pub(super) fn tick_spacing(&self, duty: Duty, now: Instant) -> Duration {
         let can_wait = |peer: &Peer| peer.is_down() || peer.link().suspect_since().is_none();
-        self.beat_at == Some(now) && self.in_touch().all(can_wait)
+        let can_doze = |peer: &Peer| can_wait(peer) && (peer.is_down() || is_quiet(peer));
+        match duty {
+            Duty::Spare if self.may_rest && self.in_touch().all(can_doze) => DOZE,
+            Duty::Busy => TICK,
+            _ if self.beat_at == Some(now) && self.in_touch().all(can_wait) => HEARTBEAT,
+            _ => TICK,
+        }
     }
 
     /// Returns how long a neighbour may take to answer if it is not to count as late, and whether most

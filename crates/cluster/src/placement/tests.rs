@@ -191,7 +191,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     }
     if givens.iter().any(|it| matches!(it, Given::ShortOfCpu)) {
         for second in 0..=LONG.as_secs() {
-            known.peers_mut().on_turn(Instant(0) + Duration::from_secs(second));
+            known.peers_mut().on_turn(Instant(0) + Duration::from_secs(second), Instant(0));
         }
     }
     for node in (0..zones * NODES).map(NodeId).filter(|node| *node != me) {

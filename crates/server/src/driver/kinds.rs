@@ -37,12 +37,17 @@ fn word(it: &dyn std::fmt::Debug) -> String {
     s.0
 }
 pub(super) fn name(frame: &Frame) -> String {
-    let first = frame.messages.iter().find(|it| !matches!(it, PeerMessage::Announce(_) | PeerMessage::Runs { .. }));
+    let first = frame
+        .messages
+        .iter()
+        .find(|it| !matches!(it, PeerMessage::Announce(_) | PeerMessage::Runs { .. }));
     match first {
         None if frame.delivery.is_probe => "probe".into(),
         None => format!("hb{:?}", frame.header.link.wants),
         Some(PeerMessage::Paxos(_, it)) => word(it),
-        Some(PeerMessage::Relay(it)) => format!("R.{}", Frame::decode(&it.frame).map(|it| name(&it)).unwrap_or_default()),
+        Some(PeerMessage::Relay(it)) => {
+            format!("R.{}", Frame::decode(&it.frame).map(|it| name(&it)).unwrap_or_default())
+        }
         Some(it) => word(it),
     }
 }

@@ -11,11 +11,11 @@ use std::time::Duration;
 use edgeward_node::{Lane, Level};
 use edgeward_topology::NodeId;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, sleep_until};
 
 use super::connection::Connection;
 use super::handshake::{Stream, dial};
-use super::pulse::{BEAT, Verdict};
+use super::pulse::{Verdict, next_beat};
 use super::queue::Queue;
 use super::{Network, Wire};
 
@@ -131,7 +131,7 @@ impl<F: Wire> Link<F> {
 
     /// Sends frames until there is no connection left.
     async fn keep(&mut self, mut connection: Connection) {
-        let mut beat = pin!(sleep(BEAT));
+        let mut beat = pin!(sleep_until(next_beat()));
         loop {
             tokio::select! {
                 biased;
@@ -151,7 +151,7 @@ impl<F: Wire> Link<F> {
                         }
                         Verdict::Hung | Verdict::OwesReceipt | Verdict::Sound => {}
                     }
-                    beat.as_mut().reset(Instant::now() + BEAT);
+                    beat.as_mut().reset(next_beat());
                 }
             }
         }
