@@ -34,3 +34,14 @@ tests:
       - expr: 'count(ALERTS{alertname="EdgewardPartitionNearlyFull", alertstate="firing"})'
         eval_time: 16m
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: a wait after a power cut is one alert for the whole cluster
+    interval: 5s
+    input_series:
+      - { series: 'edgeward_awaited_peers_down{instance="a"}', values: 0x11 1x30 }
+      - { series: 'edgeward_awaited_peers_down{instance="b"}', values: 0x11 2x30 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="EdgewardRestartHeldUp"})', eval_time: 30s, exp_samples: [] }
+      # Rules are evaluated once a minute here.
+      - expr: 'count(ALERTS{alertname="EdgewardRestartHeldUp", alertstate="firing"})'
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has gone back, and cannot catch up"
           description: "Partitions refuse unless most of their other disks are current. `edgeward status` says what to do."
+      - alert: EdgewardRestartHeldUp
+        expr: count(edgeward_awaited_peers_down > 0) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes have restarted, and wait for a node that is down"
+          description: "Their partitions may refuse until you act. `edgeward status` says which node to start, or which disks to vouch for."
       - alert: EdgewardAwaitingKeepers
         expr: edgeward_awaiting_keepers == 1 and edgeward_checking == 0
         for: 15s

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
-use edgeward_client::api::topology::Zone;
+use edgeward_client::api::topology::{self, Zone};
 use edgeward_client::api::{
     Ballot, ExportPartitionRequest, InspectPartitionsRequest, ListRecordsRequest, Member,
     registry_of,
@@ -23,7 +23,7 @@ use crate::admin::ATTEMPT;
 use crate::damage::{Damaged, Replicas};
 
 pub(crate) const NODES_AT_ONCE: usize = 64;
-const INSPECTED_AT_ONCE: usize = 1000;
+pub(crate) const INSPECTED_AT_ONCE: usize = 1000;
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Why partitions may be lost.
@@ -338,7 +338,7 @@ impl Inquiry {
 
     fn check_heard_enough(&self, admin: &Admin, silent: &BTreeSet<u32>) -> Result<()> {
         for zone in &admin.client.topology().zones {
-            let all = nodes(zone);
+            let (all, members) = (nodes(zone), most_members_among(silent, zone, self.f_d));
             let silent: Vec<_> =
                 all.iter().filter(|it| silent.contains(it)).map(|it| format!("n{it}")).collect();
             let (is_dark, is_subject) = (silent.len() == all.len(), zone.name == self.zone);
@@ -351,8 +351,8 @@ impl Inquiry {
                      on empty folders if their disks are gone, or remove them"
                     )
                 }
-                // A floor is on f_d+1 nodes of its zone, so with more than f_d silent it could go unseen.
-                Cause::Zone | Cause::Returned if count > self.f_d as usize && !is_subject => {
+                // A floor is on f_d+1 members of a group, so with more than f_d silent it could go unseen.
+                Cause::Zone | Cause::Returned if members > self.f_d as usize && !is_subject => {
                     bail!(
                         "{silent} of zone {name} do not answer, and may hold partitions that moved there"
                     )
@@ -515,6 +515,20 @@ pub(crate) fn nodes(zone: &Zone) -> Vec<u32> {
     zone.sites.iter().flat_map(|site| &site.nodes).map(|node| node.id).collect()
 }
 
+/// How many of `nodes` one group of the zone may have. That is one for each host, if the zone has enough of those.
+fn most_members_among(nodes: &BTreeSet<u32>, zone: &Zone, f_d: u32) -> usize {
+    let all = || zone.sites.iter().flat_map(|site| &site.nodes);
+    let among = || all().filter(|it| nodes.contains(&it.id));
+    let count_hosts = |nodes: Vec<&topology::Node>| {
+        let hosts = nodes.iter().map(|it| (&it.host, it.host.is_empty().then_some(it.id)));
+        BTreeSet::from_iter(hosts).len()
+    };
+    match count_hosts(all().filter(|it| !it.draining).collect()) > 2 * f_d as usize {
+        true => count_hosts(among().collect()),
+        false => among().count(),
+    }
+}
+
 pub(crate) fn rank(ballot: Option<Ballot>) -> Rank {
     let Ballot { generation, round, candidate, hop } = ballot.unwrap_or_default();
     (generation, round, candidate, hop)
@@ -529,6 +543,24 @@ mod tests {
 
     fn group(zone: &str, first: u32) -> Vec<Member> {
         (first..first + 3).map(|node| Member { node, incarnation: 0, zone: zone.into() }).collect()
+    }
+
+    #[test]
+    fn a_silent_host_is_one_member_unless_its_zone_has_too_few() {
+        let members = |hosts: &[&str]| {
+            let node = |(id, host): (u32, &&str)| topology::Node {
+                id,
+                host: (*host).into(),
+                ..Default::default()
+            };
+            let nodes = (0..).zip(hosts).map(node).collect();
+            let sites = vec![topology::Site { nodes, ..Default::default() }];
+            most_members_among(&[0, 1].into(), &Zone { sites, ..Zone::default() }, 1)
+        };
+        assert_eq!(members(&["a", "a", "b", ""]), 1);
+        assert_eq!(members(&["a", "a", "b", "b"]), 2);
+        assert_eq!(members(&["a", "b", "c", "c"]), 2);
+        assert_eq!(members(&["", "", "b", "c"]), 2);
     }
 
     /// Ballots are given by their hop. The zone that has gone is "gone".

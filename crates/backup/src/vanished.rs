@@ -1,15 +1,18 @@
 //! Finds the partitions that have no replica left. No node reports those, so only their entries show them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use bytes::Bytes;
 use edgeward_client::Reason;
 use edgeward_client::api::list_partitions_response::Entry;
-use edgeward_client::api::{ListPartitionsRequest, Member, topology};
+use edgeward_client::api::{InspectPartitionsRequest, ListPartitionsRequest, Member, topology};
 use futures_util::{StreamExt, stream};
+use tokio::time::timeout;
 
 use crate::Admin;
 use crate::admin::Listing;
+use crate::evidence::{INSPECTED_AT_ONCE, NODES_AT_ONCE};
 use crate::survey::ANSWER_WITHIN;
 
 /// One such partition, as `KEYSPACE/NAME`, in the keyspaces that the token may read. `disks` has each
@@ -52,10 +55,57 @@ pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<
     // It may also have moved onto disks that were lost before they could tell the directory.
     let may_hide = |it: &Entry| 2 * most_new.unwrap_or(0) * it.zones.len() > it.members.len();
     let suspects = entries.into_iter().filter(|it| may_hide(it) || !it.members.iter().any(is_left));
+    let suspects = without_led(admin, suspects.collect(), disks).await;
     let answers = stream::iter(suspects).map(&if_silent).buffer_unordered(admin.pace.parallel);
     let silent = answers.filter_map(std::future::ready).next().await;
     let found = silent.or(unread.into_iter().next());
     Ok(found.map(|it| format!("{}/{}", it.keyspace, it.partition.escape_ascii())))
+}
+
+/// Leaves out the partitions that one of their listed members leads. Each node is asked about many at once, and
+/// about its own records only, so that costs far less than to find each partition.
+async fn without_led(
+    admin: &Admin,
+    mut entries: Vec<Entry>,
+    disks: &BTreeMap<u32, u32>,
+) -> Vec<Entry> {
+    for turn in 0..entries.iter().map(|it| it.members.len()).max().unwrap_or(0) {
+        let mut questions = BTreeMap::<_, Vec<_>>::new();
+        for entry in &entries {
+            if let Some(member) = entry.members.get(turn).filter(|it| disks.contains_key(&it.node))
+            {
+                let names = questions.entry((member.node, entry.keyspace.clone())).or_default();
+                names.push(entry.partition.clone());
+            }
+        }
+        let ask = async |((node, keyspace), names): ((u32, String), Vec<Bytes>)| {
+            let led = led_by(admin, node, &keyspace, &names).await;
+            (keyspace, led)
+        };
+        let mut answers = stream::iter(questions).map(&ask).buffer_unordered(NODES_AT_ONCE);
+        let mut led = BTreeMap::<_, BTreeSet<_>>::new();
+        while let Some((keyspace, names)) = answers.next().await {
+            led.entry(keyspace).or_default().extend(names);
+        }
+        entries.retain(|it| led.get(&it.keyspace).is_none_or(|led| !led.contains(&it.partition)));
+    }
+    entries
+}
+
+/// Those of `names` that the node says it leads. If it stops answering, the rest are not among them.
+async fn led_by(admin: &Admin, node: u32, keyspace: &str, names: &[Bytes]) -> Vec<Bytes> {
+    let mut led = Vec::new();
+    let Ok(mut cluster) = admin.client.cluster(Some(node)).await else { return led };
+    for names in names.chunks(INSPECTED_AT_ONCE) {
+        let (keyspace, partitions) = (keyspace.to_owned(), names.to_vec());
+        let request = InspectPartitionsRequest { keyspace, partitions, ..Default::default() };
+        let Ok(Ok(page)) = timeout(ANSWER_WITHIN, cluster.inspect_partitions(request)).await else {
+            break;
+        };
+        let records = page.into_inner().records.into_iter();
+        led.extend(records.filter(|it| it.leading).map(|it| it.partition));
+    }
+    led
 }
 
 fn count_new_disks(zone: &topology::Zone, disks: &BTreeMap<u32, u32>) -> usize {

@@ -11,6 +11,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets, linear_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::wait::Wait;
+
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// How often things have happened on one node since its process started.
@@ -349,12 +351,14 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let Status { stats, totals, peers, .. } = status;
     let down = peers.iter().filter(|peer| !peer.is_up).count();
     let detoured = peers.iter().filter(|peer| peer.is_detoured).count();
+    let awaited = Wait::of(status).count_down(status) as u64;
     let is = |standing| u64::from(status.standing == standing);
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
         ("disk_old", "Whether the disk has gone back, and has not caught up", is(Standing::Old)),
         ("awaiting_keepers", "Whether too few keepers have judged the disk", is(Standing::Unknown)),
+        ("awaited_peers_down", "Peers that are down, and that it needs since its start", awaited),
         ("unfounded", "Whether the cluster lacks founding disks", status.is_unfounded.into()),
         ("peers", "Peers kept in touch with", peers.len() as u64),
         ("peers_down", "Those of them that are silent", down as u64),

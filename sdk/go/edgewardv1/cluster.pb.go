@@ -2211,9 +2211,13 @@ type NodeStatus struct {
 	// Those of the zones that it hears whose disks mostly take over a second.
 	SlowZones []string `protobuf:"bytes,42,rep,name=slow_zones,json=slowZones,proto3" json:"slow_zones,omitempty"`
 	// Whether it has had no agreed time since it started.
-	LacksTime     bool `protobuf:"varint,43,opt,name=lacks_time,json=lacksTime,proto3" json:"lacks_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksTime bool `protobuf:"varint,43,opt,name=lacks_time,json=lacksTime,proto3" json:"lacks_time,omitempty"`
+	// The members of its partitions whose reports it has awaited since it started.
+	AwaitedMembers []uint32 `protobuf:"varint,50,rep,packed,name=awaited_members,json=awaitedMembers,proto3" json:"awaited_members,omitempty"`
+	// The same of its keepers.
+	AwaitedKeepers []uint32 `protobuf:"varint,51,rep,packed,name=awaited_keepers,json=awaitedKeepers,proto3" json:"awaited_keepers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2405,6 +2409,20 @@ func (x *NodeStatus) GetLacksTime() bool {
 		return x.LacksTime
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAwaitedMembers() []uint32 {
+	if x != nil {
+		return x.AwaitedMembers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAwaitedKeepers() []uint32 {
+	if x != nil {
+		return x.AwaitedKeepers
+	}
+	return nil
 }
 
 // What a node holds. A second or so old.
@@ -7384,8 +7402,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\xd0\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -7414,7 +7431,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"slow_zones\x18* \x03(\tR\tslowZones\x12\x1d\n" +
 	"\n" +
-	"lacks_time\x18+ \x01(\bR\tlacksTime\x1a*\n" +
+	"lacks_time\x18+ \x01(\bR\tlacksTime\x12'\n" +
+	"\x0fawaited_members\x182 \x03(\rR\x0eawaitedMembers\x12'\n" +
+	"\x0fawaited_keepers\x183 \x03(\rR\x0eawaitedKeepers\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +

@@ -41,6 +41,33 @@ fn a_zone_that_has_gone_back_waits_for_its_keepers_and_then_says_so_until_it_is_
 }
 
 #[test]
+fn after_a_power_cut_that_takes_a_host_an_alert_fires_and_the_fewest_words_end_the_wait() {
+    let cluster = TestCluster::running(3, &[]);
+    let works = |command: &str| shell(&cluster, &format!("edgeward {command}")).status.success();
+    run(&cluster, 0, "edgeward put regional/ada gold 100 && edgeward put local/ada gold 100");
+    until_well(&cluster);
+    let (gone, left) = cluster.nodes().split_last().unwrap();
+    assert_eq!(cluster.metric(left[0], "edgeward_awaited_peers_down").unwrap(), 0.0);
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
+    left.iter().for_each(|node| cluster.start(*node).unwrap());
+    left.iter().for_each(|it| cluster.until_metric(*it, "awaited_peers_down", |it| it > 0.0));
+
+    // Its two mates, and two of each other zone, for all of whose nodes it was a keeper.
+    let command = "edgeward cluster vouch n0 n1 n3 n4 n6 n7";
+    until(&format!("the status to say how to do without {gone}"), || {
+        let status = shell(&cluster, "edgeward status").stdout;
+        String::from_utf8_lossy(&status).lines().any(|it| it.ends_with(command))
+    });
+    run(&cluster, 0, command);
+    for name in ["local/ada", "regional/ada", "regional/bob"] {
+        until(name, || works(&format!("put {name} silver 1")));
+    }
+    assert_eq!(run(&cluster, 0, "edgeward get regional/ada gold").trim(), "100");
+    left.iter().for_each(|it| cluster.until_metric(*it, "awaited_peers_down", |it| it == 0.0));
+}
+
+#[test]
 fn an_old_disk_takes_no_word_from_a_token_whose_revocation_it_has_forgotten() {
     let cluster = TestCluster::running(1, &[]);
     let (old, mates) = (cluster.nodes()[0], &cluster.nodes()[1..]);

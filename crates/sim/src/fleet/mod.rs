@@ -285,6 +285,15 @@ mod tests {
         assert!(met < figure("nodes", &many) / 2.0, "the founding had a node meet {met} others");
     }
 
+    /// Twelve nodes of each zone hold partitions.
+    #[test]
+    fn spare_nodes_have_no_fast_heartbeats_and_doze() {
+        let figures = quiet(3).found_and_idle(3).unwrap().1;
+        let [turns, frames] =
+            ["turns", "frames"].map(|it| figure(&format!("idle_{it}_per_s_mean"), &figures));
+        assert!(turns < 50.0 && frames < 40.0, "{turns} turns and {frames} frames a second");
+    }
+
     #[test]
     fn news_of_a_partition_reaches_every_zone_in_frames_that_leave_anyway() {
         let fleet = Fleet { shape: [16, 3, 3], partitions: 300, ..quiet(16) };

@@ -31,6 +31,7 @@ mod transfers;
 mod txn;
 mod upgrade;
 mod vouch;
+mod waits;
 mod weak_directory;
 
 use std::ffi::OsString;

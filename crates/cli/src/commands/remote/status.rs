@@ -17,6 +17,7 @@ use super::feed_lags::feed_lags;
 use super::host_notes::host_notes;
 use super::outage::refusing_partitions;
 use super::output::{Output, relative_time};
+use super::waits::{Standing, fewest_to_vouch_for};
 use super::weak_directory::weak_directory;
 use crate::connection::{EXPIRED_CERTIFICATE, Options, met_expired_certificate};
 
@@ -410,12 +411,18 @@ fn nearly_full(reports: &[Report]) -> Option<String> {
 }
 
 fn way_out_of_waits(reports: &[Report]) -> Option<String> {
-    let waiting = reports.iter().filter(|it| it.wait().is_some());
-    let names = Vec::from_iter(waiting.map(|it| format!("n{}", it.node.id))).join(" ");
+    let nodes = Vec::from_iter(reports.iter().map(|it| Standing {
+        node: it.node.id,
+        zone: it.zone,
+        answers: it.status.is_ok(),
+        wait: it.wait().and(it.status.as_ref().ok()),
+    }));
+    let names = Vec::from_iter(fewest_to_vouch_for(&nodes).iter().map(|it| format!("n{it}")));
     (!names.is_empty()).then(|| {
         format!(
-            "If you know that the disks of the waiting nodes were not put back, this ends the wait: \
-             edgeward cluster vouch {names}"
+            "If you know that the disks of these nodes were not put back, vouch for them, and then \
+             look again: edgeward cluster vouch {}",
+            names.join(" ")
         )
     })
 }

@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use edgeward_client::api::ListPartitionsRequest;
 use edgeward_client::{Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_link::{Cut, Rules};
-use edgeward_topology::ZoneId;
+use edgeward_local::loopback_addresses;
+use edgeward_topology::{NodeId, TopologyFile, ZoneId};
 use futures_util::future::try_join_all;
 use serde_json::json;
 
 use super::recorders::Recorders;
 use super::{names, text};
+use crate::clients::until_well;
 use crate::support::{PATIENCE, TestCluster, grid, until};
 
 async fn until_gold(partition: &Partition, wanted: &str) {
@@ -99,6 +101,26 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     assert_eq!(text(&kept, "gold").await.unwrap(), "7");
     bystanders.finish().await;
     regional.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_host_with_two_nodes_in_another_zone_does_not_stop_a_recovery() {
+    let file = TopologyFile::grid([3, 4, 1], |_, _| 20, loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    let (host, another) = ([NodeId(6), NodeId(7)], NodeId(5));
+    host.iter().for_each(|node| cluster.start_with(*node, &["--host", "both"]).unwrap());
+    cluster.start_and_wait();
+    host.iter().for_each(|node| cluster.until_logged(*node, "recorded this node's host"));
+    cluster.client_at("z2-s0").await.partition("local", "ada").put("gold", "1").await.unwrap();
+    until_well(&cluster);
+    let list = format!("lost list z2 --from {}", cluster.back_up("local", ""));
+
+    cluster.zone("z2").into_iter().chain(host).for_each(|node| cluster.kill(node).unwrap());
+    assert_eq!(names(&cluster.run(&list)["lost"]), ["ada"]);
+    cluster.kill(another).unwrap();
+    assert!(
+        !cluster.operator_for(&list, Duration::from_secs(3)).output().unwrap().status.success()
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

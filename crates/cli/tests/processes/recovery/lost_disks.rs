@@ -130,6 +130,37 @@ async fn the_status_passes_once_every_disk_has_been_replaced_in_turn_whatever_it
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_does_not_look_for_each_partition_once_two_nodes_of_a_zone_have_started_afresh()
+{
+    const PARTITIONS: u16 = 200;
+    let cluster = TestCluster::running(2, &[]);
+    let passes = || cluster.operator("status --check").output().unwrap().status.success();
+    for node in &cluster.zone("z1")[..2] {
+        cluster.kill(*node).unwrap();
+        fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
+        cluster.start_and_wait();
+        cluster.until_settled();
+        until("the repair", passes);
+    }
+    let far = cluster.client_at("z1-s0").await;
+    let put = async |number| far.partition("local", format!("p{number}")).put("gold", "1").await;
+    futures_util::future::try_join_all((0..PARTITIONS).map(put)).await.unwrap();
+    let nodes = cluster.zone("z0");
+    let forwards = || {
+        cluster.until_reported_afresh(&nodes);
+        nodes.iter().map(|it| cluster.metric(*it, "edgeward_forwards_total").unwrap()).sum::<f64>()
+    };
+    let mut cost = 0.0;
+    until("a check that passes", || {
+        let before = forwards();
+        let has_passed = passes();
+        cost = forwards() - before;
+        has_passed
+    });
+    assert!(cost < f64::from(PARTITIONS / 2), "the check took {cost} forwards");
+}
+
 #[test]
 fn the_status_reads_the_directory_once_however_many_keyspaces_there_are() {
     const KEYSPACES: u16 = 20;

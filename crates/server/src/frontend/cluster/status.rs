@@ -1,11 +1,12 @@
 //! This node's view of itself, as the API gives it.
 
 use edgeward_api::{self as api, GONE_BACK};
-use edgeward_node::{Phase, Standing, Stats, Status, Totals};
+use edgeward_node::{Phase, Standing, Stats, Totals};
 use time::OffsetDateTime;
 
 use crate::NodeHandle;
 use crate::frontend::answers::{number, place};
+use crate::wait::Wait;
 
 /// Copies the fields of the same name.
 macro_rules! mirror {
@@ -39,13 +40,13 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
     let Some(status) = handle.status() else {
         return api::NodeStatus { phase: Shown::Opening.into(), ..known };
     };
+    let wait = Wait::of(&status);
     let (phase, phase_detail) = match &status.phase {
         Phase::Checking if status.standing == Standing::Old => (Shown::Checking, GONE_BACK.into()),
         Phase::Serving if status.standing == Standing::Old => (Shown::Serving, GONE_BACK.into()),
-        Phase::Checking => (Shown::Checking, awaited(&status)),
+        Phase::Checking => (Shown::Checking, wait.to_string()),
         Phase::Serving if status.is_unfounded => (Shown::Unfounded, String::new()),
-        Phase::Serving if status.stats.at_risk.behind > 0 => (Shown::Serving, awaited(&status)),
-        Phase::Serving => (Shown::Serving, String::new()),
+        Phase::Serving => (Shown::Serving, wait.to_string()),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),
         Phase::Untrusted(why) => (Shown::Untrusted, why.clone()),
@@ -54,6 +55,8 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         incarnation: status.member.incarnation.0,
         phase: phase.into(),
         phase_detail,
+        awaited_members: wait.members().map(number).collect(),
+        awaited_keepers: wait.keepers().map(number).collect(),
         disk_stalled: status.disk_stalled,
         disk_low: handle.metrics().disk_low.get() != 0,
         disk_free_bytes: handle.metrics().disk_free_bytes.get() as u64,
@@ -75,11 +78,14 @@ pub(super) fn of_the_start(status: api::NodeStatus) -> api::NodeStatus {
         status;
     let api::NodeStatus { catalog_version, release, newest_level, level, certificates, .. } =
         status;
+    let api::NodeStatus { awaited_members, awaited_keepers, .. } = status;
     api::NodeStatus {
         node,
         incarnation,
         phase,
         phase_detail,
+        awaited_members,
+        awaited_keepers,
         disk_stalled,
         disk_low,
         catalog_version,
@@ -89,14 +95,6 @@ pub(super) fn of_the_start(status: api::NodeStatus) -> api::NodeStatus {
         certificates,
         ..Default::default()
     }
-}
-
-/// Whom a node that has started is waiting for, if anybody.
-fn awaited(status: &Status) -> String {
-    let mut nodes = status.stats.at_risk.awaited.clone();
-    nodes.extend(&status.awaited_keepers);
-    let names: Vec<_> = nodes.iter().map(ToString::to_string).collect();
-    if names.is_empty() { String::new() } else { format!("waiting for {}", names.join(", ")) }
 }
 
 fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
